@@ -1,0 +1,1 @@
+"""The HTTPS API: authenticate, parse, call the catalogue, translate errors."""

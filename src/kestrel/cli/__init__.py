@@ -1,0 +1,1 @@
+"""The commands that reach a cluster through the API, one module per noun."""

@@ -1,0 +1,1 @@
+"""The background processes. They meet only in the catalogue."""

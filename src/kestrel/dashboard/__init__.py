@@ -1,0 +1,1 @@
+"""The web pages, which use the public API alone."""

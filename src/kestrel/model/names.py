@@ -1,0 +1,66 @@
+"""Names of data, and the paths that replicas get at a store."""
+
+import re
+from typing import NamedTuple
+
+from kestrel.model.errors import InvalidObject
+
+_SCOPE = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,24}")
+_NAME = re.compile(r"[A-Za-z0-9/][A-Za-z0-9_./-]{0,249}")
+_ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
+INCARNATION_SUFFIX = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
+
+
+class Did(NamedTuple):
+    """A data identifier: the name of a file, dataset or container."""
+
+    scope: str
+    name: str
+
+    def __str__(self) -> str:
+        return f"{self.scope}:{self.name}"
+
+
+def checked_scope(scope: str) -> str:
+    if not _SCOPE.fullmatch(scope):
+        raise InvalidObject(
+            f"{scope!r} is not a valid scope: use up to 25 letters, digits and _ . -, starting with a letter or digit."
+        )
+    return scope
+
+
+def checked_did(scope: str, name: str) -> Did:
+    if not _NAME.fullmatch(name):
+        raise InvalidObject(
+            f"{name!r} is not a valid name: use up to 250 letters, digits and _ . / -, "
+            "starting with a letter, a digit or /."
+        )
+    return Did(checked_scope(scope), name)
+
+
+def parse_did(text: str) -> Did:
+    scope, colon, name = text.partition(":")
+    if not colon:
+        raise InvalidObject(f"{text!r} has no scope: write it as SCOPE:NAME, such as demo:run7.")
+    return checked_did(scope, name)
+
+
+def parse_adler32(text: str) -> int:
+    """Checksums are compared as numbers, because some sites drop the leading zeros."""
+    if not _ADLER32.fullmatch(text):
+        raise InvalidObject(f"{text!r} is not an adler32 checksum: it has up to 8 hexadecimal digits.")
+    return int(text, 16)
+
+
+def replica_path(scope: str, name: str, file_id: int, incarnation: int) -> str:
+    """The path of one attempt to write a file, relative to the store's root.
+
+    Slashes in the name are flattened, so that no name leads out of the root. The suffix alone identifies the replica.
+    """
+    return f"{scope}/{file_id >> 12:x}/{name[:200].replace('/', '~')}.{file_id:x}-{incarnation:016x}"
+
+
+def incarnation_of(path: str) -> tuple[int, int] | None:
+    """The file id and incarnation in a path that `replica_path` made."""
+    match = INCARNATION_SUFFIX.search(path)
+    return (int(match[1], 16), int(match[2], 16)) if match else None

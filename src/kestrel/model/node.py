@@ -1,0 +1,22 @@
+"""What a server process must know before it can reach the catalogue. All else is a setting, kept in the catalogue."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from kestrel.model.errors import InvalidObject
+
+
+@dataclass(frozen=True, slots=True)
+class NodeConfig:
+    database_url: str = field(repr=False)  # May name several hosts; the primary among them is used.
+    ca_file: str | None = None  # Trusted for stores, beside the system's authorities.
+    tls_cert: str | None = None  # The API's certificate and key.
+    tls_key: str | None = None
+    listen: str = "127.0.0.1:8443"  # The API's address. Several processes may share it.
+
+    @classmethod
+    def from_environment(cls, environ: Mapping[str, str]) -> "NodeConfig":
+        given = {name: environ[key] for name in cls.__dataclass_fields__ if (key := f"KESTREL_{name.upper()}") in environ}
+        if "database_url" not in given:
+            raise InvalidObject("No catalogue is named: set KESTREL_DATABASE_URL, or KESTREL_DIR for a local cluster.")
+        return cls(**given)

@@ -1,0 +1,67 @@
+"""Durations and sizes as people write them."""
+
+import re
+from datetime import timedelta
+from decimal import Decimal
+
+from kestrel.model.errors import InvalidObject
+
+_QUANTITY = re.compile(r"\s*(\d{1,20}(?:\.\d{1,20})?)\s*([A-Za-z]*)\s*")
+_DAY = 86400
+_SECONDS = {
+    spelling: seconds
+    for spellings, seconds in [
+        ("ms", Decimal("0.001")),
+        ("s sec second seconds", Decimal(1)),
+        ("m min minute minutes", Decimal(60)),
+        ("h hour hours", Decimal(3600)),
+        ("d day days", Decimal(_DAY)),
+        ("w week weeks", Decimal(7 * _DAY)),
+        ("month months", Decimal(30 * _DAY)),
+        ("y year years", Decimal(365 * _DAY)),
+    ]
+    for spelling in spellings.split()
+}
+_BYTES = {"b": 1} | {
+    f"{prefix}{suffix}": base**power
+    for power, prefix in enumerate("kmgtpe", start=1)
+    for suffix, base in (("b", 1000), ("ib", 1024))
+}
+LONGEST = timedelta(days=365 * 1000)
+
+
+def parse_duration(text: str) -> timedelta:
+    match = _QUANTITY.fullmatch(text)
+    # A capital M could mean minutes or months, and the difference decides when data goes.
+    if not match or match[2].lower() not in _SECONDS or match[2] == "M":
+        raise InvalidObject(f"{text!r} is not a duration: give a number and a unit, such as 30s, 10min, 12h or 180d.")
+    seconds = Decimal(match[1]) * _SECONDS[match[2].lower()]
+    if seconds > LONGEST.total_seconds():
+        raise InvalidObject(f"{text!r} is longer than 1,000 years.")
+    return timedelta(seconds=float(seconds))
+
+
+def parse_size(text: str) -> int:
+    match = _QUANTITY.fullmatch(text)
+    if not match or match[2].lower() not in _BYTES:
+        raise InvalidObject(f"{text!r} is not a size: give a number and a unit, such as 500B, 20GiB or 50TB.")
+    size = int(Decimal(match[1]) * _BYTES[match[2].lower()])
+    if size >= 2**63:
+        raise InvalidObject(f"{text!r} is more than the largest size, 9 EB.")
+    return size
+
+
+def format_size(size: float) -> str:
+    for unit in ("B", "kB", "MB", "GB", "TB", "PB"):
+        if abs(size) < 999.5:
+            return f"{size:.3g} {unit}"
+        size /= 1000
+    return f"{size:.3g} EB"
+
+
+def format_duration(duration: timedelta) -> str:
+    seconds = duration.total_seconds()
+    for unit, length in (("d", _DAY), ("h", 3600), ("min", 60)):
+        if seconds >= length:
+            return f"{round(seconds / length, 1):g} {unit}"
+    return f"{round(seconds, 2):g} s"

@@ -1,0 +1,1 @@
+"""What every server process shares: its connections, loops and task handling."""

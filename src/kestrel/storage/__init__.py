@@ -1,0 +1,1 @@
+"""How Kestrel talks to stores: WebDAV, third-party copy, tape and tokens."""
