@@ -1,0 +1,117 @@
+"""A cluster's private certificate authority."""
+
+import ipaddress
+from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from kestrel.launcher.files import write_private
+
+LOOPBACK = ("localhost", "127.0.0.1")
+_AUTHORITY_LIFE = timedelta(days=3650)
+_CERTIFICATE_LIFE = timedelta(days=825)
+_CLOCK_SKEW = timedelta(days=7)
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """The files with which a process proves who it is and recognises its peers."""
+
+    folder: Path
+
+    @property
+    def ca_file(self) -> Path:
+        return self.folder / "ca.pem"
+
+    @property
+    def cert_file(self) -> Path:
+        return self.folder / "cert.pem"
+
+    @property
+    def key_file(self) -> Path:
+        return self.folder / "key.pem"
+
+
+class Authority:
+    """Kept in `folder`, and made there on first use."""
+
+    def __init__(self, folder: Path) -> None:
+        self._files = Identity(folder)
+        if not self._files.ca_file.exists():
+            self._create()
+        self._certificate = x509.load_pem_x509_certificate(self._files.ca_file.read_bytes())
+        key = serialization.load_pem_private_key(self._files.key_file.read_bytes(), None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        self._key = key
+
+    def issue(self, folder: Path, hosts: Iterable[str] = LOOPBACK, *, name: str = "kestrel") -> Identity:
+        """Writes a new key into `folder`, with a certificate that serves these hosts as a server or a client."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        certificate = (
+            _draft(name, key, _CERTIFICATE_LIFE, authority=False)
+            .issuer_name(self._certificate.subject)
+            .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False)
+            .add_extension(x509.SubjectAlternativeName([_host(host) for host in dict.fromkeys(hosts)]), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        identity = Identity(folder)
+        _save(key, identity.key_file, certificate, identity.cert_file)
+        write_private(identity.ca_file, self._files.ca_file.read_bytes())
+        return identity
+
+    def _create(self) -> None:
+        key = ec.generate_private_key(ec.SECP256R1())
+        name = f"Kestrel authority {x509.random_serial_number() % 16**8:08x}"
+        draft = _draft(name, key, _AUTHORITY_LIFE, authority=True).issuer_name(_name(name))
+        _save(key, self._files.key_file, draft.sign(key, hashes.SHA256()), self._files.ca_file)
+
+
+def _draft(name: str, key: ec.EllipticCurvePrivateKey, life: timedelta, *, authority: bool) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=authority,
+        crl_sign=authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_name(name))
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _CLOCK_SKEW)
+        .not_valid_after(now + life)
+        .add_extension(x509.BasicConstraints(ca=authority, path_length=None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _save(key: ec.EllipticCurvePrivateKey, key_file: Path, certificate: x509.Certificate, cert_file: Path) -> None:
+    pem = serialization.Encoding.PEM
+    write_private(key_file, key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
+    write_private(cert_file, certificate.public_bytes(pem))

@@ -1,0 +1,96 @@
+"""PostgreSQL's settings for a catalogue, and a single server that uses them."""
+
+import asyncio
+import shutil
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import asyncpg
+
+from kestrel.launcher import binaries, unprivileged
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.files import write_private
+
+USER = "kestrel"
+DATABASE = "postgres"
+_MB = 2**20
+
+
+def parameters(memory: int, connections: int) -> dict[str, str | int]:
+    """`memory` is what the server may use, in bytes. Half goes to its buffers."""
+    megabytes = memory // _MB
+    return {
+        "max_connections": connections,
+        "max_locks_per_transaction": 2048,  # Files are held by advisory locks, up to 2,000 in a transaction.
+        "unix_socket_directories": "",
+        "shared_buffers": f"{megabytes // 2}MB",
+        "effective_cache_size": f"{megabytes}MB",
+        "work_mem": f"{min(max(megabytes // 128, 16), 128)}MB",
+        "maintenance_work_mem": f"{min(max(megabytes // 16, 64), 2048)}MB",
+        "wal_buffers": f"{min(max(megabytes // 64, 4), 128)}MB",
+        "max_wal_size": f"{min(max(megabytes, 1024), 16384)}MB",
+        "checkpoint_timeout": "5min",
+        "wal_compression": "lz4",
+        "random_page_cost": "1.1",
+        "jit": "off",  # Our statements are short; compiling one takes longer than running it.
+        # Queue tables turn over completely in seconds, and their dead rows slow every claim.
+        "autovacuum_naptime": "1s",
+        "autovacuum_max_workers": 6,
+        "autovacuum_vacuum_cost_limit": 10_000,
+        "shared_preload_libraries": "pg_stat_statements",
+        "log_lock_waits": "on",
+        "log_checkpoints": "off",
+        "log_line_prefix": "%m [%p] %a ",
+        "timezone": "UTC",
+        "log_timezone": "UTC",
+    }
+
+
+@dataclass(frozen=True, slots=True)
+class Server:
+    """One server on a loopback port, with no standby."""
+
+    data: Path
+    port: int
+    password: str = field(repr=False)
+    memory: int = 512 * _MB
+    connections: int = 200
+
+    def url(self, database: str = DATABASE) -> str:
+        return f"postgresql://{USER}:{self.password}@127.0.0.1:{self.port}/{database}?sslmode=disable"
+
+    def prepare(self) -> list[str]:
+        """Makes the data folder if there is none, and returns the command that runs the server in the foreground."""
+        if not self.data.exists():
+            self._initialise()
+        settings = parameters(self.memory, self.connections) | {"listen_addresses": "127.0.0.1", "port": self.port}
+        lines = (f"{name} = '{value}'\n" for name, value in settings.items())
+        write_private(self.data / "postgresql.conf", "# Rewritten at each start: use ALTER SYSTEM.\n" + "".join(lines))
+        unprivileged.hand_over(self.data)
+        return unprivileged.command(binaries.program("postgres"), "-D", self.data)
+
+    def _initialise(self) -> None:
+        draft = self.data.with_name(f"{self.data.name}.new")  # So that an interrupted start leaves no half-made folder.
+        shutil.rmtree(draft, ignore_errors=True)
+        password_file = self.data.with_name("initial-password")
+        write_private(password_file, self.password, durable=False)
+        options = ["--encoding=UTF8", "--locale=C", "--auth=scram-sha-256", f"--username={USER}"]
+        argv = unprivileged.command(binaries.program("initdb"), *options, f"--pwfile={password_file}", draft)
+        result = subprocess.run(argv, capture_output=True, text=True)
+        password_file.unlink()
+        if result.returncode:
+            raise LaunchError(f"PostgreSQL could not create {self.data}:\n{result.stderr.strip()}")
+        draft.rename(self.data)
+
+
+async def wait_until_accepting(url: str) -> None:
+    """Waits without limit while the server is down or starting."""
+    while True:
+        try:
+            connection = await asyncpg.connect(url, timeout=2)
+        except (OSError, asyncpg.OperatorInterventionError, asyncpg.PostgresConnectionError):
+            await asyncio.sleep(0.05)
+        else:
+            await connection.close()
+            return
