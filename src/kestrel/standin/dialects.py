@@ -1,0 +1,86 @@
+"""The habits and traps of real storage systems, as switches."""
+
+import msgspec
+
+
+class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    copy_status: int = 201
+    marker_seconds: float = 1.0
+    indented_markers: bool = False  # With more keys, and at first no byte count.
+    no_parent_status: int | None = None  # What a COPY into a missing folder gets; None makes the folder.
+    exists_status: int = 412  # What a COPY onto a file gets.
+    asks_source_first: bool = False  # Silent until the source answers; its failure is a 500, not a `failure:` line.
+    leaves_partial: bool = False  # A failed write keeps what it had written, or an empty file.
+    outlives_hangup: bool = False  # A copy goes on after its client has left.
+    exact_header_case: bool = False
+    needs_source_digest: bool = False  # Unless told `RequireChecksumVerification: false`.
+    ignores_copy: bool = False  # Answers 200 OK and copies nothing.
+    redirects: bool = False  # Sends every request but a PUT on to a "data server".
+    refuses_first_copy: bool = False  # 403 to the first COPY of each name.
+    closes_after_404: bool = False  # Although it said keep-alive.
+    stale_digest: bool = False  # Overwriting keeps the old checksum.
+    short_digest: bool = False  # Drops leading zeros.
+    no_digest: bool = False
+    hangs_digest_every: int = 0  # Never answers each nth request for a checksum.
+    stray_digest: bool = False  # Puts another file's checksum on a GET.
+    refuses_chunked: bool = False
+    strict_mkcol: bool = False  # 405 if the folder exists, 409 if its parent does not.
+    delete_status: int = 204
+    reports_on_disk: bool = False  # Tape polls give `onDisk` in place of `state`.
+    archiveinfo_limit: int = 0  # Silently omits paths beyond this many.
+
+
+DIALECTS = {
+    "plain": Dialect(),
+    "xrootd-5.9": Dialect(
+        marker_seconds=5,
+        exists_status=409,
+        asks_source_first=True,
+        leaves_partial=True,
+        outlives_hangup=True,
+        closes_after_404=True,
+        stale_digest=True,
+        delete_status=200,
+    ),
+    "xrootd-5.5": Dialect(
+        marker_seconds=5,
+        no_parent_status=400,
+        leaves_partial=True,
+        outlives_hangup=True,
+        exact_header_case=True,
+        closes_after_404=True,
+        stale_digest=True,
+        stray_digest=True,
+        refuses_chunked=True,
+        delete_status=200,
+    ),
+    "dcache": Dialect(
+        copy_status=202,
+        marker_seconds=5,
+        indented_markers=True,
+        no_parent_status=400,
+        exists_status=500,
+        needs_source_digest=True,
+        redirects=True,
+        strict_mkcol=True,
+        archiveinfo_limit=100,
+    ),
+    "storm": Dialect(
+        copy_status=202,
+        marker_seconds=5,
+        no_parent_status=409,
+        leaves_partial=True,
+        outlives_hangup=True,
+        short_digest=True,
+        strict_mkcol=True,
+    ),
+    "eos": Dialect(
+        marker_seconds=5,
+        exists_status=409,
+        asks_source_first=True,
+        outlives_hangup=True,
+        redirects=True,
+        refuses_first_copy=True,
+        reports_on_disk=True,
+    ),
+}

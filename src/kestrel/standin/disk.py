@@ -1,0 +1,153 @@
+"""A store's files: plain files in a folder, with checksums cached the way real stores cache them."""
+
+import asyncio
+import errno
+import io
+import os
+import stat
+import struct
+import time
+import zlib
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import BinaryIO, NamedTuple
+
+from kestrel.standin import synthetic
+from kestrel.standin.log import Log
+from kestrel.standin.spec import StoreSpec
+from kestrel.standin.syncs import Syncs
+
+_ATTRIBUTE = "user.kestrel.adler32"
+_CACHED = struct.Struct("<qqI")  # The mtime and size when the checksum was taken, and the checksum.
+
+
+class Found(NamedTuple):
+    size: int
+    mtime_ns: int = 0
+    folder: bool = False
+    background: str | None = None  # The name from which a background file's bytes follow.
+
+
+class Disk:
+    def __init__(self, spec: StoreSpec) -> None:
+        os.makedirs(spec.root, exist_ok=True)
+        os.makedirs(spec.state, exist_ok=True)
+        self.spec = spec
+        self.log = Log(spec.state)
+        self._syncs = Syncs()
+        self._used = 0
+        self._counted_at = -1e9
+
+    def locate(self, path: str) -> str:
+        return f"{self.spec.root}/{path}"
+
+    def find(self, path: str) -> Found | None:
+        try:
+            status = os.stat(self.locate(path))
+        except (FileNotFoundError, NotADirectoryError):
+            name = synthetic.name_in(path) if self.spec.synthetic else None
+            if name is None or os.access(self._tombstone(path), os.F_OK):
+                return None
+            return Found(synthetic.facts(name)[0], background=name)
+        return Found(status.st_size, status.st_mtime_ns, stat.S_ISDIR(status.st_mode))
+
+    def open(self, path: str, found: Found) -> BinaryIO:
+        if found.background is not None:
+            return io.BytesIO(synthetic.content(found.background))
+        return open(self.locate(path), "rb", buffering=0)
+
+    def cached_adler32(self, path: str, found: Found) -> int | None:
+        """Damage that keeps the mtime goes unseen. A file that grew was merely still being written."""
+        if found.background is not None:
+            return synthetic.facts(found.background)[1]
+        try:
+            mtime_ns, size, adler32 = _CACHED.unpack(os.getxattr(self.locate(path), _ATTRIBUTE))
+        except OSError:
+            return None
+        return int(adler32) if mtime_ns == found.mtime_ns and found.size <= size else None
+
+    async def adler32(self, path: str, found: Found) -> int:
+        cached = self.cached_adler32(path, found)
+        return await asyncio.to_thread(self._sum, path, found) if cached is None else cached
+
+    def _sum(self, path: str, found: Found) -> int:
+        size, adler32 = 0, 1
+        with self.open(path, found) as file:
+            while block := file.read(min(1 << 20, found.size - size)):
+                size, adler32 = size + len(block), zlib.adler32(block, adler32)
+            cache_adler32(file.fileno(), found.mtime_ns, size, adler32)
+        return adler32
+
+    def create(self, path: str, overwrite: bool) -> int:
+        """Opens a file under its final name, as real stores do. Returns the descriptor."""
+        return _create(self.locate(path), os.O_TRUNC if overwrite else os.O_EXCL)
+
+    async def delete(self, path: str) -> bool:
+        found = self.find(path)
+        if not found:
+            self.log.record("delete", path, "missing")
+            return False
+        changed = self.locate(path)
+        if found.folder:
+            os.rmdir(changed)
+        else:
+            # Logged first, so that not even a kill can hide a deletion.
+            self.log.record("delete", path, "ok", found.size, self.cached_adler32(path, found))
+            if self.spec.synthetic and synthetic.name_in(path) is not None:
+                os.close(_create(self._tombstone(path), 0))
+                await self.durable(self._tombstone(path), self.spec.state)
+            if found.background is None:
+                os.unlink(changed)
+                self._used -= found.size
+        await self.durable(changed, self.spec.root)
+        return True
+
+    async def durable(self, file: str, top: str) -> None:
+        """Syncs the file, the folders from it up to `top`, and the log."""
+        if self.spec.sync:
+            paths = [self.log.file, file]
+            while len(file) > len(top):
+                file = os.path.dirname(file)
+                paths.append(file)
+            await self._syncs.durable(paths)
+
+    def claim(self, size: int) -> None:
+        """Counts bytes that are about to be written. The folder is recounted before a refusal, as others change it."""
+        capacity = self.spec.capacity
+        if capacity is None:
+            return
+        if self._counted_at < 0 or (self._used + size > capacity and time.monotonic() - self._counted_at > 0.1):
+            self._used = sum(found.size for _, found in self.walk())
+            self._counted_at = time.monotonic()
+        if self._used + size > capacity:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self._used += size
+
+    def release(self, size: int) -> None:
+        self._used -= size
+
+    def walk(self) -> Iterator[tuple[str, Found]]:
+        """Every real file. Background files cannot be listed."""
+        for folder, _, names in os.walk(self.spec.root):
+            inside = os.path.relpath(folder, self.spec.root)
+            for name in names:
+                path = name if inside == "." else f"{inside}/{name}"
+                if found := self.find(path):
+                    yield path, found
+
+    def _tombstone(self, path: str) -> str:
+        return f"{self.spec.state}/deleted/{path}"
+
+
+def cache_adler32(descriptor: int, mtime_ns: int, size: int, adler32: int) -> None:
+    with suppress(OSError):  # On a file system without attributes, each request sums the file.
+        os.setxattr(descriptor, _ATTRIBUTE, _CACHED.pack(mtime_ns, size, adler32))
+
+
+def _create(file: str, flags: int) -> int:
+    flags |= os.O_WRONLY | os.O_CREAT
+    try:
+        return os.open(file, flags, 0o644)
+    except FileNotFoundError:
+        os.makedirs(os.path.dirname(file), exist_ok=True)
+        return os.open(file, flags, 0o644)

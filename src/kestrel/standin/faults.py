@@ -1,0 +1,26 @@
+"""A store's fault switch.
+
+It is a symbolic link that every request reads: one system call, in force at once in all of the store's processes.
+"""
+
+import os
+import secrets
+from pathlib import Path
+
+MODES = ("down", "hang", "slow", "corrupt", "unmounted", "ok")
+
+
+def set_fault(state_folder: str | Path, mode: str) -> None:
+    if mode not in MODES:
+        raise ValueError(f"{mode!r} is not a fault: use one of {', '.join(MODES)}.")
+    os.makedirs(state_folder, exist_ok=True)
+    fresh = f"{state_folder}/fault.{secrets.token_hex(4)}"
+    os.symlink(mode, fresh)
+    os.replace(fresh, f"{state_folder}/fault")
+
+
+def get_fault(state_folder: str | Path) -> str:
+    try:
+        return os.readlink(f"{state_folder}/fault")
+    except FileNotFoundError:
+        return "ok"

@@ -1,0 +1,40 @@
+"""One direction of a store's network link: its throttle, and what the fault switch does to bytes in flight."""
+
+import asyncio
+import time
+
+from kestrel.standin.faults import get_fault
+from kestrel.standin.spec import StoreSpec
+
+SLOW_RATE = 50e3
+_BURST = 0.05  # Seconds of unused rate that may be made up, since sleeps overshoot.
+
+
+class Link:
+    def __init__(self, spec: StoreSpec) -> None:
+        self._state = spec.state
+        self._rate = spec.rate / spec.processes if spec.rate else None
+        self._free_at = 0.0
+        self._mode = "ok"
+
+    @property
+    def piece(self) -> int:
+        """Small on a slow link, so that each of many transfers shows progress."""
+        rate = SLOW_RATE if self._mode == "slow" else self._rate
+        return min(max(int(rate / 200), 1 << 10), 1 << 18) if rate else 1 << 18
+
+    async def carry(self, data: bytes, first: bool) -> bytes:
+        while (mode := get_fault(self._state)) == "hang":
+            await asyncio.sleep(0.2)
+        if mode != self._mode:
+            self._mode, self._free_at = mode, 0.0
+        if mode == "down":
+            raise ConnectionAbortedError("the store went down")
+        if rate := (min(SLOW_RATE, self._rate or SLOW_RATE) if mode == "slow" else self._rate):
+            now = time.monotonic()
+            self._free_at = max(self._free_at, now - _BURST) + len(data) / rate
+            if self._free_at > now:
+                await asyncio.sleep(self._free_at - now)
+        if mode == "corrupt" and first:
+            return bytes([(data[0] + 1) % 256]) + data[1:]  # Not a flip, which a second corrupt store would undo.
+        return data

@@ -1,0 +1,126 @@
+"""The destination's side of a third-party copy."""
+
+import asyncio
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+
+from aiohttp import web
+
+from kestrel.standin.disk import Disk
+from kestrel.standin.link import Link
+from kestrel.standin.writing import Write
+from kestrel.storage.http import Http, HttpError, Reply
+
+_SOURCE_TIMEOUT = 60
+_FIRST_MARKER = 0.25  # A copy that is over sooner gets its whole answer in one packet.
+
+
+class SourceFailed(Exception):
+    pass
+
+
+class Pull:
+    def __init__(self, disk: Disk, link: Link, http: Http, request: web.BaseRequest, path: str) -> None:
+        self._disk, self._link, self._http, self._request, self._path = disk, link, http, request, path
+        self._dialect = disk.spec.dialect
+        self._write: Write | None = None
+        self._refusal: web.Response | None = None
+        self._markers = 0
+
+    async def run(self, may_overwrite: bool) -> web.StreamResponse:
+        if refusal := self._check():
+            return refusal
+        copying = asyncio.create_task(self._copy(may_overwrite and self._header("Overwrite") != "F"))
+        response = web.StreamResponse(status=self._dialect.copy_status)
+        pause = min(_FIRST_MARKER, self._dialect.marker_seconds)
+        try:
+            while not (await asyncio.wait([copying], timeout=pause))[0]:
+                if self._write:
+                    await response.prepare(self._request)
+                    await response.write(self._marker())
+                    pause = self._dialect.marker_seconds
+                elif not self._request.transport:
+                    raise ConnectionResetError
+        except ConnectionError:
+            if not self._dialect.outlives_hangup:
+                copying.cancel()
+            await asyncio.wait([copying])
+            raise
+        verdict = copying.result().encode()
+        if not response.prepared:
+            return self._refusal or web.Response(status=response.status, body=self._marker() + verdict)
+        await response.write_eof(self._marker() + verdict)
+        return response
+
+    def _header(self, name: str) -> str | None:
+        if self._dialect.exact_header_case and name.encode() not in dict(self._request.raw_headers):
+            return None
+        return self._request.headers.get(name)
+
+    def _check(self) -> web.Response | None:
+        if self._dialect.ignores_copy:
+            return web.Response(text="OK")
+        if not (self._header("Source") or "").startswith("https://"):
+            return web.Response(status=400, text="COPY needs a Source header with an https URL")
+        if self._header("Credential") not in (None, "none"):
+            return web.Response(status=400, text="only Credential: none is supported")
+        if self._dialect.no_parent_status and not self._disk.find(self._path.rpartition("/")[0]):
+            return web.Response(status=self._dialect.no_parent_status, text="no such folder")
+        return None
+
+    async def _copy(self, overwrite: bool) -> str:
+        """Returns the last line of the answer."""
+        try:
+            if self._dialect.asks_source_first:
+                with await self._ask_source("HEAD"):
+                    pass
+            with Write(self._disk, "copy", self._path, overwrite) as self._write:
+                with await self._ask_source("GET") as reply:
+                    await self._write.receive(reply.chunk, self._link)
+                self._compare_digest(reply, self._write)
+                await self._write.finish()
+        except FileExistsError:
+            self._refusal = web.Response(status=self._dialect.exists_status, text="file exists")
+            return "failure: file exists"
+        except ConnectionAbortedError:
+            with suppress(AttributeError):
+                self._request.transport.abort()  # type: ignore[union-attr]
+            return "failure: the store went down"
+        except (HttpError, SourceFailed, OSError) as error:
+            cause = error.strerror if isinstance(error, OSError) else str(error)
+            if not self._write:
+                self._refusal = web.Response(status=500, text=cause)
+            return f"failure: {cause}"
+        return "success: Created"
+
+    async def _ask_source(self, method: str) -> Reply:
+        token = self._header("TransferHeaderAuthorization")
+        headers: Mapping[str, str] = {"Authorization": token} if token else {}
+        if self._dialect.needs_source_digest:
+            headers = {**headers, "Want-Digest": "adler32"}
+        try:
+            reply = await self._http.send(method, self._request.headers["Source"], headers, _SOURCE_TIMEOUT)
+        except HttpError as error:
+            raise SourceFailed(f"cannot read the source: {error}") from None
+        if reply.status != 200:
+            with reply:
+                raise SourceFailed(f"Remote side failed with status code {reply.status}")
+        return reply
+
+    def _compare_digest(self, reply: Reply, write: Write) -> None:
+        if not self._dialect.needs_source_digest:
+            return
+        digest = reply.header("digest").removeprefix("adler32=")
+        if not digest and self._header("RequireChecksumVerification") != "false":
+            raise SourceFailed("the source gave no checksum")
+        if digest and digest.zfill(8) != f"{write.adler32:08x}":
+            raise SourceFailed("checksum mismatch")
+
+    def _marker(self) -> bytes:
+        self._markers += 1
+        count = f"Stripe Bytes Transferred: {self._write.size if self._write else 0}"
+        lines = [f"Timestamp: {int(time.time())}", "Stripe Index: 0", count, "Total Stripe Count: 1"]
+        if self._dialect.indented_markers:
+            lines = [f"    {line}" for line in ["State: Running", *lines] if line != count or self._markers > 1]
+        return "\n".join(["Perf Marker", *lines, "End\n"]).encode()

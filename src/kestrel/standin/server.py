@@ -1,0 +1,48 @@
+"""A stand-in process: any number of stores, each on its own port."""
+
+import asyncio
+import resource
+import signal
+import ssl
+
+import uvloop
+from aiohttp import web
+
+from kestrel.standin.access import Access
+from kestrel.standin.front import Front
+from kestrel.standin.spec import StandinSpec
+from kestrel.storage.http import Http
+
+
+def serve(spec: StandinSpec) -> None:
+    """Runs until SIGTERM or SIGINT."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    uvloop.run(_serve(spec))
+
+
+async def _serve(spec: StandinSpec) -> None:
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    tls.load_cert_chain(spec.cert_file, spec.key_file)
+    http = Http(spec.ca_file)
+    access = Access(spec.issuer, http)
+    loop = asyncio.get_running_loop()
+    stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(number, stop.set)
+    listeners = [
+        await loop.create_server(
+            # A body is stored as it was sent, whatever its Content-Encoding.
+            web.Server(Front(store, spec.url(store), access, http).handle, access_log=None, auto_decompress=False),
+            spec.bind or spec.host,
+            store.port,
+            ssl=tls,
+            backlog=4096,
+            reuse_port=store.processes > 1,
+        )
+        for store in spec.stores
+    ]
+    await stop.wait()
+    for listener in listeners:
+        listener.close()
+    await http.close()

@@ -1,0 +1,59 @@
+"""One write to a store, by PUT or by COPY."""
+
+import os
+import zlib
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from kestrel.standin.disk import Disk, cache_adler32
+from kestrel.standin.link import Link
+
+
+class Write:
+    """Use it in a `with` block. If that ends before `finish`, the write is logged as failed and cleaned up."""
+
+    def __init__(self, disk: Disk, op: str, path: str, overwrite: bool) -> None:
+        self.size = 0
+        self.adler32 = 1
+        self._disk, self._op, self._path = disk, op, path
+        self._finished = False
+        old = disk.find(path) if overwrite and disk.spec.dialect.stale_digest else None
+        self._stale = disk.cached_adler32(path, old) if old else None
+        try:
+            self._file = open(disk.create(path, overwrite), "wb", buffering=0)  # noqa: SIM115
+        except FileExistsError:
+            disk.log.record(op, path, "exists")
+            raise
+
+    def __enter__(self) -> "Write":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._file:
+            if self._finished:
+                return
+            keep = self._disk.spec.dialect.leaves_partial
+            if not keep and os.fstat(self._file.fileno()).st_nlink:  # Once deleted, the name may be another's.
+                with suppress(FileNotFoundError):
+                    os.unlink(self._disk.locate(self._path))
+                    self._disk.release(self.size)
+            self._disk.log.record(self._op, self._path, "partial" if keep else "failed", self.size, self.adler32)
+
+    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link) -> None:
+        while chunk := await next_chunk():
+            for start in range(0, len(chunk), link.piece):
+                piece = await link.carry(chunk[start : start + link.piece], first=not self.size)
+                self._disk.claim(len(piece))
+                rest = piece
+                while rest:
+                    rest = rest[self._file.write(rest) :]
+                self.size += len(piece)
+                self.adler32 = zlib.adler32(piece, self.adler32)
+
+    async def finish(self) -> None:
+        descriptor = self._file.fileno()
+        status = os.fstat(descriptor)
+        self._disk.log.record(self._op, self._path, "ok" if status.st_nlink else "failed", self.size, self.adler32)
+        self._finished = True
+        cache_adler32(descriptor, status.st_mtime_ns, self.size, self.adler32 if self._stale is None else self._stale)
+        await self._disk.durable(self._disk.locate(self._path), self._disk.spec.root)

@@ -1,0 +1,166 @@
+"""What Kestrel does to a store, in the subset of WebDAV that is safe on every storage system."""
+
+import re
+import zlib
+from collections.abc import AsyncIterable, AsyncIterator, Callable
+from typing import NamedTuple
+from urllib.parse import unquote, urlsplit
+from xml.etree import ElementTree
+
+from kestrel.model.stores import Store
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.session import Answer, Session, refusal
+from kestrel.storage.third_party import Pull
+from kestrel.storage.tokens import Signer, url_of
+
+_ADLER32 = re.compile(r"\badler32=([0-9a-f]{1,8})\b", re.IGNORECASE)
+_NO_PARENT = (400, 404, 409)
+_SUMMING_RATE = 20e6  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
+
+
+class Facts(NamedTuple):
+    bytes: int
+    adler32: int
+
+
+class Entry(NamedTuple):
+    name: str
+    bytes: int | None  # None for a folder.
+
+
+class Driver:
+    """Paths are relative to the store's URL. Every failure is a StorageError.
+
+    A short request fails after `timeout` seconds, and a copy or download after `stall` seconds without progress.
+    """
+
+    def __init__(
+        self, signer: Callable[[], Signer], ca_file: str | None, *, timeout: float = 10, stall: float = 30
+    ) -> None:
+        self.session = Session(signer, ca_file, timeout)
+        self._stall = stall
+
+    async def close(self) -> None:
+        await self.session.http.close()
+
+    async def stat(self, store: Store, path: str, expected_bytes: int = 0) -> Facts | None:
+        """What the store says of a file, perhaps from its cache. A large `expected_bytes` gives it longer to answer."""
+        url = url_of(store, path)
+        headers = {"Authorization": self.session.store_wide(store, "read"), "Want-Digest": "adler32"}
+        answer = await self.session.call(store, "HEAD", url, headers, patience=expected_bytes / _SUMMING_RATE)
+        if answer.status == 404:
+            return None
+        if answer.status != 200:
+            raise refusal(store, "HEAD", url, answer)
+        size, digest = answer.header("content-length"), _ADLER32.search(answer.header("digest"))
+        if not digest or not size.isdecimal():
+            message = f"{store.name} gave no size and adler32 checksum for {path}; are checksums switched on there?"
+            raise StorageError(message, store=store.id, kind=Failure.OTHER)
+        return Facts(int(size), int(digest[1], 16))
+
+    async def read_facts(self, store: Store, path: str) -> Facts | None:
+        """What the bytes themselves say."""
+        size, adler32 = 0, 1
+        try:
+            async for chunk in self.get(store, path):
+                size, adler32 = size + len(chunk), zlib.adler32(chunk, adler32)
+        except StorageError as error:
+            if error.kind is Failure.MISSING:
+                return None
+            raise
+        return Facts(size, adler32)
+
+    async def copy(
+        self,
+        source: Store,
+        source_path: str,
+        destination: Store,
+        path: str,
+        progress: Callable[[int], None] | None = None,
+    ) -> None:
+        """Never overwrites. Success is only a hint, and a failed or cancelled copy may leave a partial file."""
+        pull = Pull(self.session, source, source_path, destination, path, progress, self._stall)
+        refused = await pull.attempt()
+        if refused and refused.status == 403:  # An XRootD redirector refuses the first COPY of a new name.
+            refused = await pull.attempt()
+        if refused and refused.status in _NO_PARENT:
+            await self.make_folder(destination, path.rpartition("/")[0])
+            refused = await pull.attempt()
+        if refused:
+            raise pull.refused(refused)
+
+    async def delete(self, store: Store, path: str, expires: float) -> None:
+        """The store refuses the request if it arrives after `expires`. A missing file counts as deleted."""
+        if not path or any(part in ("", ".", "..") for part in path.split("/")):
+            raise StorageError(
+                f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
+            )
+        url = url_of(store, path)
+        token = self.session.signer().token(store, "delete", [path], expires)
+        answer = await self.session.call(store, "DELETE", url, {"Authorization": f"Bearer {token}"})
+        if answer.status not in (200, 204, 404):
+            raise refusal(store, "DELETE", url, answer)
+
+    def get(self, store: Store, path: str) -> AsyncIterator[bytes]:
+        """The file's bytes as they arrive. A body that is cut short raises; it never just ends."""
+        return self.session.download(store, url_of(store, path), self._stall)
+
+    async def put(self, store: Store, path: str, size: int, chunks: Callable[[], AsyncIterable[bytes]]) -> None:
+        """Never overwrites. `chunks` is called again if the store redirects."""
+        await self.make_folder(store, path.rpartition("/")[0])
+        url = url_of(store, path)
+        headers = {"Authorization": self.session.store_wide(store, "create"), "Content-Length": str(size)}
+        answer = await self.session.call(store, "PUT", url, headers, chunks)
+        if answer.status not in (200, 201, 204):
+            raise refusal(store, "PUT", url, answer)
+
+    async def make_folder(self, store: Store, path: str) -> None:
+        """Makes the parents too. A folder that exists is fine."""
+        parts = [part for part in path.split("/") if part]
+        for depth in range(len(parts)):
+            url = url_of(store, "/".join(parts[: depth + 1]))
+            headers = {"Authorization": self.session.store_wide(store, "create")}
+            answer = await self.session.call(store, "MKCOL", url, headers)
+            if answer.status not in (200, 201, 405):
+                raise refusal(store, "MKCOL", url, answer)
+
+    async def has_folder(self, store: Store, path: str) -> bool:
+        entries = await self._describe(store, path, depth=0)
+        return any(size is None for size in (entries or {}).values())
+
+    async def list_folder(self, store: Store, path: str) -> list[Entry] | None:
+        """The folder's direct entries, by name, or None if it is missing."""
+        entries = await self._describe(store, path, depth=1)
+        if entries is None:
+            return None
+        own = _clean_path(url_of(store, path))
+        return sorted(Entry(href.rpartition("/")[2], size) for href, size in entries.items() if href != own)
+
+    async def _describe(self, store: Store, path: str, depth: int) -> dict[str, int | None] | None:
+        url = url_of(store, path)
+        headers = {"Authorization": self.session.store_wide(store, "read"), "Depth": str(depth)}
+        answer = await self.session.call(store, "PROPFIND", url, headers)
+        if answer.status == 404:
+            return None
+        if answer.status != 207:
+            raise refusal(store, "PROPFIND", url, answer)
+        try:
+            return _sizes_by_path(answer)
+        except (ElementTree.ParseError, ValueError) as error:
+            message = f"{store.name} sent an unreadable listing of {url}: {error}"
+            raise StorageError(message, store=store.id, kind=Failure.OTHER) from None
+
+
+def _sizes_by_path(answer: Answer) -> dict[str, int | None]:
+    return {
+        _clean_path(entry.findtext("{DAV:}href", "")): (
+            None
+            if entry.find(".//{DAV:}collection") is not None
+            else int(entry.findtext(".//{DAV:}getcontentlength", ""))
+        )
+        for entry in ElementTree.fromstring(answer.body).iter("{DAV:}response")
+    }
+
+
+def _clean_path(url: str) -> str:
+    return "/".join(filter(None, unquote(urlsplit(url).path).split("/")))

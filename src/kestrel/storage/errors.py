@@ -1,0 +1,43 @@
+"""How a store fails."""
+
+import re
+from enum import StrEnum
+
+# Stores repeat signed URLs and headers in their error texts.
+_SECRET = re.compile(r"eyJ[\w.-]+|(?<=\?)[^\s\"'<>]*=[^\s\"'<>]+")
+
+
+class Failure(StrEnum):
+    UNREACHABLE = "unreachable"
+    TIMEOUT = "timeout"
+    MISSING = "missing"
+    DENIED = "denied"
+    FULL = "full"
+    EXISTS = "exists"
+    OTHER = "other"
+
+
+class StorageError(Exception):
+    """`store` is the id of the store at fault, or None if a failed copy leaves the side unknown."""
+
+    def __init__(self, message: str, *, store: int | None, kind: Failure) -> None:
+        printable = " ".join(_SECRET.sub("[hidden]", message).replace("\0", "").split())
+        super().__init__(printable[:500])
+        self.store = store
+        self.kind = kind
+
+
+def failure_of(status: int) -> Failure:
+    return _BY_STATUS.get(status, Failure.OTHER)
+
+
+_BY_STATUS = {
+    401: Failure.DENIED,
+    403: Failure.DENIED,
+    404: Failure.MISSING,
+    412: Failure.EXISTS,
+    502: Failure.UNREACHABLE,
+    503: Failure.UNREACHABLE,
+    504: Failure.TIMEOUT,
+    507: Failure.FULL,
+}

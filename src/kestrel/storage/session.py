@@ -1,0 +1,93 @@
+"""Requests to stores: tokens, a bounded number at a time for each store, and errors that name the store."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Mapping
+from typing import NamedTuple
+
+from kestrel.model.stores import Store
+from kestrel.storage.errors import Failure, StorageError, failure_of
+from kestrel.storage.http import Body, Http, HttpError, Reply, Silent
+from kestrel.storage.tokens import Operation, Signer
+
+TOKEN_LIFE = 3600
+_TOKEN_REUSE = 300
+_CALLS_AT_ONCE = 64  # For each store. Copies and downloads are bounded by their callers, and take no slot.
+_LONGEST_ANSWER = 256 << 20
+
+
+class Answer(NamedTuple):
+    status: int
+    header: Callable[[str], str]
+    body: bytes
+
+
+class _Lane:
+    def __init__(self) -> None:
+        self.slots = asyncio.Semaphore(_CALLS_AT_ONCE)
+        self.answered_at = 0.0
+        self.silent_at = 0.0
+
+
+class Session:
+    def __init__(self, signer: Callable[[], Signer], ca_file: str | None, timeout: float) -> None:
+        self.signer = signer
+        self.http = Http(ca_file)
+        self.timeout = timeout
+        self._lanes: defaultdict[int, _Lane] = defaultdict(_Lane)
+        self._tokens: dict[tuple[str, Operation], tuple[str, str, float]] = {}
+
+    def store_wide(self, store: Store, operation: Operation) -> str:
+        """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""
+        signer, now = self.signer(), time.time()
+        value, key, minted = self._tokens.get((store.url, operation), ("", "", 0.0))
+        if key != signer.key.id or not 0 <= now - minted < _TOKEN_REUSE:
+            value = "Bearer " + signer.token(store, operation, [""], now + TOKEN_LIFE)
+            self._tokens[store.url, operation] = (value, signer.key.id, now)
+        return value
+
+    async def call(
+        self, store: Store, method: str, url: str, headers: Mapping[str, str], body: Body = None, patience: float = 0
+    ) -> Answer:
+        """One request and its whole answer. The wait for a slot is not held against the store."""
+        lane, queued = self._lanes[store.id], time.monotonic()
+        async with lane.slots:
+            if lane.silent_at > queued:  # Else a long queue at a hung store would time out one slotful at a time.
+                raise no_answer(store, method, url, Silent("it is answering no requests"))
+            started = time.monotonic()
+            try:
+                with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
+                    content = await reply.read(_LONGEST_ANSWER)
+            except HttpError as error:
+                if isinstance(error, Silent) and lane.answered_at < started:
+                    lane.silent_at = time.monotonic()
+                raise no_answer(store, method, url, error) from None
+            lane.answered_at = time.monotonic()
+            return Answer(reply.status, reply.header, content)
+
+    async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
+        try:
+            headers = {"Authorization": self.store_wide(store, "read")}
+            with await self.http.send("GET", url, headers, timeout) as reply:
+                if reply.status != 200:
+                    raise refusal(store, "GET", url, await answer_of(reply))
+                while chunk := await reply.chunk():
+                    yield chunk
+        except HttpError as error:
+            raise no_answer(store, "GET", url, error) from None
+
+
+async def answer_of(reply: Reply) -> Answer:
+    return Answer(reply.status, reply.header, await reply.read(4096))
+
+
+def no_answer(store: Store, method: str, url: str, error: HttpError) -> StorageError:
+    kind = Failure.TIMEOUT if isinstance(error, Silent) else Failure.UNREACHABLE
+    return StorageError(f"{store.name}: {error} ({method} {url})", store=store.id, kind=kind)
+
+
+def refusal(store: Store, method: str, url: str, answer: Answer) -> StorageError:
+    text = answer.body[:4096].decode(errors="replace")
+    message = f"{store.name} answered {answer.status} to {method} {url}: {text}".removesuffix(": ")
+    return StorageError(message, store=store.id, kind=failure_of(answer.status))

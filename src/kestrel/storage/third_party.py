@@ -1,0 +1,102 @@
+"""Third-party copy: the destination pulls from the source, and reports its progress."""
+
+import re
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from kestrel.model.stores import Store
+from kestrel.storage.errors import Failure, StorageError, failure_of
+from kestrel.storage.http import HttpError, Reply, Silent
+from kestrel.storage.session import TOKEN_LIFE, Answer, Session, answer_of, no_answer
+from kestrel.storage.tokens import url_of
+
+_MARKER = b"Stripe Bytes Transferred:"
+_LONGEST_LINE = 1 << 16
+_SOURCE_STATUS = re.compile(r"(?:status code|rejected GET:|Error fetching .*:) (\d{3})\b")
+_FULL = re.compile(r"no space left|quota exceeded|insufficient storage", re.IGNORECASE)
+_EXISTS = re.compile(r"file exists|already exists", re.IGNORECASE)
+
+
+@dataclass(slots=True)
+class Pull:
+    session: Session
+    source: Store
+    source_path: str
+    destination: Store
+    path: str
+    progress: Callable[[int], None] | None
+    stall: float
+
+    async def attempt(self) -> Answer | None:
+        """None once the destination reports success, or its answer if it would not start."""
+        # The destination sees the source's token, so that token opens only this file.
+        lent = self.session.signer().token(self.source, "read", [self.source_path], time.time() + TOKEN_LIFE)
+        url = url_of(self.destination, self.path)
+        headers = {  # Old XRootD needs exactly this letter case.
+            "Authorization": self.session.store_wide(self.destination, "create"),
+            "Source": url_of(self.source, self.source_path),
+            "TransferHeaderAuthorization": f"Bearer {lent}",
+            "Overwrite": "F",
+            "Credential": "none",
+            "RequireChecksumVerification": "false",
+        }
+        try:
+            with await self.session.http.send("COPY", url, headers, self.stall) as reply:
+                if reply.status >= 300:
+                    return await answer_of(reply)
+                await self._follow(reply)
+                return None
+        except Silent as error:  # XRootD says nothing until the source has answered it, so either may be hung.
+            raise self._error(str(error), None, Failure.TIMEOUT) from None
+        except HttpError as error:
+            raise no_answer(self.destination, "COPY", url, error) from None
+
+    def refused(self, answer: Answer) -> StorageError:
+        text = f"{answer.status} {answer.body.decode(errors='replace')}"
+        if answer.status == 500:
+            return self._failed(text)
+        kind = Failure.EXISTS if answer.status == 409 else failure_of(answer.status)
+        # Only a 404 for a file says that it is missing, and this one is not about the source's.
+        return self._error(text, self.destination, Failure.OTHER if kind is Failure.MISSING else kind)
+
+    async def _follow(self, reply: Reply) -> None:
+        done, advanced_at = 0, time.monotonic()
+        last = partial = b""
+        while chunk := await reply.chunk():
+            *lines, partial = (partial[-_LONGEST_LINE:] + chunk).split(b"\n")
+            for line in filter(None, map(bytes.strip, lines)):
+                if last.startswith(b"failure:"):  # The cause may run over several lines.
+                    last = (last + b" " + line)[:_LONGEST_LINE]
+                    continue
+                last = line
+                count = line.removeprefix(_MARKER).strip()
+                if line.startswith(_MARKER) and count.isdigit() and int(count) > done:
+                    done, advanced_at = int(count), time.monotonic()
+                    if self.progress:
+                        self.progress(done)
+            if time.monotonic() - advanced_at > self.stall and b"success:" not in chunk:
+                raise self._error(f"no progress for {self.stall:g} s, at {done} bytes", None, Failure.TIMEOUT)
+        if last.startswith(b"failure:"):
+            last += b" " + partial
+        elif partial.strip():  # XRootD sends no newline after its verdict.
+            last = partial.strip()
+        if last.startswith(b"failure:"):
+            raise self._failed(last.decode(errors="replace"))
+        if not last.lower().startswith(b"success:"):
+            text = f"it answered {reply.status} with no verdict; is third-party copy switched on there?"
+            raise self._error(text, self.destination, Failure.OTHER)
+
+    def _failed(self, text: str) -> StorageError:
+        """The cause is only in the text. A side is blamed only where the text leaves no doubt."""
+        if status := _SOURCE_STATUS.search(text):
+            return self._error(text, self.source, failure_of(int(status[1])))
+        if _FULL.search(text):
+            return self._error(text, self.destination, Failure.FULL)
+        if _EXISTS.search(text):
+            return self._error(text, self.destination, Failure.EXISTS)
+        return self._error(text, None, Failure.OTHER)
+
+    def _error(self, text: str, at_fault: Store | None, kind: Failure) -> StorageError:
+        message = f"Copy from {self.source.name} to {self.destination.name}: {text}"
+        return StorageError(message, store=at_fault.id if at_fault else None, kind=kind)

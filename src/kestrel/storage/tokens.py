@@ -1,0 +1,88 @@
+"""WLCG tokens: what Kestrel shows to a store, or lends to a client."""
+
+import secrets
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Literal
+from urllib.parse import quote
+
+import jwt
+import msgspec
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from jwt.algorithms import ECAlgorithm
+
+from kestrel.model.stores import Store
+
+Operation = Literal["read", "create", "delete", "stage"]
+
+# A writer probes its path with GET before it writes, so creating includes reading.
+_RIGHTS: dict[Operation, tuple[str, ...]] = {
+    "read": ("read",),
+    "create": ("create", "read"),
+    "delete": ("modify",),
+    "stage": ("stage",),
+}
+_CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accepts a new token.
+
+
+@dataclass(frozen=True, slots=True)
+class SigningKey:
+    id: str
+    private_pem: str = field(repr=False)
+
+
+def new_signing_key() -> SigningKey:
+    pem = ec.generate_private_key(ec.SECP256R1()).private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    return SigningKey(secrets.token_hex(8), pem.decode())
+
+
+def jwks(keys: Iterable[SigningKey]) -> dict[str, Any]:
+    """The public halves, as stores fetch them from the issuer."""
+    return {
+        "keys": [
+            ECAlgorithm.to_jwk(_load(key).public_key(), as_dict=True) | {"kid": key.id, "alg": "ES256", "use": "sig"}
+            for key in keys
+        ]
+    }
+
+
+def url_of(store: Store, path: str) -> str:
+    return store.url + quote(path)
+
+
+class Signer:
+    """A token's audience is the store's URL, and its paths are relative to that URL. The path "" is the whole store."""
+
+    def __init__(self, issuer: str, key: SigningKey) -> None:
+        self.issuer = issuer
+        self.key = key
+        self._private = jwt.PyJWK(ECAlgorithm.to_jwk(_load(key), as_dict=True), "ES256")
+
+    def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
+        issued = int(time.time()) - _CLOCK_SKEW
+        claims = {
+            "wlcg.ver": "1.0",
+            "iss": self.issuer,
+            "sub": "kestrel",
+            "aud": store.url,
+            "iat": issued,
+            "nbf": issued,
+            "exp": int(expires),
+            "jti": secrets.token_hex(8),
+            "scope": " ".join(f"storage.{right}:/{quote(path)}" for path in paths for right in _RIGHTS[operation]),
+        }
+        return jwt.api_jws.encode(msgspec.json.encode(claims), self._private, "ES256", {"kid": self.key.id})
+
+    def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
+        return f"{url_of(store, path)}?authz={self.token(store, operation, [path], expires)}"
+
+
+def _load(key: SigningKey) -> ec.EllipticCurvePrivateKey:
+    private = serialization.load_pem_private_key(key.private_pem.encode(), None)
+    if not isinstance(private, ec.EllipticCurvePrivateKey):
+        raise ValueError(f"Signing key {key.id} is not an elliptic-curve key.")
+    return private

@@ -1,0 +1,169 @@
+"""What the driver must do on every kind of store, judged from the bytes there."""
+
+import asyncio
+import os
+import secrets
+import time
+import zlib
+
+import pytest
+import requests
+
+from kestrel.standin.dialects import DIALECTS
+from kestrel.storage.driver import Entry, Facts
+from kestrel.storage.errors import Failure, StorageError
+from tests.support.standins import Standins
+
+DATA = os.urandom(3000)
+
+
+def facts(data):
+    return Facts(len(data), zlib.adler32(data))
+
+
+def soon():
+    return time.time() + 60
+
+
+@pytest.fixture(scope="module")
+def standins(tmp_path_factory, issuer):
+    stores = {name: {"dialect": dialect} for name, dialect in DIALECTS.items()}
+    with Standins(tmp_path_factory.mktemp("stores"), issuer, stores | {"other": {}}) as standins:
+        yield standins
+
+
+@pytest.fixture(scope="module", params=[*DIALECTS])
+def site(request, standins):
+    return standins[request.param]
+
+
+@pytest.fixture
+def other(standins):
+    return standins["other"]
+
+
+@pytest.fixture
+def path():
+    return f"demo/{secrets.token_hex(4)}/run7~a.root.1f-0123456789abcdef"
+
+
+@pytest.mark.parametrize("size", [0, 1, 3000, 5_000_000])
+async def test_a_file_is_copied_in_within_and_out(driver, site, other, path, size):
+    data = os.urandom(size)
+    other.plant(path, data)
+    await driver.copy(other.store, path, site.store, path)
+    await driver.copy(site.store, path, site.store, f"{path}2")
+    await driver.copy(site.store, f"{path}2", other.store, f"{path}3")
+    assert await driver.stat(site.store, path) == await driver.read_facts(site.store, path) == facts(data)
+    assert (site.root / path).read_bytes() == (other.root / f"{path}3").read_bytes() == data
+
+
+async def test_a_copy_never_overwrites(driver, site, other, path):
+    other.plant(path, DATA)
+    file = site.plant(path, b"precious")
+    with pytest.raises(StorageError) as raised:
+        await driver.copy(other.store, path, site.store, path)
+    assert (raised.value.kind, raised.value.store) == (Failure.EXISTS, site.store.id)
+    assert file.read_bytes() == b"precious"
+
+
+async def test_a_missing_source_is_blamed_and_its_leftover_can_be_deleted(driver, site, other, path):
+    with pytest.raises(StorageError) as raised:
+        await driver.copy(other.store, path, site.store, path)
+    assert (raised.value.kind, raised.value.store) == (Failure.MISSING, other.store.id)
+    await driver.delete(site.store, path, soon())
+    assert not (site.root / path).exists()
+
+
+async def test_missing_files_are_none_again_and_again(driver, site, path):
+    for _ in range(20):  # Some stores close the connection after each 404.
+        assert await driver.stat(site.store, path) is None
+        assert await driver.read_facts(site.store, path) is None
+        await driver.delete(site.store, path, soon())
+
+
+async def test_a_delete_lands_only_while_its_token_lives(driver, site, path):
+    file = site.plant(path, DATA)
+    with pytest.raises(StorageError) as raised:
+        await driver.delete(site.store, path, time.time() - 1)
+    assert raised.value.kind is Failure.DENIED
+    assert file.exists()
+    await driver.delete(site.store, path, soon())
+    assert not file.exists()
+
+
+async def test_only_reading_finds_rot(driver, site, path):
+    file = site.plant(path, DATA)
+    assert await driver.stat(site.store, path) == facts(DATA)
+    before, rotten = file.stat(), DATA[::-1]
+    file.write_bytes(rotten)
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert await driver.stat(site.store, path) == facts(DATA)
+    assert await driver.read_facts(site.store, path) == facts(rotten)
+    os.utime(file, (before.st_atime, before.st_mtime + 5))
+    assert await driver.stat(site.store, path) == facts(rotten)
+
+
+async def test_folders_are_made_found_and_listed(driver, site, path):
+    folder, _, name = path.rpartition("/")
+    assert not await driver.has_folder(site.store, folder)
+    assert await driver.list_folder(site.store, folder) is None
+    for _ in range(2):
+        await driver.make_folder(site.store, f"{folder}/a/b")
+    site.plant(path, DATA)
+    assert await driver.has_folder(site.store, f"{folder}/a/b")
+    assert not await driver.has_folder(site.store, path)
+    assert await driver.list_folder(site.store, folder) == [Entry("a", None), Entry(name, len(DATA))]
+
+
+async def test_put_streams_and_never_overwrites(driver, site, path):
+    async def chunks():
+        yield DATA[:1000]
+        yield DATA[1000:]
+
+    await driver.put(site.store, path, len(DATA), chunks)
+    assert b"".join([chunk async for chunk in driver.get(site.store, path)]) == DATA
+    file = site.plant(f"{path}2", b"precious")
+    with pytest.raises(StorageError):
+        await driver.put(site.store, f"{path}2", len(DATA), chunks)
+    assert file.read_bytes() == b"precious"
+
+
+@pytest.mark.parametrize("name", ["with space", "plus+and=sign", "caf\u00e9", "100%25"])
+async def test_an_imported_name_reaches_that_very_file(driver, site, other, path, name):
+    path = f"{path}/{name}"
+    file = site.plant(path, DATA)
+    assert await driver.stat(site.store, path) == facts(DATA)
+    await driver.copy(site.store, path, other.store, path)
+    assert (other.root / path).read_bytes() == DATA
+    await driver.delete(site.store, path, soon())
+    assert not file.exists()
+
+
+async def test_many_copies_and_checks_at_once(driver, site, other, path):
+    async def verified(number):
+        other.plant(f"{path}{number}", DATA[number:])
+        await driver.copy(other.store, f"{path}{number}", site.store, f"{path}{number}")
+        return await driver.stat(site.store, f"{path}{number}")
+
+    assert await asyncio.gather(*map(verified, range(40))) == [facts(DATA[number:]) for number in range(40)]
+
+
+def test_a_signed_url_opens_one_path_for_one_purpose(issuer, site, other, path):
+    def status(method, url, **more):
+        return requests.request(method, url, verify=issuer.identity.ca_file, timeout=10, **more).status_code
+
+    create = issuer.signer.signed_url(site.store, "create", path, soon())
+    read = issuer.signer.signed_url(site.store, "read", path, soon())
+    assert status("GET", read) == status("GET", create) == 404
+    assert status("PUT", read, data=DATA) == 403
+    assert status("PUT", create, data=DATA) in (200, 201)
+    assert status("PROPFIND", create, headers={"Depth": "1"}) == 207
+    assert status("GET", read) == 200
+    assert status("PUT", create, data=b"again") >= 400
+    assert status("DELETE", create) == 403
+    assert status("PUT", create.replace(path, f"{path}2", 1), data=DATA) == 403
+    assert status("GET", site.store.url + path) == 403
+    elsewhere = issuer.signer.token(other.store, "read", [path], soon())
+    assert status("GET", f"{site.store.url}{path}?authz={elsewhere}") == 403
+    assert (site.root / path).read_bytes() == DATA
