@@ -16,7 +16,9 @@ class NodeConfig:
 
     @classmethod
     def from_environment(cls, environ: Mapping[str, str]) -> "NodeConfig":
-        given = {name: environ[key] for name in cls.__dataclass_fields__ if (key := f"KESTREL_{name.upper()}") in environ}
+        given = {
+            name: environ[key] for name in cls.__dataclass_fields__ if (key := f"KESTREL_{name.upper()}") in environ
+        }
         if "database_url" not in given:
             raise InvalidObject("No catalogue is named: set KESTREL_DATABASE_URL, or KESTREL_DIR for a local cluster.")
         return cls(**given)

@@ -1,0 +1,102 @@
+"""A pool of connections to the primary. A connection in any doubt is dropped, never reused."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import asyncpg
+import msgspec
+
+from kestrel.catalogue.migrate import check_schema
+
+CONNECT_TIMEOUT = 5.0
+SESSION = {
+    # A frozen process must not keep what it holds.
+    "transaction_timeout": "20s",
+    "idle_in_transaction_session_timeout": "3s",
+    "tcp_user_timeout": "3s",
+    # Statements work on sets of keys. Pinning index plans keeps them so while a table grows from nothing.
+    "plan_cache_mode": "force_generic_plan",
+    "enable_seqscan": "off",
+    "enable_hashjoin": "off",
+    "enable_mergejoin": "off",
+    "enable_bitmapscan": "off",
+    "jit": "off",
+    "timezone": "UTC",
+}
+# What a lost, refusing or deposed server looks like.
+CONNECTION_ERRORS = (
+    OSError,
+    asyncpg.PostgresConnectionError,
+    asyncpg.OperatorInterventionError,
+    asyncpg.InsufficientResourcesError,
+    asyncpg.InvalidTransactionStateError,
+    asyncpg.TargetServerAttributeNotMatched,
+)
+
+
+class Pool:
+    def __init__(self, url: str, name: str, size: int) -> None:
+        self._url, self._name = url, name
+        self._idle: list[asyncpg.Connection] = []
+        self._slots = asyncio.Semaphore(size)
+
+    async def connect(self) -> asyncpg.Connection:
+        """A new connection, outside the pool's count."""
+        connection = await asyncpg.connect(
+            self._url,
+            timeout=CONNECT_TIMEOUT,
+            target_session_attrs="primary",
+            statement_cache_size=500,
+            max_cached_statement_lifetime=0,
+            server_settings=SESSION | {"application_name": self._name},
+        )
+        async with _dropped_on_doubt(connection, CONNECT_TIMEOUT):
+            await check_schema(connection)
+            await connection.set_type_codec(
+                "jsonb",
+                schema="pg_catalog",
+                encoder=lambda value: msgspec.json.encode(value).decode(),
+                decoder=msgspec.json.decode,
+            )
+        connection.add_log_listener(_drop_if_unreplicated)
+        return connection
+
+    @asynccontextmanager
+    async def borrow(self, deadline: float) -> AsyncIterator[asyncpg.Connection]:
+        """Lends a connection for at most `deadline` seconds. Its loss, in any form, raises ConnectionError."""
+        async with self._slots:
+            while self._idle and self._idle[-1].is_closed():
+                self._idle.pop()
+            try:
+                connection = self._idle.pop() if self._idle else await self.connect()
+            except CONNECTION_ERRORS as error:
+                raise ConnectionError(str(error) or "no answer") from error
+            async with _dropped_on_doubt(connection, deadline):
+                yield connection
+            self._idle.append(connection)
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().terminate()
+
+
+@asynccontextmanager
+async def _dropped_on_doubt(connection: asyncpg.Connection, deadline: float) -> AsyncIterator[None]:
+    # Dropping the socket is the only safe way to give up: a cancelled COMMIT becomes visible without being replicated.
+    timer = asyncio.get_running_loop().call_later(deadline, connection.terminate)
+    try:
+        yield
+    except BaseException as error:
+        lost = connection.is_closed() or isinstance(error, CONNECTION_ERRORS)
+        connection.terminate()
+        if lost and isinstance(error, Exception):
+            raise ConnectionError(str(error) or "no answer") from error
+        raise
+    finally:
+        timer.cancel()
+
+
+def _drop_if_unreplicated(connection: object, message: asyncpg.PostgresLogMessage) -> None:
+    if "synchronous replication" in str(message) and isinstance(connection, asyncpg.Connection):
+        connection.terminate()

@@ -1,0 +1,80 @@
+"""One unit of work on the catalogue, and the bookkeeping that commits with it."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from enum import IntEnum
+from typing import Any
+
+import asyncpg
+
+from kestrel.catalogue.statements import statements_beside
+from kestrel.model.counts import CounterKey
+from kestrel.model.events import Event
+from kestrel.model.grid import Grid
+
+SQL = statements_beside(__file__)
+
+
+class Retry(Exception):
+    """What the transaction read has changed under it. It is rolled back and run again."""
+
+
+class Gate(IntEnum):
+    """Classes of advisory lock on things other than files. 0 is the migrations', 1 the counter shards'."""
+
+    COLLECTION = 2
+    LINKS = 3
+    ACCOUNT = 4
+    SINGLETON = 5
+
+
+class Tx:
+    def __init__(self, connection: asyncpg.Connection, grid: Grid, actor: str) -> None:
+        self.connection = connection
+        self.grid = grid
+        self.actor = actor  # Recorded with events that name nobody else.
+        self.counts: dict[CounterKey, list[int]] = defaultdict(lambda: [0, 0])
+        self.events: list[Event] = []
+        self.stirred: set[int] = set()  # Rules whose state may have changed.
+        self.wakes: set[str] = set()  # Queues that have gained work.
+
+    async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        return await self.connection.fetch(statement, *arguments)
+
+    async def row(self, statement: str, *arguments: object) -> asyncpg.Record | None:
+        return await self.connection.fetchrow(statement, *arguments)
+
+    async def column(self, statement: str, *arguments: object) -> list[Any]:
+        return [row[0] for row in await self.rows(statement, *arguments)]
+
+    async def value(self, statement: str, *arguments: object) -> Any:
+        return await self.connection.fetchval(statement, *arguments)
+
+    async def execute(self, statement: str, *arguments: object) -> None:
+        await self.connection.fetch(statement, *arguments)
+
+    async def for_all(self, statement: str, rows: Iterable[tuple[object, ...]]) -> list[asyncpg.Record]:
+        """Runs the statement once, with each column of the rows as an array. Does nothing if there are no rows."""
+        columns = list(zip(*rows, strict=True))
+        return await self.rows(statement, *columns) if columns else []
+
+    async def lock(self, gate: Gate, ids: Iterable[int], *, shared: bool = False) -> None:
+        """Locks until the transaction ends. Ids that agree in their low 31 bits merely take turns."""
+        if keys := sorted({id_ & 0x7FFFFFFF for id_ in ids}):
+            await self.execute(SQL.lock_shared if shared else SQL.lock, gate, keys)
+
+    async def try_lock(self, gate: Gate, id_: int) -> bool:
+        return bool(await self.value(SQL.try_lock, gate, id_))
+
+    async def flush(self) -> None:
+        """Writes the bookkeeping gathered so far. Committing does this too."""
+        counts = [(*key, files, size) for key, (files, size) in self.counts.items() if files or size]
+        events = [(*event[:-1], event.actor or self.actor) for event in self.events]
+        await self.for_all(SQL.add_events, events)
+        if self.stirred:
+            await self.execute(SQL.stir, list(self.stirred))
+            self.wakes.add("stirred")
+        await self.for_all(SQL.add_counts, counts)
+        self.counts.clear()
+        self.events.clear()
+        self.stirred.clear()

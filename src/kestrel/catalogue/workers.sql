@@ -1,0 +1,11 @@
+-- name: beat
+INSERT INTO workers (id, role, host, pid)
+SELECT $1, $2, $3, $4 FROM set_config('synchronous_commit', 'off', true)
+ON CONFLICT (id) DO UPDATE SET seen_at = now();
+
+-- name: leave
+DELETE FROM workers WHERE id = $1;
+
+-- name: forget_silent
+DELETE FROM workers WHERE id IN (
+    SELECT id FROM workers WHERE seen_at < now() - make_interval(secs => $1) FOR UPDATE SKIP LOCKED);

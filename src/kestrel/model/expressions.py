@@ -1,0 +1,128 @@
+"""Store expressions, in Rucio's syntax: terms joined by | & and \\, evaluated strictly from left to right."""
+
+import operator
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+
+from kestrel.model.errors import InvalidRSEExpression
+from kestrel.model.settings import suggestion
+from kestrel.model.stores import Store
+
+MAX_LENGTH = 20_000
+MAX_NESTING = 32
+_TOKEN = re.compile(r"[A-Za-z0-9._-]+(?:[=<>][A-Za-z0-9._-]+)?|\S")
+_TERM = re.compile(r"([A-Za-z0-9._-]+)(?:([=<>])(.+))?")
+_NUMBER = re.compile(r"-?\d+(\.\d+)?")
+_OPERATORS = {"|": operator.or_, "&": operator.and_, "\\": operator.sub}
+_CASELESS_KEYS = ("type", "rse_type")
+
+StoreIds = frozenset[int]
+
+
+def attributes_of(store: Store) -> dict[str, str]:
+    """The attributes that expressions see: the store's own, and those that every store has."""
+    kind = "tape" if store.tape else "disk"
+    return {
+        **store.attributes,
+        store.name: "true",
+        "rse": store.name,
+        "site": store.site,
+        "type": kind,
+        "rse_type": kind,
+        "istape": str(store.tape).lower(),
+    }
+
+
+def _folded(key: str, value: str) -> str:
+    return value.lower() if key in _CASELESS_KEYS or value.lower() in ("true", "false") else value
+
+
+class StoreIndex:
+    """Answers expressions over one fixed set of stores."""
+
+    def __init__(self, stores: Iterable[Store]) -> None:
+        self.values: dict[str, dict[str, set[int]]] = defaultdict(lambda: defaultdict(set))
+        ids = set()
+        for store in stores:
+            ids.add(store.id)
+            for key, value in attributes_of(store).items():
+                self.values[key][_folded(key, value)].add(store.id)
+        self.everything = frozenset(ids)
+        self._known: dict[str, StoreIds] = {}
+
+    def checked(self, expression: str) -> StoreIds:
+        """For what a user has just typed: an unknown name or key, or an empty result, is refused."""
+        found = _Evaluation(self, expression, strict=True).result()
+        if not found:
+            raise InvalidRSEExpression(f"No store matches {expression!r}.{self._hint(expression)}")
+        return found
+
+    def matching(self, expression: str) -> StoreIds:
+        """For an expression that was accepted earlier, whose stores may since have changed or gone."""
+        if expression not in self._known:
+            if len(self._known) > 10_000:
+                self._known.clear()
+            self._known[expression] = _Evaluation(self, expression, strict=False).result()
+        return self._known[expression]
+
+    def _hint(self, expression: str) -> str:
+        for token in _TOKEN.findall(expression):
+            key, equals, value = token.partition("=")
+            if equals and key in self.values and _folded(key, value) not in self.values[key]:
+                return f" No store has {token}.{suggestion(value, self.values[key])}"
+        return ""
+
+
+class _Evaluation:
+    def __init__(self, index: StoreIndex, text: str, *, strict: bool) -> None:
+        if len(text) > MAX_LENGTH:
+            raise InvalidRSEExpression(f"An expression may have {MAX_LENGTH:,} characters; this has {len(text):,}.")
+        self._index, self._text, self._strict = index, text, strict
+        self._tokens: list[str] = _TOKEN.findall(text)[::-1]
+
+    def result(self) -> StoreIds:
+        found = self._sequence(0)
+        if self._tokens:
+            raise self._error(f"expected | & or \\ before {self._tokens[-1]!r}")
+        return found
+
+    def _sequence(self, depth: int) -> StoreIds:
+        found = self._term(depth)
+        while self._tokens and self._tokens[-1] in _OPERATORS:
+            found = _OPERATORS[self._tokens.pop()](found, self._term(depth))
+        return found
+
+    def _term(self, depth: int) -> StoreIds:
+        if not self._tokens:
+            raise self._error("it ends where a store or an attribute should follow")
+        token = self._tokens.pop()
+        if token == "*":
+            return self._index.everything
+        if token == "(":
+            if depth == MAX_NESTING:
+                raise self._error(f"brackets may nest {MAX_NESTING} deep")
+            found = self._sequence(depth + 1)
+            if not self._tokens or self._tokens.pop() != ")":
+                raise self._error("a bracket is not closed")
+            return found
+        if not (term := _TERM.fullmatch(token)):
+            raise self._error(f"expected a store or an attribute, not {token!r}")
+        return self._test(term[1], term[2] or "=", term[3] or "true")
+
+    def _test(self, key: str, relation: str, wanted: str) -> StoreIds:
+        if self._strict and key not in self._index.values:
+            hint = suggestion(key, self._index.values)
+            raise InvalidRSEExpression(f"No store has the name or attribute {key!r}.{hint}")
+        values = self._index.values.get(key, {})
+        if relation == "=":
+            return frozenset(values.get(_folded(key, wanted), ()))
+        if not _NUMBER.fullmatch(wanted):
+            raise self._error(f"{relation} compares numbers, and {wanted!r} is not one")
+        compare = operator.lt if relation == "<" else operator.gt
+        return frozenset().union(
+            *(ids for value, ids in values.items() if _NUMBER.fullmatch(value) and compare(float(value), float(wanted)))
+        )
+
+    def _error(self, reason: str) -> InvalidRSEExpression:
+        return InvalidRSEExpression(f"Cannot read the expression {self._text[:200]!r}: {reason}.")

@@ -1,0 +1,42 @@
+"""One version of the stores and settings, as every process caches it."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar, cast
+
+from kestrel.model.errors import RSENotFound
+from kestrel.model.expressions import StoreIndex
+from kestrel.model.settings import SETTINGS, Setting, suggestion
+from kestrel.model.stores import Store
+
+T = TypeVar("T")
+
+
+class KeyRecord(NamedTuple):
+    id: str
+    private_pem: str
+    signs_from: float  # Seconds since the epoch.
+
+
+class Grid:
+    def __init__(
+        self,
+        stores: Iterable[Store] = (),
+        settings: Mapping[str, str] | None = None,
+        keys: Sequence[KeyRecord] = (),
+        version: int = 0,
+    ) -> None:
+        self.version = version
+        self.keys = keys  # Oldest first.
+        self.stores = {store.id: store for store in stores}
+        self.index = StoreIndex(self.stores.values())
+        self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
+        self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
+        self._named = {store.name: store for store in self.stores.values()}
+
+    def __getitem__(self, setting: Setting[T]) -> T:
+        return cast(T, self._values[setting.key])
+
+    def store_named(self, name: str) -> Store:
+        if name not in self._named:
+            raise RSENotFound(f"There is no store {name!r}.{suggestion(name, self._named)}")
+        return self._named[name]

@@ -1,0 +1,74 @@
+"""The cluster's settings. They are kept in the catalogue, so that every process on every machine sees the same."""
+
+import difflib
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any, Generic, TypeVar
+
+from kestrel.model.errors import InvalidObject
+from kestrel.model.units import parse_duration, parse_size
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Setting(Generic[T]):
+    key: str
+    default: str
+    parse: Callable[[str], T]
+    meaning: str
+
+
+SETTINGS: dict[str, Setting[Any]] = {}
+
+
+def _define(key: str, default: str, parse: Callable[[str], T], meaning: str) -> Setting[T]:
+    SETTINGS[key] = setting = Setting(key, default, parse, meaning)
+    return setting
+
+
+def parse_flag(text: str) -> bool:
+    if text.lower() not in ("true", "false"):
+        raise InvalidObject(f"{text!r} is neither true nor false.")
+    return text.lower() == "true"
+
+
+def parse_period(text: str) -> timedelta | None:
+    return None if text.lower() == "never" else parse_duration(text)
+
+
+def suggestion(word: str, known: Iterable[str]) -> str:
+    """A sentence to follow an error about an unknown word, or nothing."""
+    spellings = {name.lower(): name for name in known}
+    close = difflib.get_close_matches(word.lower(), spellings, n=1)
+    return f" Did you mean {spellings[close[0]]}?" if close else ""
+
+
+def check_setting(key: str, text: str) -> None:
+    if key not in SETTINGS:
+        raise InvalidObject(f"There is no setting {key!r}.{suggestion(key, SETTINGS)}")
+    try:
+        SETTINGS[key].parse(text)
+    except InvalidObject as error:
+        raise InvalidObject(f"Setting {key}: {error.message}") from None
+
+
+TOKEN_ISSUER = _define("tokens.issuer", "", str, "The API's public URL, where stores fetch the keys of our tokens.")
+
+UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a client has to start writing an upload.")
+UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")
+
+DELETION_PAUSED = _define("deletion.paused", "false", parse_flag, "Stops all expiry, erasure and deletion.")
+DELETE_TOKEN_LIFE = _define(
+    "deletion.token_life", "60s", parse_duration, "How long a decided deletion may take to land."
+)
+WITNESS_FRESHNESS = _define(
+    "deletion.witness_freshness", "1d", parse_duration, "How lately a lone disk witness must have been written or read."
+)
+READ_DIRECTLY = _define(
+    "verify.read_directly", "1MiB", parse_size, "Files up to this size are read by Kestrel; larger ones by their store."
+)
+
+AUDIT_GRACE = _define("audit.grace", "3d", parse_duration, "How old a dump must be, and how far apart two must be.")
+AUDIT_EVERY = _define("audit.every", "7d", parse_period, "How often dumps are collected from the stores, or never.")

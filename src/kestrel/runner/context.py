@@ -1,0 +1,61 @@
+"""What a server process has to work with."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+
+from kestrel.catalogue.database import Database
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.node import NodeConfig
+from kestrel.model.settings import TOKEN_ISSUER
+from kestrel.runner.wakeups import Wakeups, wait_for
+from kestrel.storage.driver import Driver
+from kestrel.storage.tokens import Signer, SigningKey
+
+log = logging.getLogger(__name__)
+
+
+class Context:
+    def __init__(self, role: str, config: NodeConfig) -> None:
+        self.role = role
+        self.config = config
+        self.worker = secrets.randbits(63)
+        self.db = Database(config.database_url, role)
+        self.wakeups = Wakeups(self.db)
+        self.driver = Driver(self.signer, config.ca_file)
+        self._signer: tuple[tuple[str, str], Signer] | None = None
+
+    def signer(self) -> Signer:
+        grid = self.db.grid
+        key = next((key for key in reversed(grid.keys) if key.signs_from <= time.time()), grid.keys[0])
+        identity = (grid[TOKEN_ISSUER], key.id)
+        if self._signer is None or self._signer[0] != identity:
+            self._signer = identity, Signer(grid[TOKEN_ISSUER], SigningKey(key.id, key.private_pem))
+        return self._signer[1]
+
+    async def repeat(
+        self, step: Callable[[], Awaitable[object]], *, every: float, woken_by: str | None = None, pace: float = 0.0
+    ) -> None:
+        """The one daemon loop. It runs `step` again at once while that returns something true, and survives errors.
+
+        Otherwise it rests for `pace` seconds, and then until the queue wakes it or `every` seconds have passed.
+        """
+        wake = self.wakeups.listen(woken_by) if woken_by else asyncio.Event()
+        while True:
+            wake.clear()
+            try:
+                if await step():
+                    continue
+            except ServiceUnavailable as error:
+                log.warning("%s", error.message)
+            except Exception:
+                log.exception("a step failed and will be tried again")
+                await asyncio.sleep(1)
+            await asyncio.sleep(pace)
+            await wait_for(wake, every - pace)
+
+    async def close(self) -> None:
+        await self.driver.close()
+        self.db.close()

@@ -1,0 +1,72 @@
+"""Runs one part of Kestrel as a process, until it is told to stop."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import resource
+import signal
+import socket
+from collections.abc import Callable, Coroutine
+
+import uvloop
+
+from kestrel.catalogue import workers
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.node import NodeConfig
+from kestrel.runner.context import Context
+from kestrel.runner.logs import start_logging
+
+log = logging.getLogger(__name__)
+
+Main = Callable[[Context], Coroutine[None, None, None]]
+
+
+def run(role: str, main: Main, config: NodeConfig) -> None:
+    start_logging(role)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # A batch makes tens of thousands of short-lived objects, which the default threshold would scan again and again.
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 20)
+    with contextlib.suppress(asyncio.CancelledError):
+        uvloop.run(_serve(role, main, config))
+
+
+async def _serve(role: str, main: Main, config: NodeConfig) -> None:
+    this = asyncio.current_task()
+    assert this
+    for signum in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signum, this.cancel)
+    context = Context(role, config)
+    try:
+        await _await_catalogue(context)
+        log.info("started")
+        await together(context.wakeups.run(), context.repeat(lambda: _beat(context), every=workers.BEAT), main(context))
+    finally:
+        with contextlib.suppress(ServiceUnavailable, TimeoutError):
+            async with asyncio.timeout(1):
+                await context.db.peek(lambda tx: workers.leave(tx, context.worker))
+        await context.close()
+
+
+async def together(*loops: Coroutine[None, None, None]) -> None:
+    """Runs the loops side by side. If one fails, all end."""
+    async with asyncio.TaskGroup() as group:
+        for loop in loops:
+            group.create_task(loop)
+
+
+async def _await_catalogue(context: Context) -> None:
+    while True:
+        try:
+            return await _beat(context)
+        except ServiceUnavailable as error:
+            log.warning("%s", error.message)
+            await asyncio.sleep(0.5)
+
+
+async def _beat(context: Context) -> None:
+    await context.db.peek(lambda tx: workers.beat(tx, context.worker, context.role, socket.gethostname(), os.getpid()))
+    await context.db.refresh_grid()

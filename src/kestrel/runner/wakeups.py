@@ -1,0 +1,73 @@
+"""Tells other processes that a queue has work. A lost wake-up costs only the time to the next poll.
+
+NOTIFY serialises the commits that send it, so it is sent afterwards, on its own, at a bounded rate.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections import defaultdict
+
+import asyncpg
+
+from kestrel.catalogue.connections import CONNECTION_ERRORS
+from kestrel.catalogue.database import Database
+
+log = logging.getLogger(__name__)
+
+PACE = 0.02
+QUIET = 2.0  # An idle connection is tried this often, so that a failover is noticed.
+NOTIFY = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, '') FROM unnest($1::text[]) queue"
+
+
+class Wakeups:
+    def __init__(self, db: Database) -> None:
+        self._db = db
+        self._listeners: dict[str, list[asyncio.Event]] = defaultdict(list)
+        self._outgoing: set[str] = set()
+        self._changed = asyncio.Event()
+        db.on_wake = self.send
+
+    def listen(self, queue: str) -> asyncio.Event:
+        self._listeners[queue].append(event := asyncio.Event())
+        self._changed.set()
+        return event
+
+    def send(self, queues: set[str]) -> None:
+        self._outgoing |= queues
+        self._changed.set()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                connection = await self._db.pool.connect()
+                try:
+                    await self._relay(connection)
+                finally:
+                    connection.terminate()
+            except (*CONNECTION_ERRORS, asyncpg.InterfaceError, asyncpg.InternalClientError) as error:
+                log.debug("wake-ups interrupted: %s", error)
+                await asyncio.sleep(0.5)
+
+    async def _relay(self, connection: asyncpg.Connection) -> None:
+        heard: set[str] = set()
+        while True:
+            self._changed.clear()
+            queues, self._outgoing = self._outgoing, set()
+            async with asyncio.timeout(QUIET):
+                for queue in self._listeners.keys() - heard:
+                    await connection.add_listener(queue, self._hear)
+                    heard.add(queue)
+                await connection.fetch(NOTIFY, list(queues))
+            await asyncio.sleep(PACE)
+            await wait_for(self._changed, QUIET)
+
+    def _hear(self, connection: object, pid: int, queue: str, payload: object) -> None:
+        for event in self._listeners[queue]:
+            event.set()
+
+
+async def wait_for(event: asyncio.Event, seconds: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            await event.wait()
