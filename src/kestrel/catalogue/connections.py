@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 
 import asyncpg
 import msgspec
+from asyncpg.connect_utils import SessionAttribute
 
 from kestrel.catalogue.migrate import check_schema
 
@@ -46,7 +47,7 @@ class Pool:
         connection = await asyncpg.connect(
             self._url,
             timeout=CONNECT_TIMEOUT,
-            target_session_attrs="primary",
+            target_session_attrs=SessionAttribute.primary,
             statement_cache_size=500,
             max_cached_statement_lifetime=0,
             server_settings=SESSION | {"application_name": self._name},

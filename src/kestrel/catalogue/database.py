@@ -165,7 +165,7 @@ async def load_grid(connection: asyncpg.Connection) -> Grid:
     )
     return Grid(
         [Store(**dict(row.items())) for row in stores],
-        {key: value for key, value in settings},
+        {row["key"]: row["value"] for row in settings},
         [KeyRecord(*row) for row in keys],
         version,
     )

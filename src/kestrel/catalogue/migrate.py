@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import asyncpg
+from asyncpg.connect_utils import SessionAttribute
 
 from kestrel.model.errors import KestrelError
 
@@ -17,7 +18,7 @@ class UnknownSchema(KestrelError):
 
 async def migrate(url: str) -> list[str]:
     """Brings the schema up to date, and returns the names of the migrations that were applied."""
-    connection = await asyncpg.connect(url, target_session_attrs="primary")
+    connection = await asyncpg.connect(url, target_session_attrs=SessionAttribute.primary)
     try:
         await _check_server(connection)
         async with connection.transaction():

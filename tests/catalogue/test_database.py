@@ -1,0 +1,77 @@
+import asyncio
+
+import asyncpg
+import pytest
+
+from kestrel.catalogue import settings
+from kestrel.catalogue.database import Database
+from kestrel.catalogue.migrate import UnknownSchema, migrate
+from kestrel.model.counts import Counter
+from kestrel.model.errors import InvalidObject
+from kestrel.model.settings import DELETION_PAUSED
+
+
+@pytest.fixture
+async def two(database_url):
+    await migrate(database_url)
+    first, second = Database(database_url), Database(database_url)
+    yield first, second
+    first.close()
+    second.close()
+
+
+async def paused(tx):
+    return tx.grid[DELETION_PAUSED]
+
+
+@pytest.mark.parametrize("way", ["read", "run"])
+async def test_another_process_sees_a_setting_as_soon_as_it_is_acknowledged(two, way):
+    first, second = two
+    assert not await getattr(second, way)(paused)
+    await first.run(lambda tx: settings.change(tx, {"deletion.paused": "true"}))
+    assert await getattr(second, way)(paused)
+
+
+async def test_a_refusal_changes_nothing(two):
+    async def work(tx):
+        await settings.change(tx, {"deletion.paused": "true"})
+        await settings.change(tx, {"audit.grase": "5s"})
+
+    with pytest.raises(InvalidObject, match=r"Did you mean audit\.grace"):
+        await two[0].run(work)
+    assert not await two[1].read(paused)
+
+
+async def test_writers_of_one_counter_do_not_wait_for_each_other(two):
+    all_written = asyncio.Barrier(5)
+
+    async def count(tx):
+        tx.counts[Counter.CONTENT, 1, 0][:] = 1, 10
+        await tx.flush()
+        await all_written.wait()
+
+    await asyncio.gather(*(two[0].run(count) for _ in range(5)))
+    assert tuple(await two[1].read(lambda tx: tx.row("SELECT files, bytes FROM totals"))) == (5, 50)
+
+
+async def test_work_survives_the_loss_of_its_connection(two):
+    backends = []
+
+    async def work(tx):
+        backends.append(await tx.value("SELECT pg_backend_pid()"))
+        if len(backends) == 1:
+            await two[1].peek(lambda other: other.execute("SELECT pg_terminate_backend($1, 5000)", backends[0]))
+        await settings.change(tx, {"deletion.paused": "true"})
+
+    await two[0].run(work, long=True)
+    assert len(set(backends)) == 2
+    assert await two[1].read(paused)
+
+
+async def test_a_later_schema_is_refused(two, database_url):
+    assert await migrate(database_url) == []
+    connection = await asyncpg.connect(database_url)
+    await connection.execute("INSERT INTO migrations VALUES ('9999_future')")
+    await connection.close()
+    with pytest.raises(UnknownSchema, match="9999_future"):
+        await two[0].read(paused)
