@@ -12,7 +12,9 @@ import requests
 from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.selftest import check_store
 from tests.support.standins import Standins
+from tests.support.xrootd import running_xrootd
 
 DATA = os.urandom(3000)
 
@@ -32,9 +34,13 @@ def standins(tmp_path_factory, issuer):
         yield standins
 
 
-@pytest.fixture(scope="module", params=[*DIALECTS])
-def site(request, standins):
-    return standins[request.param]
+@pytest.fixture(scope="module", params=[*DIALECTS, pytest.param("real-xrootd", marks=pytest.mark.slow)])
+def site(request, standins, issuer, tmp_path_factory):
+    if request.param in DIALECTS:
+        yield standins[request.param]
+    else:
+        with running_xrootd(tmp_path_factory.mktemp("xrootd"), issuer.url, issuer.identity) as site:
+            yield site
 
 
 @pytest.fixture
@@ -147,6 +153,13 @@ async def test_many_copies_and_checks_at_once(driver, site, other, path):
         return await driver.stat(site.store, f"{path}{number}")
 
     assert await asyncio.gather(*map(verified, range(40))) == [facts(DATA[number:]) for number in range(40)]
+
+
+async def test_the_self_test_passes_and_leaves_no_file(driver, site, other):
+    checks = await check_store(driver, site.store, other.store)
+    assert len(checks) == 10
+    assert [check for check in checks if check.problem] == []
+    assert [*site.root.glob(".kestrel-test/*"), *other.root.glob(".kestrel-test/*")] == []
 
 
 def test_a_signed_url_opens_one_path_for_one_purpose(issuer, site, other, path):

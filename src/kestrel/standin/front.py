@@ -8,9 +8,13 @@ from aiohttp import web
 from kestrel.standin.access import Access, Denied, Grant, IssuerUnreachable
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import get_fault
+from kestrel.standin.library import Library
+from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX, StoreSpec
+from kestrel.standin.tape_api import API, TapeApi
 from kestrel.standin.webdav import WebDav
 from kestrel.storage.http import Http
+from kestrel.storage.tape import DISCOVERY
 
 SLOW_DELAY = 1.0
 _CHANGES = ("PUT", "COPY", "DELETE")
@@ -29,7 +33,9 @@ class Front:
         self._url = url
         self._access = access
         self._disk = Disk(spec)
-        self._webdav = WebDav(self._disk, http)
+        library = Library(spec.tape, self._disk) if spec.tape else None
+        self._tape = TapeApi(library, self._disk, url) if library else None
+        self._webdav = WebDav(self._disk, library, http)
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         try:
@@ -65,6 +71,10 @@ class Front:
             await asyncio.sleep(delay)
 
     async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
+        if request.path == DISCOVERY:
+            return self._tape.discovery() if self._tape else web.Response(status=404, text="this store has no tape")
+        if self._tape and request.path.startswith(API):
+            return await self._tape.handle(request, await self._grant(request))
         path = inside_root(request.path)
         method = self._webdav.methods.get(request.method)
         if not method:
@@ -80,10 +90,3 @@ class Front:
         if "?" in request.raw_path:
             token = request.query.get("authz", token)
         return await self._access.check(token.removeprefix("Bearer "), self._url)
-
-
-def inside_root(url_path: str) -> str:
-    parts = [part for part in url_path.split("/") if part]
-    if parts[:1] != [PREFIX.strip("/")] or ".." in parts or "." in parts or "\0" in url_path:
-        raise Denied(f"paths lie under {PREFIX}")
-    return "/".join(parts[1:])

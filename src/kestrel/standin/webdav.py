@@ -9,6 +9,7 @@ from aiohttp import web
 from kestrel.standin import listings
 from kestrel.standin.access import Denied, Grant
 from kestrel.standin.disk import Disk, Found
+from kestrel.standin.library import Library
 from kestrel.standin.link import Link
 from kestrel.standin.pull import Pull
 from kestrel.standin.writing import Write
@@ -18,7 +19,8 @@ _ANY_RIGHT = ("read", "create", "modify", "stage")
 
 
 class WebDav:
-    def __init__(self, disk: Disk, http: Http) -> None:
+    def __init__(self, disk: Disk, library: Library | None, http: Http) -> None:
+        self._library = library
         self._disk = disk
         self._http = http
         self._dialect = disk.spec.dialect
@@ -46,6 +48,8 @@ class WebDav:
         found = self._find(path)
         if found.folder:
             return web.Response(text="This is a folder. PROPFIND lists it.\n")
+        if self._library and not self._library.locality(path, found).readable:
+            return web.Response(status=409, text="the file is only on tape, and must be staged first")
         headers = await self._headers(request, path, found)
         if self._dialect.stray_digest:
             headers.setdefault("Digest", "adler32=0badc0de")

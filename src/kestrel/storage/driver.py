@@ -83,6 +83,8 @@ class Driver:
         refused = await pull.attempt()
         if refused and refused.status == 403:  # An XRootD redirector refuses the first COPY of a new name.
             refused = await pull.attempt()
+            if refused and refused.status == 403 and await self.exists(destination, path):
+                refused = refused._replace(status=412)  # XRootD reports "exists" as the token's lack of the right.
         if refused and refused.status in _NO_PARENT:
             await self.make_folder(destination, path.rpartition("/")[0])
             refused = await pull.attempt()
@@ -123,6 +125,9 @@ class Driver:
             answer = await self.session.call(store, "MKCOL", url, headers)
             if answer.status not in (200, 201, 405):
                 raise refusal(store, "MKCOL", url, answer)
+
+    async def exists(self, store: Store, path: str) -> bool:
+        return await self._describe(store, path, depth=0) is not None
 
     async def has_folder(self, store: Store, path: str) -> bool:
         entries = await self._describe(store, path, depth=0)

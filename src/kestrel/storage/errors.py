@@ -21,10 +21,14 @@ class StorageError(Exception):
     """`store` is the id of the store at fault, or None if a failed copy leaves the side unknown."""
 
     def __init__(self, message: str, *, store: int | None, kind: Failure) -> None:
-        printable = " ".join(_SECRET.sub("[hidden]", message).replace("\0", "").split())
-        super().__init__(printable[:500])
+        super().__init__(without_secrets(message))
         self.store = store
         self.kind = kind
+
+
+def without_secrets(text: str) -> str:
+    """A store's words as one short line that is safe to log and to keep."""
+    return " ".join(_SECRET.sub("[hidden]", text).replace("\0", "").split())[:500]
 
 
 def failure_of(status: int) -> Failure:

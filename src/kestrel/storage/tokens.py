@@ -1,5 +1,6 @@
 """WLCG tokens: what Kestrel shows to a store, or lends to a client."""
 
+import re
 import secrets
 import time
 from collections.abc import Iterable, Sequence
@@ -24,6 +25,7 @@ _RIGHTS: dict[Operation, tuple[str, ...]] = {
     "delete": ("modify",),
     "stage": ("stage",),
 }
+_NEEDS_ESCAPING = re.compile(r"[^\w.~+=@/-]")
 _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accepts a new token.
 
 
@@ -73,12 +75,18 @@ class Signer:
             "nbf": issued,
             "exp": int(expires),
             "jti": secrets.token_hex(8),
-            "scope": " ".join(f"storage.{right}:/{quote(path)}" for path in paths for right in _RIGHTS[operation]),
+            "scope": " ".join(f"storage.{right}:/{_scope(path)}" for path in paths for right in _RIGHTS[operation]),
         }
         return jwt.api_jws.encode(msgspec.json.encode(claims), self._private, "ES256", {"kid": self.key.id})
 
     def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
         return f"{url_of(store, path)}?authz={self.token(store, operation, [path], expires)}"
+
+
+def _scope(path: str) -> str:
+    """XRootD does not decode escapes in a scope, so an imported name with a space, say, is opened by its folder."""
+    odd = _NEEDS_ESCAPING.search(path)
+    return path[: odd.start()].rpartition("/")[0] if odd else path
 
 
 def _load(key: SigningKey) -> ec.EllipticCurvePrivateKey:

@@ -1,0 +1,136 @@
+"""The WLCG tape API of a stand-in. Answers list files in reverse, as no order is promised."""
+
+import time
+import uuid
+from datetime import timedelta
+from typing import NamedTuple
+
+import msgspec
+from aiohttp import web
+
+from kestrel.standin.access import Grant
+from kestrel.standin.disk import Disk
+from kestrel.standin.library import Library, Recall
+from kestrel.standin.paths import inside_root
+from kestrel.standin.spec import PREFIX
+
+API = "/tape/v1"
+_REMEMBERED = 100_000  # Requests that nobody ends are forgotten, oldest first.
+
+
+class _Wanted(msgspec.Struct, rename="camel"):
+    path: str
+    disk_lifetime: timedelta = timedelta(hours=1)
+
+
+class _Stage(msgspec.Struct):
+    files: list[_Wanted]
+
+
+class _Paths(msgspec.Struct):
+    paths: list[str]
+
+
+class _Request(NamedTuple):
+    created_at: int
+    recalls: dict[str, Recall]
+
+
+class TapeApi:
+    def __init__(self, library: Library, disk: Disk, store_url: str) -> None:
+        self._library = library
+        self._disk = disk
+        self._uri = store_url.removesuffix(PREFIX) + API
+        self._requests: dict[str, _Request] = {}
+
+    def discovery(self) -> web.Response:
+        return _json({"sitename": self._disk.spec.name, "endpoints": [{"uri": self._uri, "version": "v1"}]})
+
+    async def handle(self, request: web.BaseRequest, grant: Grant) -> web.Response:
+        body = await request.content.read()
+        try:
+            match request.method, *request.path.removeprefix(API).strip("/").split("/"):
+                case "POST", "archiveinfo":
+                    return self._archiveinfo(_paths(body, grant))
+                case "POST", "stage":
+                    return self._stage(msgspec.json.decode(body, type=_Stage), grant)
+                case "GET", "stage", request_id:
+                    return self._progress(request_id, grant)
+                case "DELETE", "stage", request_id:
+                    _require(list(self._find(request_id).recalls), grant)
+                    self._forget(request_id)
+                    return web.Response()
+                case ("POST", "stage", request_id, "cancel") | ("POST", "release", request_id):
+                    return self._release(self._find(request_id).recalls, _paths(body, grant))
+        except msgspec.DecodeError as error:
+            return _problem(str(error))
+        raise FileNotFoundError
+
+    def _archiveinfo(self, paths: list[str]) -> web.Response:
+        return _json(
+            [
+                {"path": PREFIX + path, "locality": self._library.locality(path, found)}
+                if (found := self._disk.find(path))
+                else {"path": PREFIX + path, "error": "no such file"}
+                for path in reversed(paths[: self._disk.spec.dialect.archiveinfo_limit or None])
+            ]
+        )
+
+    def _stage(self, stage: _Stage, grant: Grant) -> web.Response:
+        holds = {inside_root(file.path): file.disk_lifetime.total_seconds() for file in stage.files}
+        _require(list(holds), grant)
+        if len(self._requests) >= _REMEMBERED:
+            self._forget(next(iter(self._requests)))
+        request_id = str(uuid.uuid4())
+        recalls = {path: self._library.recall(path, seconds) for path, seconds in holds.items()}
+        self._requests[request_id] = _Request(int(time.time()), recalls)
+        response = _json({"requestId": request_id}, 201)
+        response.headers["Location"] = f"{self._uri}/stage/{request_id}"
+        return response
+
+    def _progress(self, request_id: str, grant: Grant) -> web.Response:
+        created_at, recalls = self._find(request_id)
+        _require(list(recalls), grant)
+        on_disk = self._disk.spec.dialect.reports_on_disk
+        files = [
+            {"path": PREFIX + recall.path}
+            | ({"onDisk": recall.expiry is not None} if on_disk else {"state": recall.state})
+            | ({"error": recall.error} if recall.error else {})
+            for recall in reversed(recalls.values())
+        ]
+        return _json({"id": request_id, "createdAt": created_at, "startedAt": created_at, "files": files})
+
+    def _release(self, recalls: dict[str, Recall], paths: list[str]) -> web.Response:
+        if strangers := set(paths) - recalls.keys():
+            return _problem(f"{min(strangers)} is not part of this request")
+        for path in paths:
+            self._library.release(recalls[path])
+        return web.Response()
+
+    def _forget(self, request_id: str) -> None:
+        for recall in self._requests.pop(request_id).recalls.values():
+            self._library.release(recall)
+
+    def _find(self, request_id: str) -> _Request:
+        if request_id not in self._requests:
+            raise FileNotFoundError
+        return self._requests[request_id]
+
+
+def _paths(body: bytes, grant: Grant) -> list[str]:
+    paths = [inside_root(path) for path in msgspec.json.decode(body, type=_Paths).paths]
+    _require(paths, grant)
+    return paths
+
+
+def _require(paths: list[str], grant: Grant) -> None:
+    for path in paths:
+        grant.require(path, "stage")
+
+
+def _json(value: object, status: int = 200) -> web.Response:
+    return web.Response(status=status, body=msgspec.json.encode(value), content_type="application/json")
+
+
+def _problem(detail: str) -> web.Response:
+    return _json({"status": 400, "title": "Bad request", "detail": detail}, 400)

@@ -1,0 +1,145 @@
+"""Tries each operation on a store, and says what is wrong."""
+
+import os
+import secrets
+import time
+import zlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import NamedTuple
+
+from kestrel.model.stores import Store
+from kestrel.storage.driver import Driver, Facts
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.tape import Locality, Tape
+from kestrel.storage.tokens import url_of
+
+FOLDER = ".kestrel-test"  # No scope starts with a dot.
+_ADVICE = {
+    Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
+    Failure.TIMEOUT: "Check that the store is running and not overloaded.",
+    Failure.DENIED: "The store must trust Kestrel's issuer, with its own URL as audience and base path.",
+    Failure.MISSING: "Check that the URL's path exists at the store and is mounted.",
+    Failure.FULL: "Make room at the store.",
+}
+
+
+class Check(NamedTuple):
+    name: str
+    problem: str | None  # None if it passed.
+
+
+class _Wrong(Exception):
+    pass
+
+
+async def check_store(driver: Driver, store: Store, peer: Store | None = None) -> list[Check]:
+    """Writes a few small files under FOLDER and deletes them. With a peer, copies to and from it as well."""
+    trial = _Trial(driver, store, peer or store)
+    checks = [await _run("write", trial.write)]
+    if not checks[0].problem:
+        steps = {"checksum": trial.checksum, "read": trial.read, "folders": trial.folders}
+        steps |= {"signed URL": trial.signed_url, "copy": trial.copy, "no overwriting": trial.no_overwriting}
+        steps |= {"tape API": trial.tape} if store.tape else {}
+        steps |= {"tokens required": trial.tokens_required, "tokens expire": trial.tokens_expire}
+        checks += [await _run(name, step) for name, step in steps.items()]
+    return [*checks, await _run("delete", trial.delete)]
+
+
+async def _run(name: str, step: Callable[[], Awaitable[None]]) -> Check:
+    try:
+        await step()
+    except StorageError as error:
+        return Check(name, f"{error} {_ADVICE.get(error.kind, '')}".strip())
+    except _Wrong as error:
+        return Check(name, str(error))
+    return Check(name, None)
+
+
+class _Trial:
+    def __init__(self, driver: Driver, store: Store, peer: Store) -> None:
+        self._driver, self._store, self._peer = driver, store, peer
+        self._data = os.urandom(4096)
+        self._facts = Facts(len(self._data), zlib.adler32(self._data))
+        self._written: list[tuple[Store, str]] = []
+        self._path = self._new_path(store)
+
+    async def write(self) -> None:
+        await self._put(self._path, self._data)
+
+    async def checksum(self) -> None:
+        self._expect_intact(await self._driver.stat(self._store, self._path))
+
+    async def read(self) -> None:
+        self._expect_intact(await self._driver.read_facts(self._store, self._path))
+
+    async def folders(self) -> None:
+        if not await self._driver.has_folder(self._store, FOLDER):
+            raise _Wrong(f"The store does not show the folder {FOLDER}, so Kestrel could not tell if it is mounted.")
+
+    async def signed_url(self) -> None:
+        url = self._driver.session.signer().signed_url(self._store, "read", self._path, time.time() + 600)
+        if (status := await self._status("GET", url)) != 200:
+            raise _Wrong(f"The store answered {status} to a token in `?authz=`, so users cannot upload or download.")
+
+    async def copy(self) -> None:
+        there, back = self._new_path(self._peer), self._new_path(self._store)
+        await self._driver.copy(self._store, self._path, self._peer, there)
+        await self._driver.copy(self._peer, there, self._store, back)
+        self._expect_intact(await self._driver.stat(self._store, back))
+
+    async def no_overwriting(self) -> None:
+        path = self._new_path(self._store)
+        await self._put(path, b"first")
+        try:
+            await self._put(path, b"second")
+        except StorageError as error:
+            if error.kind in (Failure.UNREACHABLE, Failure.TIMEOUT):
+                raise
+        else:
+            raise _Wrong("A storage.create token overwrote a file, so an uploader could damage a verified replica.")
+
+    async def tape(self) -> None:
+        localities = await Tape(self._driver).localities(self._store, [self._path])
+        if localities[self._path] in (Locality.UNAVAILABLE, Locality.LOST):
+            raise _Wrong(f"The tape API calls a new file {localities[self._path]}: does it use the paths of the URL?")
+
+    async def tokens_required(self) -> None:
+        path = self._new_path(self._store)
+        await self._put(path, self._data)
+        await self._status("DELETE", url_of(self._store, path))
+        await self._expect_kept(path, "Anyone can delete files at this store without a token.")
+
+    async def tokens_expire(self) -> None:
+        path = self._new_path(self._store)
+        await self._put(path, self._data)
+        expired = self._driver.session.signer().signed_url(self._store, "delete", path, time.time() - 60)
+        await self._status("DELETE", expired)
+        await self._expect_kept(path, "A token that expired a minute ago deleted a file: check the store's clock.")
+
+    async def delete(self) -> None:
+        for store, path in self._written:
+            await self._driver.delete(store, path, time.time() + 600)
+            if await self._driver.exists(store, path):
+                raise _Wrong(f"{store.name} still shows {path} after deleting it.")
+
+    def _new_path(self, store: Store) -> str:
+        self._written.append((store, f"{FOLDER}/{secrets.token_hex(8)}"))
+        return self._written[-1][1]
+
+    async def _put(self, path: str, data: bytes) -> None:
+        async def chunks() -> AsyncIterator[bytes]:
+            yield data
+
+        await self._driver.put(self._store, path, len(data), chunks)
+
+    async def _status(self, method: str, url: str) -> int:
+        return (await self._driver.session.call(self._store, method, url, {})).status
+
+    async def _expect_kept(self, path: str, problem: str) -> None:
+        if not await self._driver.exists(self._store, path):
+            raise _Wrong(problem)
+
+    def _expect_intact(self, found: Facts | None) -> None:
+        if found != self._facts:
+            seen = f"{found.bytes} bytes with adler32 {found.adler32:08x}" if found else "no such file"
+            raise _Wrong(f"Wrote {self._facts.bytes} bytes with adler32 {self._facts.adler32:08x}, and found {seen}.")

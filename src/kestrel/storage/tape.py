@@ -1,0 +1,176 @@
+"""The WLCG tape API: whether files have reached tape, and bringing them back to disk."""
+
+from collections.abc import Sequence
+from enum import StrEnum
+from typing import NamedTuple, TypeVar
+from urllib.parse import quote, unquote, urljoin, urlsplit
+
+import msgspec
+
+from kestrel.model.stores import Store
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError, without_secrets
+from kestrel.storage.session import Answer, refusal
+
+DISCOVERY = "/.well-known/wlcg-tape-rest-api"
+_PATHS_AT_ONCE = 1000
+_T = TypeVar("_T")
+
+
+class Locality(StrEnum):
+    DISK = "DISK"
+    TAPE = "TAPE"
+    DISK_AND_TAPE = "DISK_AND_TAPE"
+    NONE = "NONE"  # An empty file, which no site puts on tape.
+    LOST = "LOST"
+    UNAVAILABLE = "UNAVAILABLE"  # For now. Also stands for any error, since `Driver.stat` is what tells a missing file.
+
+    @property
+    def on_tape(self) -> bool:
+        return self in (Locality.TAPE, Locality.DISK_AND_TAPE)
+
+    @property
+    def readable(self) -> bool:
+        return self in (Locality.DISK, Locality.DISK_AND_TAPE, Locality.NONE)
+
+
+class Recall(NamedTuple):
+    """A file that is neither on disk nor failed is still waiting."""
+
+    on_disk: bool
+    error: str | None = None
+
+
+class _Endpoint(msgspec.Struct):
+    uri: str
+    version: str
+
+
+class _Discovery(msgspec.Struct):
+    endpoints: list[_Endpoint]
+
+
+class _File(msgspec.Struct, rename="camel"):
+    path: str
+    locality: Locality = Locality.UNAVAILABLE
+    state: str | None = None
+    on_disk: bool = False
+    error: str | None = None
+
+
+class _Accepted(msgspec.Struct, rename="camel"):
+    request_id: str
+
+
+class _Progress(msgspec.Struct):
+    files: list[_File]
+
+
+class Tape:
+    """Paths are relative to the store's URL, as for the driver."""
+
+    def __init__(self, driver: Driver) -> None:
+        self._session = driver.session
+        self._endpoints: dict[str, str] = {}
+
+    async def localities(self, store: Store, paths: Sequence[str]) -> dict[str, Locality]:
+        """Has an entry for each path. Sites silently omit paths from long requests, so those are asked again."""
+        localities = dict.fromkeys(paths, Locality.UNAVAILABLE)
+        unique = list(localities)
+        for start in range(0, len(unique), _PATHS_AT_ONCE):
+            unanswered = unique[start : start + _PATHS_AT_ONCE]
+            while unanswered:
+                answer = await self._call(store, "POST", "archiveinfo", {"paths": _absolute(store, unanswered)})
+                files = _by_path(store, _decode(store, answer, list[_File]))
+                answered = files.keys() & unanswered
+                localities.update({path: files[path].locality for path in answered})
+                unanswered = [path for path in unanswered if path not in answered] if answered else []
+        return localities
+
+    async def stage(self, store: Store, paths: Sequence[str], hold_seconds: int = 86400) -> str:
+        """Returns the request's id. The site may drop the disk copies sooner than it was asked to."""
+        files = [{"path": path, "diskLifetime": f"PT{hold_seconds}S"} for path in _absolute(store, paths)]
+        return _decode(store, await self._call(store, "POST", "stage", {"files": files}), _Accepted).request_id
+
+    async def poll(self, store: Store, request: str) -> dict[str, Recall] | None:
+        """None if the store has forgotten the request, which must then be made again."""
+        answer = await self._call(store, "GET", f"stage/{quote(request)}", may_be_forgotten=True)
+        if answer.status == 404:
+            return None
+        return {path: _recall(file) for path, file in _by_path(store, _decode(store, answer, _Progress).files).items()}
+
+    async def cancel(self, store: Store, request: str, paths: Sequence[str]) -> None:
+        """Every path must belong to the request."""
+        body = {"paths": _absolute(store, paths)}
+        await self._call(store, "POST", f"stage/{quote(request)}/cancel", body, may_be_forgotten=True)
+
+    async def release(self, store: Store, request: str, paths: Sequence[str]) -> None:
+        """Lets the store drop these files from its buffer."""
+        body = {"paths": _absolute(store, paths)}
+        await self._call(store, "POST", f"release/{quote(request)}", body, may_be_forgotten=True)
+
+    async def forget(self, store: Store, request: str) -> None:
+        """Ends the request, and cancels what is left of it."""
+        await self._call(store, "DELETE", f"stage/{quote(request)}", may_be_forgotten=True)
+
+    async def _call(
+        self, store: Store, method: str, route: str, body: object = None, *, may_be_forgotten: bool = False
+    ) -> Answer:
+        url = f"{await self._endpoint(store)}/{route}"
+        headers = {"Authorization": self._session.store_wide(store, "stage"), "Content-Type": "application/json"}
+        answer = await self._session.call(store, method, url, headers, msgspec.json.encode(body) if body else None)
+        if answer.status >= 300 and not (answer.status == 404 and may_be_forgotten):
+            self._endpoints.pop(store.url, None)  # It may have moved.
+            raise _failure(store, str(refusal(store, method, url, answer)), answer)
+        return answer
+
+    async def _endpoint(self, store: Store) -> str:
+        if store.url not in self._endpoints:
+            url = urljoin(store.url, DISCOVERY)
+            answer = await self._session.call(store, "GET", url, {})
+            offered = _decode(store, answer, _Discovery).endpoints if answer.status == 200 else []
+            uris = [one.uri for one in offered if one.version == "v1" and one.uri.startswith("https://")]
+            if not uris:
+                raise _failure(store, f"{store.name} offers no tape API v1 over https at {url}.", answer)
+            self._endpoints[store.url] = uris[0].rstrip("/")
+        return self._endpoints[store.url]
+
+
+def _failure(store: Store, message: str, answer: Answer) -> StorageError:
+    # A 404 from this API is never about a file, so it must not read as MISSING.
+    kind = Failure.DENIED if answer.status in (401, 403) else Failure.OTHER
+    return StorageError(message, store=store.id, kind=kind)
+
+
+def _decode(store: Store, answer: Answer, shape: type[_T]) -> _T:
+    try:
+        return msgspec.json.decode(answer.body, type=shape)
+    except msgspec.DecodeError as error:
+        raise _failure(store, f"The tape API of {store.name} sent an unreadable answer: {error}", answer) from None
+
+
+def _recall(file: _File) -> Recall:
+    if file.on_disk or file.state == "COMPLETED":
+        return Recall(True)
+    if file.error or file.state in ("FAILED", "CANCELLED"):
+        return Recall(False, without_secrets(file.error or f"the recall is {file.state}"))
+    return Recall(False)
+
+
+def _root(store: Store) -> str:
+    return unquote(urlsplit(store.url).path)
+
+
+def _absolute(store: Store, paths: Sequence[str]) -> list[str]:
+    root = _root(store)
+    return [root + path for path in paths]
+
+
+def _by_path(store: Store, files: list[_File]) -> dict[str, _File]:
+    """Answers come in any order, with doubled slashes collapsed."""
+    depth = len(_parts(_root(store)))
+    return {"/".join(_parts(file.path)[depth:]): file for file in files}
+
+
+def _parts(path: str) -> list[str]:
+    return [part for part in path.split("/") if part]
