@@ -1,1 +1,5 @@
-"""The commands that reach a cluster through the API, one module per noun."""
+"""The `kestrel` command: a module for each noun under `commands`, reaching the server through the client."""
+
+from kestrel.cli.root import cli, connect
+
+__all__ = ["cli", "connect"]

@@ -1,0 +1,54 @@
+import os
+import sys
+from pathlib import Path
+
+import click
+import msgspec
+
+from kestrel.cli import cli, output
+from kestrel.client import Client, Profile
+from kestrel.client.profile import login_file, write_privately
+
+
+@cli.command()
+@click.argument("urls", metavar="URL...", nargs=-1, required=True)
+@click.option("--username", "-u", help="Asked for if not given.")
+@click.option("--account", help="A group account to act as.")
+@click.option("--password-stdin", is_flag=True, help="Read the password from standard input.")
+@click.option("--token-file", type=click.Path(dir_okay=False, path_type=Path), help="Use this OpenID Connect token.")
+@click.option("--ca-file", type=click.Path(dir_okay=False, resolve_path=True), help="A private certificate authority.")
+@click.option("--keep-password", is_flag=True, help="Save the password too, so that the login never expires.")
+def login(
+    urls: tuple[str, ...],
+    username: str | None,
+    account: str | None,
+    password_stdin: bool,
+    token_file: Path | None,
+    ca_file: str | None,
+    keep_password: bool,
+) -> None:
+    """Log in, and save the token in a file that only you can read.
+
+    Give several URLs of one cluster to fail over between them.
+    """
+    if token_file:
+        profile = Profile(
+            urls, account=account, token=token_file.read_text(encoding="utf-8-sig").strip(), ca_file=ca_file
+        )
+    else:
+        username = username or click.prompt("User name", err=True)
+        password = (
+            sys.stdin.readline().rstrip("\r\n")
+            if password_stdin
+            else click.prompt("Password", hide_input=True, err=True)
+        )
+        profile = Profile(urls, username, password, account, ca_file=ca_file)
+    with Client(profile) as client:
+        account = client.get("/accounts/whoami")["account"]
+        saved = msgspec.structs.replace(
+            profile, token=client.token(), password=profile.password if keep_password else None
+        )
+    write_privately(login_file(), msgspec.json.encode(saved))
+    output.show({"account": account, "urls": urls}, f"Logged in to {client.url} as {account}.")
+    if os.environ.get("KESTREL_DIR"):
+        output.warn("KESTREL_DIR is set and takes precedence. Unset it to use this login.")

@@ -1,0 +1,148 @@
+"""Results go to standard output, as text or JSON. Errors and progress go to standard error."""
+
+import re
+import sys
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from datetime import UTC, datetime
+from itertools import islice
+from typing import TypeVar
+
+import click
+import msgspec
+
+from kestrel.model.units import format_duration, format_size
+
+T = TypeVar("T")
+
+_JSON = "kestrel.json"
+_CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\ud800-\udfff]")
+_FIGURE = re.compile(r"-|-?[\d,.]+( ?[A-Za-z%/]+)?")
+_COLOURS = {
+    word: colour
+    for colour, words in [
+        ("green", "OK AVAILABLE ok"),
+        ("yellow", "REPLICATING COPYING draining downtime"),
+        ("red", "STUCK BAD LOST sick"),
+    ]
+    for word in words.split()
+}
+_ROWS_MEASURED = 1000  # A longer table is printed as it arrives, in columns that may widen.
+
+
+def choose_json(ctx: click.Context, _option: click.Parameter, chosen: bool) -> None:
+    ctx.meta[_JSON] = chosen
+
+
+def wants_json() -> bool:
+    return bool(click.get_current_context().meta.get(_JSON))
+
+
+def show(result: T, text: str | Callable[[T], object]) -> None:
+    """Prints the result as JSON if that was asked for. Otherwise prints the text, or lets the function print."""
+    if wants_json():
+        click.echo(msgspec.json.format(msgspec.json.encode(result, enc_hook=str)))
+    elif isinstance(text, str):
+        say(text)
+    else:
+        text(result)
+
+
+def listing(
+    items: Iterable[T], headings: Sequence[str], row: Callable[[T], Sequence[object]], *, empty: str = "None."
+) -> None:
+    """Prints the items as they arrive, as a JSON array or as a table."""
+    if not wants_json():
+        table(headings, map(row, items), empty=empty)
+        return
+    opening = "["
+    for item in items:
+        sys.stdout.write(f"{opening}\n  {msgspec.json.encode(item, enc_hook=str).decode()}")
+        opening = ","
+    click.echo("[]" if opening == "[" else "\n]")
+
+
+def table(headings: Sequence[str], rows: Iterable[Sequence[object]], *, empty: str = "None.") -> None:
+    """Columns of figures are aligned to the right."""
+    rows = iter(rows)
+    widths = [len(heading) for heading in headings]
+    figures: list[bool] = []
+    while block := [[_cell(value) for value in row] for row in islice(rows, _ROWS_MEASURED)]:
+        columns = list(zip(*block, strict=True))
+        widths = [max(width, *map(len, column)) for width, column in zip(widths, columns, strict=True)]
+        if not figures:
+            figures = [all(map(_FIGURE.fullmatch, column)) for column in columns]
+            click.secho(_line([heading.upper() for heading in headings], widths, figures), bold=True)
+        click.echo("\n".join(_line(cells, widths, figures) for cells in block))
+    if not figures:
+        say(empty)
+
+
+def fields(values: Mapping[str, object]) -> None:
+    """One labelled value a line. Those that are None are left out."""
+    width = max(map(len, values))
+    for label, value in values.items():
+        if value is not None:
+            click.echo(f"{click.style(plain(label).ljust(width), dim=True)}  {_coloured(_cell(value))}")
+
+
+def say(text: str = "") -> None:
+    click.echo(plain(text))
+
+
+def heading(text: str) -> None:
+    click.secho(f"\n{plain(text)}", bold=True)
+
+
+def warn(text: str) -> None:
+    click.echo(plain(text), err=True)
+
+
+def report_error(kind: str, message: str, details: Mapping[str, object]) -> None:
+    click.echo(f"{click.style('Error:', fg='red', bold=True)} {plain(message)}", err=True)
+    if wants_json():
+        show({"error": kind, "message": plain(message), "details": details}, "")
+
+
+def plain(text: str) -> str:
+    """Escapes what a terminal would obey, since comments and stores' errors are written by others."""
+    return _CONTROL.sub(lambda match: ascii(match[0])[1:-1], text)
+
+
+def size(count: float | None) -> str:
+    return "-" if count is None else format_size(count)
+
+
+def plural(count: int, noun: str, nouns: str | None = None) -> str:
+    return f"1 {noun}" if count == 1 else f"{count:,} {nouns or noun + 's'}"
+
+
+def when(moment: datetime | str | None) -> str | None:
+    """Such as "3 h ago" or "in 180 d". Takes the API's dates in either spelling."""
+    if moment is None:
+        return None
+    if isinstance(moment, str):
+        from email.utils import parsedate_to_datetime
+
+        moment = datetime.fromisoformat(moment) if moment[0].isdigit() else parsedate_to_datetime(moment)
+    ahead = moment - datetime.now(UTC)
+    span = format_duration(abs(ahead)) if abs(ahead.total_seconds()) >= 60 else f"{abs(ahead.total_seconds()):.0f} s"
+    return f"in {span}" if ahead.total_seconds() > 0 else f"{span} ago"
+
+
+def _cell(value: object) -> str:
+    if isinstance(value, bool):
+        return "yes" if value else "no"
+    if isinstance(value, int):
+        return f"{value:,}"
+    return "-" if value is None else plain(str(value)).replace("\n", " ")
+
+
+def _line(cells: Sequence[str], widths: Sequence[int], figures: Sequence[bool]) -> str:
+    return "  ".join(
+        cell.rjust(width) if figure else _coloured(cell) + " " * (width - len(cell))
+        for cell, width, figure in zip(cells, widths, figures, strict=True)
+    ).rstrip()
+
+
+def _coloured(cell: str) -> str:
+    return click.style(cell, fg=_COLOURS[cell]) if cell in _COLOURS else cell

@@ -1,0 +1,130 @@
+"""The root of the command tree. It loads a command only when that is run, and turns errors into exit codes."""
+
+import importlib
+import os
+import sys
+from enum import IntEnum
+from pathlib import Path
+from typing import Any
+
+import click
+
+from kestrel import __version__
+from kestrel.cli import output
+from kestrel.client import Client
+from kestrel.model.errors import KestrelError, ServiceUnavailable, TooManyRequests
+
+
+class Exit(IntEnum):
+    FAILED = 1
+    USAGE = 2
+    TRY_AGAIN = 75  # EX_TEMPFAIL, which batch systems know.
+    INTERRUPTED = 130
+
+
+class Command(click.Command):
+    """A command that takes --json."""
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.params.append(
+            click.Option(
+                ["--json"],
+                is_flag=True,
+                is_eager=True,
+                expose_value=False,
+                callback=output.choose_json,
+                help="Print the result as JSON.",
+            )
+        )
+
+
+class Group(click.Group):
+    command_class = Command
+    group_class = type
+
+
+class Root(click.Group):
+    command_class = Command
+    group_class = Group
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._borrowed: dict[str, str] = {}
+
+    def borrow(self, module: str, *names: str) -> None:
+        """Offers click commands that another package defines under these names."""
+        self._borrowed |= dict.fromkeys(names, module)
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted({_noun(module) for module in _modules()} | self._borrowed.keys())
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name in self._borrowed:
+            command: click.Command = getattr(importlib.import_module(self._borrowed[cmd_name]), cmd_name)
+            return command
+        for module in _modules():
+            if _noun(module) == cmd_name:
+                importlib.import_module(f"kestrel.cli.commands.{module}")
+        return self.commands.get(cmd_name)
+
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        if args[0] not in (known := self.list_commands(ctx)) and not ctx.resilient_parsing:
+            from kestrel.model.settings import suggestion
+
+            ctx.fail(f"There is no command {args[0]!r}.{suggestion(args[0], known)}")
+        return super().resolve_command(ctx, args)
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except KestrelError as error:
+            output.report_error(type(error).__name__, error.message, error.details)
+            ctx.exit(Exit.TRY_AGAIN if isinstance(error, ServiceUnavailable | TooManyRequests) else Exit.FAILED)
+        except BrokenPipeError:
+            raise  # Click ends quietly when `head` has seen enough.
+        except OSError as error:
+            where = f"{error.filename}: " if error.filename else ""
+            output.report_error(type(error).__name__, f"{where}{error.strerror or error}.", {})
+            ctx.exit(Exit.FAILED)
+        except KeyboardInterrupt:
+            click.echo("\nInterrupted.", err=True)
+            sys.stdout.flush()
+            os._exit(Exit.INTERRUPTED)  # A normal exit would wait for threads that are in the middle of a file.
+
+
+def _modules() -> list[str]:
+    return sorted(path.stem for path in (Path(__file__).parent / "commands").glob("[a-z]*.py"))
+
+
+def _noun(module: str) -> str:
+    return module.partition("_")[0]
+
+
+def connect() -> Client:
+    """The running command's client."""
+    context = click.get_current_context().find_root()
+    if context.obj is None:
+        context.obj = context.with_resource(Client.configured())
+    client: Client = context.obj
+    return client
+
+
+@click.group("kestrel", cls=Root, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110})
+@click.version_option(__version__, prog_name="kestrel")
+def cli() -> None:
+    """Kestrel keeps an experiment's files where its rules say.
+
+    Commands talk to the cluster in KESTREL_DIR, or else to the one from `kestrel login`, or else to the one in
+    ./.kestrel.
+
+    \b
+    Exit codes:
+      0    done
+      1    refused or failed
+      2    the command line is wrong
+      75   not done yet, or the server is away: it is safe to repeat the command
+      130  interrupted
+    """

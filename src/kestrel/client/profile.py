@@ -1,0 +1,77 @@
+"""Which server to talk to, and as whom."""
+
+import configparser
+import os
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from kestrel.model.errors import CannotAuthenticate, InvalidObject
+
+
+class Profile(msgspec.Struct, frozen=True, omit_defaults=True):
+    urls: tuple[str, ...]  # APIs of one cluster.
+    username: str | None = None
+    password: str | None = None
+    account: str | None = None  # A group account to act as.
+    token: str | None = None
+    ca_file: str | None = None  # A private authority. Without one, the system's are trusted.
+
+    def __repr__(self) -> str:
+        return f"Profile({self.urls}, username={self.username!r}, account={self.account!r})"
+
+
+def find_profile() -> Profile:
+    """The cluster in KESTREL_DIR, or else the saved login, or else the cluster in ./.kestrel."""
+    if folder := os.environ.get("KESTREL_DIR"):
+        return read_rucio_config(Path(folder) / "rucio.cfg")
+    if saved := saved_login():
+        return saved
+    if (local := Path(".kestrel/rucio.cfg")).exists():
+        return read_rucio_config(local)
+    raise CannotAuthenticate(
+        "No cluster is named. Run `kestrel login URL`, or set KESTREL_DIR to the folder that `kestrel up` made."
+    )
+
+
+def read_rucio_config(path: Path) -> Profile:
+    """Reads the stock client's file. Our own key `kestrel_hosts` may list further URLs, separated by spaces."""
+    parser = configparser.ConfigParser(interpolation=None)
+    try:
+        parser.read_string(path.read_text(encoding="utf-8-sig"))
+        section = parser["client"]
+        urls = [section["rucio_host"], *section.get("kestrel_hosts", "").split()]
+    except FileNotFoundError:
+        raise InvalidObject(f"There is no cluster in {path.parent}. To start one: kestrel up --dir DIR") from None
+    except (configparser.Error, KeyError, UnicodeError):  # Their messages may quote the password.
+        raise InvalidObject(f"{path} is not an INI file with rucio_host in a [client] section.") from None
+    authority = section.get("ca_cert")
+    return Profile(
+        tuple(dict.fromkeys(urls)),
+        section.get("username"),
+        section.get("password"),
+        section.get("account"),
+        ca_file=str(path.parent / authority) if authority else None,
+    )
+
+
+def saved_login() -> Profile | None:
+    try:
+        return msgspec.json.decode(login_file().read_bytes(), type=Profile)
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError:
+        raise InvalidObject(f"{login_file()} is damaged. Run: kestrel login URL") from None
+
+
+def login_file() -> Path:
+    return Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "kestrel" / "login.json"
+
+
+def write_privately(path: Path, content: bytes) -> None:
+    """Replaces the file at once with one that only its owner can read."""
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+        file.write(content)
+    os.replace(file.name, path)
