@@ -1,0 +1,114 @@
+"""What tests and benchmarks rely on in the stand-in itself."""
+
+import asyncio
+import time
+import zlib
+from datetime import UTC, datetime
+
+import pytest
+
+from kestrel.model.names import replica_path
+from kestrel.standin import synthetic
+from kestrel.standin.faults import set_fault
+from kestrel.standin.log import read_log
+from kestrel.storage.errors import Failure, StorageError
+from tests.support.standins import Standins
+
+NAME = "run7/a.root"
+BACKGROUND = replica_path("demo", NAME, 5, 1)
+
+
+@pytest.fixture
+def sites(tmp_path, issuer):
+    with Standins(tmp_path, issuer, {"old": {"synthetic": True}, "new": {}}) as standins:
+        yield standins
+
+
+def soon():
+    return time.time() + 60
+
+
+async def test_the_log_the_fault_and_deleted_background_files_survive_a_kill(driver, sites):
+    old, new, data = sites["old"], sites["new"], synthetic.content(NAME)
+    assert await driver.stat(old.store, BACKGROUND) == synthetic.facts(NAME) == (len(data), zlib.adler32(data))
+    assert await driver.stat(old.store, replica_path("demo", NAME, 5, 1 << 16)) is None
+    assert await driver.stat(new.store, BACKGROUND) is None
+    await driver.copy(old.store, BACKGROUND, new.store, "a/kept")
+    await driver.copy(old.store, BACKGROUND, new.store, "a/gone")
+    await driver.delete(new.store, "a/gone", soon())
+    await driver.delete(old.store, BACKGROUND, soon())
+    set_fault(new.state, "unmounted")
+    sites.kill()
+    sites.start()
+    assert await driver.stat(old.store, BACKGROUND) is None
+    assert await driver.stat(new.store, "a/kept") is None
+    assert [(event.op, event.path, event.bytes, event.adler32, event.outcome) for event in read_log(new.state)] == [
+        (op, path, *synthetic.facts(NAME), "ok")
+        for op, path in [("copy", "a/kept"), ("copy", "a/gone"), ("delete", "a/gone")]
+    ]
+    assert {file: file.read_bytes() for file in new.root.rglob("*") if file.is_file()} == {new.root / "a/kept": data}
+    assert list(old.root.iterdir()) == []
+
+
+def test_background_files_have_1_to_16_kib_and_differ():
+    files = [synthetic.content(f"file{number}") for number in range(1000)]
+    assert all(1024 <= len(data) <= 16384 for data in files)
+    assert len(set(files)) > 950
+
+
+async def test_a_dump_lists_the_files_under_its_start_time(driver, sites):
+    site, before = sites["new"], datetime.now(UTC)
+    site.plant("planted", b"dark")
+    await driver.copy(site.store, "planted", site.store, "a/copied")
+    header, *lines = b"".join([chunk async for chunk in driver.get(site.store, "dumps/latest")]).decode().splitlines()
+    assert before <= datetime.fromisoformat(header.removeprefix("# taken-at: ")) <= datetime.now(UTC)
+    assert sorted(lines) == [f"/data/a/copied\t4\t{zlib.adler32(b'dark'):08x}", "/data/planted\t4\t"]
+
+
+async def test_keys_are_fetched_once_the_issuer_is_up_and_again_after_a_rotation(driver, issuer, sites):
+    store = sites["old"].store
+    issuer.available = False
+    try:
+        with pytest.raises(StorageError, match="cannot get the keys") as raised:
+            await driver.read_facts(store, BACKGROUND)
+    finally:
+        issuer.available = True
+    assert raised.value.kind is Failure.UNREACHABLE
+    assert await driver.stat(store, BACKGROUND)
+    issuer.rotate()
+    assert await driver.stat(store, BACKGROUND)
+    issuer.rotate()
+    issuer.keys.pop()
+    with pytest.raises(StorageError, match="does not list"):
+        await driver.stat(store, BACKGROUND)
+    issuer.rotate()
+
+
+async def test_a_delete_held_up_past_its_token_does_not_land(driver, sites):
+    site = sites["new"]
+    file = site.plant("a", b"witness")
+    set_fault(site.state, "hang")
+    deleting = asyncio.create_task(driver.delete(site.store, "a", time.time() + 1))
+    await asyncio.sleep(1.1)
+    set_fault(site.state, "ok")
+    with pytest.raises(StorageError, match="expired"):
+        await deleting
+    assert file.exists()
+
+
+@pytest.mark.parametrize("path", ["/data/%2e%2e/state/log.jsonl", "/data/a/..%2f..%2fstate/log.jsonl", "/state/x"])
+async def test_no_path_leads_out_of_the_root(driver, sites, path):
+    store = sites["new"].store
+    headers = {"Authorization": driver.session.store_wide(store, "read")}
+    answer = await driver.session.call(store, "GET", store.url.removesuffix("/data/") + path, headers)
+    assert answer.status == 403
+
+
+async def test_processes_that_share_a_port_share_the_files_and_the_fault(driver, issuer, tmp_path):
+    with Standins(tmp_path, issuer, {"hot": {"synthetic": True}}, processes=2) as sites:
+        site, paths = sites["hot"], [f"a/{number}" for number in range(50)]
+        await asyncio.gather(*(driver.copy(site.store, BACKGROUND, site.store, path) for path in paths))
+        assert set(await asyncio.gather(*(driver.stat(site.store, path) for path in paths))) == {synthetic.facts(NAME)}
+        set_fault(site.state, "unmounted")
+        assert set(await asyncio.gather(*(driver.stat(site.store, path) for path in paths))) == {None}
+        assert sorted(event.path for event in read_log(site.state)) == sorted(paths)
