@@ -1,0 +1,56 @@
+"""Limits on how much one account, and everyone together, may ask of one API process."""
+
+import time
+from collections import Counter
+from collections.abc import Hashable
+
+from kestrel.model.accounts import Caller
+from kestrel.model.errors import ServiceUnavailable, TooManyRequests
+from kestrel.model.settings import API_CALLS_AT_ONCE, API_RATE
+from kestrel.runner.context import Context
+
+BURST = 10  # Seconds' worth of calls.
+_REMEMBERED = 100_000
+
+
+class Allowance:
+    """A leaky bucket for each key, kept as the time at which it will be empty. It holds `depth` seconds."""
+
+    def __init__(self, depth: float) -> None:
+        self._depth = depth
+        self._empty_at: dict[Hashable, float] = {}
+
+    def used_up(self, key: Hashable) -> bool:
+        return self._empty_at.get(key, 0) - time.monotonic() >= self._depth
+
+    def spend(self, key: Hashable, seconds: float) -> None:
+        if len(self._empty_at) >= _REMEMBERED:
+            self._empty_at = dict(sorted(self._empty_at.items(), key=lambda item: item[1])[_REMEMBERED // 2 :])
+        self._empty_at[key] = max(self._empty_at.get(key, 0), time.monotonic()) + seconds
+
+
+class Admission:
+    """An account may fill half of the process, so that a runaway script leaves room for everyone else."""
+
+    def __init__(self, context: Context) -> None:
+        self._db = context.db
+        self._allowance = Allowance(BURST)
+        self._running: Counter[int] = Counter()
+        self._total = 0
+
+    def enter(self, caller: Caller) -> None:
+        rate, at_once = self._db.grid[API_RATE], self._db.grid[API_CALLS_AT_ONCE]
+        if self._total >= at_once:
+            raise ServiceUnavailable("This server is overloaded. Nothing was changed; try again shortly.")
+        if 2 * self._running[caller.id] >= at_once:
+            message = f"Account {caller.account} has {self._running[caller.id]:,} calls waiting. Let them finish first."
+            raise TooManyRequests(message)
+        if not caller.admin and self._allowance.used_up(caller.id):
+            raise TooManyRequests(f"Account {caller.account} may make {rate:,} calls a second. Slow down.", rate=rate)
+        self._allowance.spend(caller.id, 1 / rate)
+        self._running[caller.id] += 1
+        self._total += 1
+
+    def leave(self, caller: Caller) -> None:
+        self._running[caller.id] -= 1
+        self._total -= 1

@@ -1,0 +1,52 @@
+"""Tells who is calling. A token is checked in the catalogue once, and then remembered."""
+
+import time
+from uuid import UUID
+
+from aiohttp import web
+
+from kestrel.api.oidc import Issuer
+from kestrel.catalogue import access
+from kestrel.model.accounts import Caller
+from kestrel.model.errors import CannotAuthenticate
+from kestrel.runner.batcher import batched_reads
+from kestrel.runner.context import Context
+
+REVOCATION_POLL = 0.25
+_REMEMBERED = 200_000
+
+
+def token_of(request: web.BaseRequest) -> str:
+    headers = request.headers
+    return headers.get("X-Rucio-Auth-Token") or headers.get("Authorization", "").removeprefix("Bearer ")
+
+
+class Authenticator:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._sessions = batched_reads(context.db, access.sessions)
+        self._issuer = Issuer(context)
+        self._known: dict[tuple[str, str | None], tuple[Caller, float]] = {}
+        self._version: tuple[UUID, tuple[str, str]] | None = None
+
+    async def identify(self, request: web.BaseRequest) -> Caller:
+        key = token, account = token_of(request), request.headers.get("X-Rucio-Account")
+        now = time.monotonic()
+        known = self._known  # If a revocation replaces it meanwhile, what we learn here is not remembered.
+        if (found := known.get(key)) and found[1] > now:
+            return found[0]
+        if not token:
+            raise CannotAuthenticate("This call needs a token. Sign in with `kestrel login`.")
+        session = await (self._issuer.session(token, account) if "." in token else self._sessions(token))
+        if len(known) >= _REMEMBERED:
+            known.clear()
+        known[key] = session.caller, now + session.seconds_left
+        return session.caller
+
+    async def watch_revocations(self) -> None:
+        await self._context.repeat(self._forget_if_revoked, every=REVOCATION_POLL)
+
+    async def _forget_if_revoked(self) -> None:
+        version = await self._context.db.peek(access.version), self._issuer.trusted()
+        if version != self._version:
+            self._version, self._known = version, {}

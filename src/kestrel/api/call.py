@@ -1,0 +1,55 @@
+"""What a route's handler is given."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+from aiohttp import web
+
+from kestrel.catalogue.database import Work
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.accounts import Caller
+from kestrel.model.grid import Grid
+from kestrel.runner.batcher import Batcher, batched_reads
+from kestrel.runner.context import Context
+
+T = TypeVar("T")
+
+
+def _current_grids(context: Context) -> Batcher[None, Grid]:
+    async def grid_for_each(tx: Tx, calls: list[None]) -> list[Grid]:
+        return [tx.grid] * len(calls)
+
+    return batched_reads(context.db, grid_for_each)
+
+
+class Call:
+    __slots__ = ("_shared", "caller", "context", "request")
+
+    caller: Caller  # Unset on public routes.
+
+    def __init__(self, context: Context, shared: dict[Any, Any], request: web.BaseRequest) -> None:
+        self.context = context
+        self.request = request
+        self._shared = shared
+
+    @property
+    def grid(self) -> Grid:
+        """Up to half a second old. To answer with it, or to refuse, use `current_grid` or `tx.grid`."""
+        return self.context.db.grid
+
+    async def current_grid(self) -> Grid:
+        """The grid with every change that was acknowledged before this call."""
+        return await self.shared(_current_grids)(None)
+
+    def shared(self, make: Callable[[Context], T]) -> T:
+        """The process's one `make(context)`, such as a batcher."""
+        if make not in self._shared:
+            self._shared[make] = make(self.context)
+        return cast(T, self._shared[make])
+
+    async def read(self, work: Work[T]) -> T:
+        return await self.context.db.read(work)
+
+    async def write(self, work: Work[T], *, long: bool = False) -> T:
+        """A transaction whose events are recorded under the person who is calling."""
+        return await self.context.db.run(work, actor=self.caller.person, long=long)

@@ -1,0 +1,48 @@
+"""Finds the route for a raw path. Rucio's client encodes slashes in names, so paths are split before being decoded."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from urllib.parse import unquote_plus
+
+from kestrel.api.table import Route
+from kestrel.model.errors import NotFound
+
+_ANY = "/"  # No segment can equal it.
+
+
+@dataclass
+class _Node:
+    route: Route | None = None
+    children: dict[str, "_Node"] = field(default_factory=dict)
+
+    def find(self, segments: list[str]) -> Route | None:
+        """A fixed word wins over a parameter."""
+        if not segments:
+            return self.route
+        for key in (segments[0], _ANY):
+            if key in self.children and (route := self.children[key].find(segments[1:])):
+                return route
+        return None
+
+
+class Router:
+    def __init__(self, routes: Iterable[Route]) -> None:
+        self._root = _Node()
+        for route in routes:
+            node = self._root
+            for segment in (route.method, *route.segments):
+                node = node.children.setdefault(_ANY if segment.startswith("{") else segment, _Node())
+            if node.route:
+                raise ValueError(f"{route.method} {route.path} cannot be told from {node.route.path}.")
+            node.route = route
+
+    def find(self, method: str, raw_path: str) -> tuple[Route, list[str]]:
+        """The route, and the values of its parameters."""
+        segments = raw_path.strip("/").split("/")
+        route = self._root.find([method, *segments])
+        if route is None:
+            raise NotFound(f"Kestrel does not support {method} {raw_path[:300]}. /openapi.json lists what it does.")
+        if not route.parameters:
+            return route, []
+        pairs = zip(route.segments, segments, strict=True)
+        return route, [unquote_plus(given) for declared, given in pairs if declared.startswith("{")]

@@ -1,0 +1,34 @@
+"""Sets the limits that quotas are judged by."""
+
+from collections.abc import Mapping
+
+from kestrel.catalogue import accounts
+from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.transaction import Gate, Tx
+from kestrel.model.errors import NotFound
+from kestrel.model.events import Event
+from kestrel.model.expressions import StoreIndex
+from kestrel.model.units import format_size
+
+SQL = statements_beside(__file__)
+
+
+async def set_limits(tx: Tx, wanted: Mapping[tuple[str, str], int | None], index: StoreIndex | None = None) -> None:
+    """Sets the bytes, or None for unlimited, of each account and expression. `index` has stores newer than the grid."""
+    for expression in {expression for _, expression in wanted}:
+        (index or tx.grid.index).checked(expression)
+    known = await accounts.require(tx, {name for name, _ in wanted})
+    names = {account.id: name for name, account in known.items()}
+    await tx.lock(Gate.ACCOUNT, names)  # A charge that was judged by the old limit commits first.
+    rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
+    for account, expression, size in await tx.for_all(SQL.set, rows):
+        shown = "unlimited" if size is None else format_size(size)
+        tx.events.append(Event("quota.set", detail=f"{names[account]} on {expression}: {shown}"))
+
+
+async def remove(tx: Tx, name: str, expression: str) -> None:
+    account = await accounts.named(tx, name)
+    await tx.lock(Gate.ACCOUNT, [account.id])
+    if not await tx.value(SQL.remove, account.id, expression):
+        raise NotFound(f"Account {name} has no limit on {expression!r}.")
+    tx.events.append(Event("quota.removed", detail=f"{name} on {expression}"))

@@ -1,0 +1,42 @@
+-- Who may act as which account.
+
+-- A person, or a robot: a user name with a password, or a subject at an OpenID Connect issuer.
+CREATE TABLE identities (
+    id            integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    name          text NOT NULL UNIQUE,
+    password_hash text
+);
+
+CREATE TABLE memberships (
+    identity  integer NOT NULL REFERENCES identities ON DELETE CASCADE,
+    account   integer NOT NULL REFERENCES accounts,
+    preferred boolean NOT NULL DEFAULT false,  -- Used when a login names no account.
+    PRIMARY KEY (identity, account)
+);
+CREATE INDEX ON memberships (account);
+
+CREATE TABLE tokens (
+    digest     bytea PRIMARY KEY,  -- SHA-256, so that a copy of the catalogue holds no usable token.
+    account    integer NOT NULL REFERENCES accounts,
+    identity   integer,  -- NULL if an administrator minted it.
+    expires_at timestamptz NOT NULL,
+    FOREIGN KEY (identity, account) REFERENCES memberships ON DELETE CASCADE
+);
+CREATE INDEX ON tokens (account);
+CREATE INDEX ON tokens (identity, account);
+CREATE INDEX ON tokens (expires_at);
+
+-- API processes remember the tokens that they have checked until this changes.
+CREATE TABLE access_version (version uuid NOT NULL);
+INSERT INTO access_version VALUES (gen_random_uuid());
+
+CREATE FUNCTION change_access_version() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE access_version SET version = gen_random_uuid();
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER revoked AFTER UPDATE ON accounts EXECUTE FUNCTION change_access_version();
+CREATE TRIGGER revoked AFTER DELETE ON memberships EXECUTE FUNCTION change_access_version();
+CREATE TRIGGER revoked AFTER DELETE ON tokens FOR EACH ROW WHEN (OLD.expires_at > now())
+EXECUTE FUNCTION change_access_version();

@@ -1,0 +1,124 @@
+"""The grid file: stores, accounts with their scopes and quotas, and settings. What it leaves out stays as it is."""
+
+import re
+import tomllib
+from collections.abc import Iterator, Mapping
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+
+from kestrel.model.accounts import Kind
+from kestrel.model.errors import InvalidObject
+from kestrel.model.settings import check_setting, suggestion
+from kestrel.model.units import parse_duration, parse_size
+
+T = TypeVar("T", bound=msgspec.Struct)
+Scalar = str | bool | int | float
+Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+
+
+class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    url: str | None = None  # Without one, the store is a stand-in, and the launcher fills it in.
+    type: Literal["disk", "tape"] | None = None
+    site: str | None = None  # This and `continent` are short for entries in `attributes`.
+    continent: str | None = None
+    attributes: dict[str, Scalar] | None = None  # If given, replaces them all.
+    capacity: str | None = None
+    cache: bool | None = None
+    settling: str | None = None
+    max_inbound: Count | None = None
+    max_outbound: Count | None = None
+    standin: dict[str, Any] = {}  # Read only by the launcher.
+
+    def changes(self, attributes: Mapping[str, str]) -> dict[str, Any]:
+        """The fields of `Store` that this sets, for a store that now has these attributes."""
+        shorthand = {key: value for key, value in (("site", self.site), ("continent", self.continent)) if value}
+        given = attributes if self.attributes is None else self.attributes
+        fields = {
+            "url": self.url,
+            "tape": self.type and self.type == "tape",
+            "attributes": {key: as_text(value) for key, value in given.items()} | shorthand,
+            "cache": self.cache,
+            "settling": None if self.settling is None else parse_duration(self.settling),
+            "max_inbound": self.max_inbound,
+            "max_outbound": self.max_outbound,
+        }
+        capacity = {} if self.capacity is None else {"capacity": parse_limit(self.capacity)}
+        return {name: value for name, value in fields.items() if value is not None} | capacity
+
+
+class AccountEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    kind: Kind | None = None
+    admin: bool | None = None
+    email: str | None = None
+    share: Annotated[float, msgspec.Meta(ge=0.001, le=1_000_000)] | None = None
+    password: str | None = None  # The first password of the person who has the account's name.
+    members: list[str] = []  # Other identities that may act as the account.
+    scopes: list[str] = []
+    quotas: dict[str, str] = {}  # From a store expression to a size, or "unlimited".
+
+    def changes(self) -> dict[str, Any]:
+        """The fields of `Account` that this sets."""
+        fields = {"kind": self.kind, "admin": self.admin, "email": self.email, "share": self.share}
+        return {name: value for name, value in fields.items() if value is not None}
+
+
+class GridFile(msgspec.Struct, forbid_unknown_fields=True):
+    stores: dict[str, StoreEntry] = {}
+    accounts: dict[str, AccountEntry] = {}
+    settings: dict[str, str] = {}
+
+
+class _Tables(msgspec.Struct, forbid_unknown_fields=True):
+    stores: dict[str, Any] = {}
+    accounts: dict[str, Any] = {}
+    settings: dict[str, Any] = {}
+
+
+def as_text(value: Scalar) -> str:
+    return str(value).lower() if isinstance(value, bool) else str(value)
+
+
+def parse_limit(text: str) -> int | None:
+    return None if text.lower() == "unlimited" else parse_size(text)
+
+
+def parse_grid_file(content: bytes) -> GridFile:
+    try:
+        tables = _convert(tomllib.loads(content.decode("utf-8-sig")), _Tables, "the top level")
+    except UnicodeDecodeError:
+        raise InvalidObject("The grid file is not UTF-8 text. Save it as UTF-8.") from None
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise InvalidObject(f"The grid file is not valid TOML: {error}.") from None
+    grid = GridFile(
+        {name: _convert(entry, StoreEntry, f"[stores.{name}]") for name, entry in tables.stores.items()},
+        {name: _convert(entry, AccountEntry, f"[accounts.{name}]") for name, entry in tables.accounts.items()},
+        dict(_flattened(tables.settings)),
+    )
+    for key, text in grid.settings.items():
+        check_setting(key, text)
+    for name, store in grid.stores.items():
+        if store.url is not None and store.standin:
+            raise InvalidObject(f"In the grid file, [stores.{name}] has both a url and a standin table. Keep one.")
+        if store.url is None and store.settling is None:
+            store.settling = "0s"  # A stand-in syncs before it answers.
+    return grid
+
+
+def _convert(table: Any, kind: type[T], place: str) -> T:
+    try:
+        return msgspec.convert(table, kind)
+    except msgspec.ValidationError as error:
+        if unknown := re.search(r"unknown field `(.*)`", str(error)):
+            hint = suggestion(unknown[1], kind.__struct_fields__)
+            raise InvalidObject(f"In the grid file, {place} has the unknown key {unknown[1]!r}.{hint}") from None
+        raise InvalidObject(f"In the grid file, {place}: {error}.") from None
+
+
+def _flattened(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+    """TOML reads `audit.grace = ...` as a table within a table."""
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _flattened(value, f"{prefix}{key}.")
+        else:
+            yield prefix + key, as_text(value)
