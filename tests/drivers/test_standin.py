@@ -80,7 +80,7 @@ async def test_keys_are_fetched_once_the_issuer_is_up_and_again_after_a_rotation
     issuer.rotate()
     issuer.keys.pop()
     with pytest.raises(StorageError, match="does not list"):
-        await driver.stat(store, BACKGROUND)
+        await driver.read_facts(store, BACKGROUND)
     issuer.rotate()
 
 
