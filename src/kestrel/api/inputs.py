@@ -48,7 +48,9 @@ def refuse_options(options: object, *names: str) -> None:
 def _query(request: web.BaseRequest, kind: Any) -> Any:
     lists = _list_fields(kind)
     query = request.query
-    return msgspec.convert({key: query.getall(key) if key in lists else query[key] for key in query}, kind, strict=False)
+    return msgspec.convert(
+        {key: query.getall(key) if key in lists else query[key] for key in query}, kind, strict=False
+    )
 
 
 @cache
@@ -59,7 +61,8 @@ def _list_fields(kind: Any) -> frozenset[str]:
 
 
 async def _body(request: web.BaseRequest, limit: int) -> bytes:
-    chunks, size = [], 0
+    chunks: list[bytes] = []
+    size = 0
     while size <= limit and (request.content_length or 0) <= limit:
         if request.content.at_eof():
             return b"".join(chunks)

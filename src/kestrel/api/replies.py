@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import AsyncIterator, Sequence
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -20,7 +21,7 @@ class Failure(msgspec.Struct, rename={"kind": "ExceptionClass", "message": "Exce
 
     kind: str
     message: str
-    details: dict[str, object]
+    details: dict[str, Any]
 
     @classmethod
     def of(cls, error: KestrelError) -> "Failure":
@@ -49,7 +50,7 @@ async def stream_lines(request: web.BaseRequest, pages: AsyncIterator[Sequence[o
 
 
 async def stream(request: web.BaseRequest, content_type: str, chunks: AsyncIterator[bytes]) -> web.StreamResponse:
-    """An error in the first two chunks is an ordinary refusal. A later one breaks the connection, which clients notice."""
+    """An error in the first two chunks is a refusal. A later one breaks the connection, which clients notice."""
     headers = {"Content-Type": content_type}
     first, second = await anext(chunks, b""), await anext(chunks, None)
     if second is None:

@@ -85,7 +85,9 @@ async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = F
     """Returns how many memberships are new. A password that exists is kept, so repeating this costs no hashing."""
     for member in wanted:
         if not 0 < len(member.identity) <= 500 or not member.identity.isprintable():
-            raise InvalidObject(f"{member.identity[:100]!r} cannot name an identity: use 1 to 500 printable characters.")
+            raise InvalidObject(
+                f"{member.identity[:100]!r} cannot name an identity: use 1 to 500 printable characters."
+            )
     known = await accounts.require(tx, {member.account for member in wanted})
     await tx.execute(SQL.add_identities, sorted({member.identity for member in wanted}))
     rows = [(member.identity, known[member.account].id, member.preferred) for member in wanted]

@@ -35,7 +35,7 @@ async def named(tx: Tx, name: str) -> Account:
 
 
 async def names_of(tx: Tx, ids: Iterable[int]) -> dict[int, str]:
-    return {id_: name for id_, name in await tx.rows(SQL.names, list(set(ids)))}
+    return {row["id"]: row["name"] for row in await tx.rows(SQL.names, list(set(ids)))}
 
 
 async def everyone(tx: Tx) -> list[Account]:
@@ -74,4 +74,4 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> None:
 
 def _account(row: asyncpg.Record) -> Account:
     # The column has single precision, so 0.1 would otherwise never equal what was saved.
-    return Account(**dict(row.items()) | {"share": float(f"{row['share']:.6g}")})
+    return replace(Account(**dict(row.items())), share=float(f"{row['share']:.6g}"))

@@ -46,7 +46,9 @@ async def _apply_stores(tx: Tx, grid: GridFile) -> StoreIndex:
 
 
 def _memberships(grid: GridFile) -> list[Membership]:
-    own = [Membership(name, name, entry.password) for name, entry in grid.accounts.items() if entry.password is not None]
+    own = [
+        Membership(name, name, entry.password) for name, entry in grid.accounts.items() if entry.password is not None
+    ]
     return own + [Membership(member, name) for name, entry in grid.accounts.items() for member in entry.members]
 
 

@@ -29,7 +29,7 @@ async def owner(tx: Tx, scope: str) -> int:
 
 async def everything(tx: Tx) -> dict[str, str]:
     """Every scope, with the name of its account."""
-    return {scope: account for scope, account in await tx.rows(SQL.all)}
+    return {row[0]: row[1] for row in await tx.rows(SQL.all)}
 
 
 async def of_account(tx: Tx, account: int) -> list[str]:

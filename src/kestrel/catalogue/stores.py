@@ -89,4 +89,6 @@ def _refuse_overlaps(stores: Iterable[Store]) -> None:
 
 async def _refuse_change_of_medium(tx: Tx, old: Store, new: Store) -> None:
     if old.tape != new.tape and (replicas := await tx.value(SQL.replicas, old.id)):
-        raise UnsupportedOperation(f"{old.name} holds {replicas:,} replicas, so it cannot change between disk and tape.")
+        raise UnsupportedOperation(
+            f"{old.name} holds {replicas:,} replicas, so it cannot change between disk and tape."
+        )

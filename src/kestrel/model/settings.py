@@ -34,6 +34,12 @@ def parse_flag(text: str) -> bool:
     return text.lower() == "true"
 
 
+def parse_positive(text: str) -> int:
+    if not (text.isdecimal() and len(text) < 10 and int(text) > 0):
+        raise InvalidObject(f"{text!r} is not a whole number from 1 to 999999999.")
+    return int(text)
+
+
 def parse_period(text: str) -> timedelta | None:
     return None if text.lower() == "never" else parse_duration(text)
 
@@ -55,6 +61,15 @@ def check_setting(key: str, text: str) -> None:
 
 
 TOKEN_ISSUER = _define("tokens.issuer", "", str, "The API's public URL, where stores fetch the keys of our tokens.")
+
+API_TOKEN_LIFE = _define("api.token_life", "12h", parse_duration, "How long a sign-in lasts.")
+API_URL_LIFE = _define("api.url_life", "6h", parse_duration, "How long a signed download URL works.")
+API_RATE = _define("api.rate", "5000", parse_positive, "Calls a second that an account may make to one API process.")
+API_CALLS_AT_ONCE = _define(
+    "api.calls_at_once", "10000", parse_positive, "Calls in progress in one API process; an account may have half."
+)
+OIDC_ISSUER = _define("oidc.issuer", "", str, "The https URL of an OpenID Connect issuer whose tokens are accepted.")
+OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that those tokens must name.")
 
 UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")

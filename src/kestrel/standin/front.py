@@ -5,7 +5,7 @@ import errno
 
 from aiohttp import web
 
-from kestrel.standin.access import Access, Denied, Grant, IssuerUnreachable
+from kestrel.standin.access import Access, Denied, Grant
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import get_fault
 from kestrel.standin.library import Library
@@ -14,6 +14,7 @@ from kestrel.standin.spec import PREFIX, StoreSpec
 from kestrel.standin.tape_api import API, TapeApi
 from kestrel.standin.webdav import WebDav
 from kestrel.storage.http import Http
+from kestrel.storage.issuer_keys import IssuerUnreachable
 from kestrel.storage.tape import DISCOVERY
 
 SLOW_DELAY = 1.0

@@ -1,0 +1,80 @@
+import pytest
+
+from kestrel.model.errors import InvalidObject
+from kestrel.model.grid_file import parse_grid_file
+
+GRID = """
+[settings]
+audit.grace = "5s"
+
+[stores.GENEVA]
+url = "https://127.0.0.1:1/data"
+continent = "europe"
+capacity = "1PB"
+attributes = { tier = 0 }
+
+[accounts.mei]
+password = "mei's secret"
+share = 0.1
+scopes = ["user.mei"]
+quotas = { "continent=europe" = "50TB" }
+
+[accounts.higgs]
+kind = "group"
+members = ["mei"]
+"""
+
+
+def apply(root, text, **options):
+    return [(one["kind"], one["detail"]) for one in root.ok("POST", "/v1/apply", {"grid": text, **options})]
+
+
+def test_a_dry_run_shows_what_applying_does_and_a_repeat_does_nothing(root):
+    preview = apply(root, GRID, dry_run=True)
+    assert ("quota.set", "mei on continent=europe: 50 TB") in preview
+    assert apply(root, GRID) == preview
+    assert apply(root, GRID) == []
+    assert apply(root, GRID.replace("share = 0.1", "share = 2")) == [("account.changed", "mei: share 0.1 -> 2.0")]
+    assert root.log_in("mei", "mei's secret", "higgs").ok("GET", "/v1/settings")
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ('[stores.A]\ncapcity = "1TB"', "[stores.A] has the unknown key 'capcity'. Did you mean capacity?"),
+        ("[acounts.a]", "Did you mean accounts?"),
+        ('[settings]\naudit.grase = "1s"', "Did you mean audit.grace?"),
+        ("[stores.A]", "has no url"),
+        ('[stores.A]\nurl = "https://127.0.0.1:2/a/../b"', "needs a URL"),
+        ('[stores.A]\nurl = "https://localhost/a"\n[stores.B]\nurl = "davs://LOCALHOST:443//a/b/"', "A and B overlap"),
+        ('[accounts.a]\nquotas = { NOWHERE = "1TB" }', "NOWHERE"),
+        ('[accounts.a]\nquotas = { "*" = "50" }', "Quota of a on *"),
+        ('[accounts.a]\nscopes = ["s"]\n[accounts.b]\nscopes = ["s"]', "both a and b"),
+        ("[accounts.root]\nadmin = false", "locked out"),
+        ("[stores", "line"),
+    ],
+)
+def test_a_bad_file_names_the_cause_and_changes_nothing(root, text, cause):
+    reply = root("POST", "/v1/apply", {"grid": f"{text}\n[accounts.bystander]\n"})
+    assert cause in reply.json()["ExceptionMessage"]
+    assert apply(root, "[accounts.bystander]", dry_run=True) == [("account.added", "bystander")]
+
+
+def test_a_file_saved_on_windows_reads_the_same():
+    assert parse_grid_file(GRID.replace("\n", "\r\n").encode("utf-8-sig")) == parse_grid_file(GRID.encode())
+    with pytest.raises(InvalidObject, match="UTF-8"):
+        parse_grid_file(GRID.encode("utf-16"))
+
+
+def test_thousands_of_accounts_and_stores_are_applied_at_once(root):
+    stores = "".join(f'[stores.S{n}]\nurl = "https://127.0.0.1:3/{n}/"\n' for n in range(1000))
+    account = '[accounts.u{0}]\npassword = "first"\nscopes = ["u{0}"]\nquotas = {{ "*" = "1TB" }}\n'
+    assert len(apply(root, stores + "".join(map(account.format, range(4000))))) == 1000 + 5 * 4000
+    assert root.log_in("u3999", "first").ok("GET", "/v1/settings")
+
+
+def test_the_service_describes_itself_to_anyone(root):
+    anyone = root.with_token(None)
+    assert anyone.ok("GET", "/ready") == anyone.ok("GET", "/ping")
+    assert "d" not in anyone.ok("GET", "/.well-known/jwks.json")["keys"][0]
+    assert anyone.ok("GET", "/openapi.json")["paths"]["/v1/apply"]["post"]["x-access"] == "admin"

@@ -1,0 +1,88 @@
+"""An API process on a database of its own, with no stores or daemons."""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import astuple
+
+import requests
+
+from kestrel.catalogue.bootstrap import bootstrap
+from kestrel.catalogue.database import Database
+from kestrel.catalogue.migrate import migrate
+from kestrel.launcher.certificates import Authority
+from kestrel.launcher.ports import free_ports
+from kestrel.storage.tokens import new_signing_key
+from tests.support.standins import wait_for_port
+
+ROOT_PASSWORD = "root's secret"
+_SERVE = """
+import os
+from kestrel.api.server import main
+from kestrel.model.node import NodeConfig
+from kestrel.runner.process import run
+run("api", main, NodeConfig.from_environment(os.environ))
+"""
+
+
+class Http:
+    """Plain HTTP calls with one token. Calling it gives the raw response; `ok` insists on success and decodes it."""
+
+    def __init__(self, url, ca_file, token=None):
+        self.url, self.ca_file, self.token = url, str(ca_file), token
+
+    def __call__(self, method, path, body=None, headers=None, **options):
+        headers = {"X-Rucio-Auth-Token": self.token} | (headers or {})
+        return requests.request(method, self.url + path, json=body, headers=headers, verify=self.ca_file, **options)
+
+    def ok(self, method, path, body=None, **options):
+        reply = self(method, path, body, **options)
+        assert reply.ok, reply.text
+        if reply.headers.get("Content-Type") == "application/x-json-stream":
+            return [json.loads(line) for line in reply.iter_lines()]
+        return reply.json() if reply.content else None
+
+    def with_token(self, token):
+        return Http(self.url, self.ca_file, token)
+
+    def log_in(self, username, password, account=None):
+        credentials = {"username": username, "password": password, "account": account}
+        return self.with_token(self.ok("POST", "/v1/login", credentials)["token"])
+
+    def acting_as(self, account):
+        return self.with_token(self.ok("POST", "/v1/tokens", {"accounts": [account]})["tokens"][account])
+
+
+async def _found(database_url):
+    await migrate(database_url)
+    db = Database(database_url)
+    await db.run(lambda tx: bootstrap(tx, ROOT_PASSWORD, *astuple(new_signing_key())))
+    db.close()
+
+
+@contextmanager
+def running_api(database_url, folder):
+    """Yields an Http signed in as root. The log is folder/api.log, and the authority folder/authority."""
+    with ThreadPoolExecutor(1) as thread:  # A test may have an event loop in this thread.
+        thread.submit(asyncio.run, _found(database_url)).result()
+    identity = Authority(folder / "authority").issue(folder / "api-tls")
+    (port,) = free_ports(1)
+    environment = os.environ | {
+        "KESTREL_DATABASE_URL": database_url,
+        "KESTREL_LISTEN": f"127.0.0.1:{port}",
+        "KESTREL_CA_FILE": str(identity.ca_file),
+        "KESTREL_TLS_CERT": str(identity.cert_file),
+        "KESTREL_TLS_KEY": str(identity.key_file),
+    }
+    with (folder / "api.log").open("w") as log:
+        process = subprocess.Popen([sys.executable, "-c", _SERVE], env=environment, stderr=log)
+    try:
+        wait_for_port(port, process)
+        yield Http(f"https://127.0.0.1:{port}", identity.ca_file).log_in("root", ROOT_PASSWORD)
+    finally:
+        process.kill()
+        process.wait()
