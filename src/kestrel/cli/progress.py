@@ -38,6 +38,9 @@ class Progress:
             sys.stderr.write("\r\x1b[K")
             sys.stderr.flush()
 
+    def expect(self, files: int, size: int) -> None:
+        self.total_files, self.total_size = files, size
+
     def advance(self, files: int = 0, size: int = 0) -> None:
         with self._lock:
             self._move(self._files + files, self._size + size)

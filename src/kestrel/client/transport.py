@@ -210,22 +210,28 @@ class Transport:
             save_session(self.profile, self._session)
 
 
+def cause_of(error: Exception) -> str:
+    """Why a request got no answer, without the URL that urllib3's own messages quote."""
+    if isinstance(error, NewConnectionError):
+        return getattr(error.__cause__, "strerror", None) or "no connection"
+    if isinstance(error, ReadTimeoutError | ConnectTimeoutError):
+        return "timed out"
+    if isinstance(error, SSLError) and isinstance(error.args[0], ssl.SSLCertVerificationError):
+        return f"its certificate is not trusted ({error.args[0].verify_message})"
+    return "the connection broke"
+
+
 def _unreachable(url: str, error: HTTPError) -> KestrelError:
-    cause = error.args[0] if isinstance(error, SSLError) else error.__cause__
-    if isinstance(cause, ssl.SSLCertVerificationError):
+    tls = error.args[0] if isinstance(error, SSLError) else None
+    if isinstance(tls, ssl.SSLCertVerificationError):
         return InvalidObject(
-            f"The certificate of {url} is not trusted: {cause.verify_message}. "
-            "If the cluster has a private authority, name it: kestrel login URL --ca-file FILE"
+            f"Cannot use {url}: {cause_of(error)}. To name a private authority: kestrel login URL --ca-file FILE"
         )
-    if isinstance(cause, ssl.SSLError) and cause.reason == "WRONG_VERSION_NUMBER":
+    if isinstance(tls, ssl.SSLError) and tls.reason == "WRONG_VERSION_NUMBER":
         return InvalidObject(f"{url} does not speak TLS.")
     if isinstance(error, ValueError):
         return InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
-    if isinstance(error, NewConnectionError):
-        reason = getattr(cause, "strerror", None) or "no connection"
-    else:
-        reason = "timed out" if isinstance(error, ReadTimeoutError | ConnectTimeoutError) else "the connection broke"
-    return ServiceUnavailable(f"Kestrel is not answering at {url}: {reason}. It is safe to try again.")
+    return ServiceUnavailable(f"Kestrel is not answering at {url}: {cause_of(error)}. It is safe to try again.")
 
 
 class _Refusal(msgspec.Struct):

@@ -1,0 +1,153 @@
+"""Fetches files into a local folder. A file gets its final name only when it is whole and its checksum is right."""
+
+import secrets
+import time
+from collections.abc import Mapping
+from contextlib import closing
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from kestrel.client.crew import Crew, Meter
+from kestrel.client.naming import local_paths
+from kestrel.client.stores import Facts, StoreFailure, Stores, facts_of
+from kestrel.client.transport import Transport
+from kestrel.model.errors import KestrelError
+from kestrel.model.names import Did
+
+TRIES = 3
+
+
+class Source(msgspec.Struct):
+    store: str
+    tape: bool
+    url: str
+
+
+@dataclass
+class Downloaded:
+    paths: dict[Did, Path]
+    fetched: list[Did] = field(default_factory=list)
+    skipped: list[Did] = field(default_factory=list)  # Already in the folder, with the right checksum.
+    failed: dict[Did, str] = field(default_factory=dict)
+    on_tape: list[Did] = field(default_factory=list)  # Those of the failed that a recall would mend.
+    reported: set[tuple[Did, str]] = field(default_factory=set)  # Replicas found missing or damaged, by store.
+    size: int = 0  # Of the files fetched.
+
+
+class Download:
+    def __init__(
+        self,
+        api: Transport,
+        crew: Crew,
+        files: Mapping[Did, Facts],
+        folder: Path,
+        *,
+        where: str | None,
+        site: str | None,
+        overwrite: bool,
+    ) -> None:
+        self._api, self._crew, self._files, self._overwrite = api, crew, files, overwrite
+        self._preference = {"where": where, "site": site}
+        self._stores = Stores(api.profile.ca_file)
+        self._result = Downloaded({did: folder / path for did, path in local_paths(files).items()})
+        self._silent: set[str] = set()  # Stores that gave no answer when last asked.
+
+    def run(self) -> Downloaded:
+        with closing(self._stores):
+            self._crew.run({did: facts.size for did, facts in self._files.items()}, self._download)
+        self._result.size = sum(self._files[did].size for did in self._result.fetched)
+        return self._result
+
+    def _download(self, batch: list[Did]) -> None:
+        wanted = [did for did in batch if self._is_wanted(did)]
+        for attempt in range(TRIES):
+            if not wanted:
+                break
+            time.sleep(0.5 * attempt)
+            wanted = self._try(wanted, last=attempt == TRIES - 1)
+
+    def _is_wanted(self, did: Did) -> bool:
+        path, facts = self._result.paths[did], self._files[did]
+        try:
+            if path.stat().st_size == facts.size and facts_of(path, lambda _: self._crew.advance()) == facts:
+                self._result.skipped.append(did)
+                self._crew.advance(1, facts.size)
+            elif self._overwrite:
+                return True
+            else:
+                self._result.failed[did] = "A different file has its name in the folder. --overwrite replaces that."
+        except FileNotFoundError:
+            return True
+        except OSError as error:
+            self._result.failed[did] = f"Cannot save it: {error.strerror}."
+        return False
+
+    def _try(self, wanted: list[Did], *, last: bool) -> list[Did]:
+        """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""
+        listed = self._api.post("/v1/downloads", {"dids": [str(did) for did in wanted], **self._preference})
+        found = {entry["did"]: msgspec.convert(entry["sources"], list[Source]) for entry in listed}
+        suspects: list[tuple[Did, str]] = []
+        again = []
+        for did in wanted:
+            sources = found.get(str(did), [])
+            failures = self._fetch_from_any(did, [source for source in sources if not source.tape], suspects)
+            if failures is None:
+                self._result.fetched.append(did)
+                self._crew.advance(1)
+            elif failures and not last:
+                again.append(did)
+            else:
+                self._give_up(did, failures, on_tape=any(source.tape for source in sources))
+        self._report(suspects)
+        return again
+
+    def _fetch_from_any(self, did: Did, sources: list[Source], suspects: list[tuple[Did, str]]) -> list[str] | None:
+        """None on success, or else what went wrong at each store."""
+        failures = []
+        for source in sorted(sources, key=lambda source: source.store in self._silent):
+            meter = Meter(self._crew)
+            try:
+                if self._fetch(did, source.url, meter):
+                    self._silent.discard(source.store)
+                    return None
+                failures.append(f"{source.store} sent the wrong bytes")
+                suspects.append((did, source.store))
+            except StoreFailure as failure:
+                failures.append(f"{source.store}: {failure}")
+                if failure.status is None:
+                    self._silent.add(source.store)
+                elif failure.status in (404, 410):
+                    suspects.append((did, source.store))
+            meter.undo()
+        return failures
+
+    def _fetch(self, did: Did, url: str, meter: Meter) -> bool:
+        path, facts = self._result.paths[did], self._files[did]
+        path.parent.mkdir(parents=True, exist_ok=True)
+        partial = path.with_name(f".kestrel-{secrets.token_hex(8)}.part")
+        try:
+            with partial.open("xb") as file:
+                whole = self._stores.get(url, file, facts.size, meter) == facts
+            if whole:
+                partial.replace(path)
+            return whole
+        finally:
+            partial.unlink(missing_ok=True)
+
+    def _give_up(self, did: Did, failures: list[str], *, on_tape: bool) -> None:
+        if on_tape:
+            self._result.on_tape.append(did)
+        reason = "It is only on tape" if on_tape else "It has no available replica"
+        among = f" among {self._preference['where']}" if self._preference["where"] else ""
+        self._result.failed[did] = f"{'; '.join(failures)}." if failures else f"{reason}{among}."
+
+    def _report(self, suspects: list[tuple[Did, str]]) -> None:
+        if new := set(suspects) - self._result.reported:
+            replicas = [{"did": str(did), "store": store} for did, store in new]
+            try:
+                self._api.post("/v1/suspects", {"replicas": replicas, "reason": "missing or damaged in a download"})
+            except KestrelError:
+                return  # A report is a favour, and must not cost the user the download.
+            self._result.reported |= new

@@ -1,0 +1,68 @@
+"""The names that local files get in Kestrel, and the paths that Kestrel's files get in a local folder."""
+
+import os
+import stat
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from pathlib import Path, PurePosixPath
+
+from kestrel.model.errors import InvalidObject
+from kestrel.model.names import Did, checked_did
+
+SHOWN = 10
+
+
+def name_files(paths: Iterable[Path], scope: str, prefix: str = "", *, hidden: bool = False) -> dict[Did, Path]:
+    """A file is named by its base name, and a folder's files by their paths within it.
+
+    Raises with every problem at once. Within folders, names that start with a dot are left out unless `hidden`.
+    """
+    named: dict[Did, Path] = {}
+    problems = []
+    for given in paths:
+        for path in _files_in(given, hidden):
+            name = prefix + (path.name if path is given else path.relative_to(given).as_posix())
+            if not stat.S_ISREG(path.stat().st_mode):
+                problems.append(f"{path} is not an ordinary file.")
+                continue
+            try:
+                did = checked_did(scope, name)
+            except InvalidObject as error:
+                problems.append(f"{path}: {error.message}")
+                continue
+            if (rival := named.setdefault(did, path)) is not path and not rival.samefile(path):
+                problems.append(f"{rival} and {path} would both be named {did}. Upload their parent folder instead.")
+    if problems:
+        more = [f"... and {len(problems) - SHOWN:,} more."] if len(problems) > SHOWN else []
+        raise InvalidObject("\n  ".join(["Nothing was uploaded:", *problems[:SHOWN], *more]), problems=len(problems))
+    return named
+
+
+def _files_in(path: Path, hidden: bool, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
+    """Follows links, since data folders are often made of them."""
+    if not path.is_dir():
+        yield path
+        return
+    if (real := path.resolve()) in above:
+        raise InvalidObject(f"Nothing was uploaded: the link {path} leads back into a folder that holds it.")
+    with os.scandir(path) as entries:
+        found = sorted((entry.name, entry.is_dir()) for entry in entries if hidden or not entry.name.startswith("."))
+    for name, is_folder in found:
+        yield from _files_in(path / name, hidden, above | {real}) if is_folder else [path / name]
+
+
+def local_paths(dids: Iterable[Did]) -> dict[Did, str]:
+    """A relative path for each file, all different and none leading out of the folder.
+
+    Slashes make subfolders. A name that cannot be used so, or that clashes with another, is kept whole as
+    scope~name with ~ for each slash. No valid name has a ~, so those clash with nothing.
+    """
+    natural = {did: did.name.removeprefix("/") for did in dids}
+    uses = Counter(natural.values())
+    folders = {str(parent) for name in uses if "/" in name for parent in PurePosixPath(name).parents}
+    return {
+        did: name
+        if uses[name] == 1 and name not in folders and {"", ".", ".."}.isdisjoint(name.split("/"))
+        else f"{did.scope}/{did.name}".replace("/", "~")
+        for did, name in natural.items()
+    }

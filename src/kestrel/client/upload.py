@@ -1,0 +1,114 @@
+"""Sends local files to a store. Repeating an upload sends only what is missing."""
+
+import time
+from collections.abc import Mapping
+from contextlib import closing
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from kestrel.client.crew import BATCH_FILES, Crew, Meter
+from kestrel.client.stores import Facts, StoreFailure, Stores, facts_of
+from kestrel.client.transport import Transport
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.names import Did
+
+TRIES = 3
+SILENCES = 12  # Writes in a row with no answer, after which the store counts as away.
+
+
+@dataclass
+class Uploaded:
+    sent: list[Did] = field(default_factory=list)  # Verified at the store.
+    skipped: list[Did] = field(default_factory=list)  # Already there.
+    pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
+    failed: dict[Did, str] = field(default_factory=dict)
+
+
+class Upload:
+    def __init__(self, api: Transport, crew: Crew, files: Mapping[Did, Path], store: str, dataset: Did) -> None:
+        self._api, self._crew, self._files, self._store, self._dataset = api, crew, files, store, dataset
+        self._stores = Stores(api.profile.ca_file)
+        self._result = Uploaded()
+        self._pending: dict[Any, Did] = {}  # By attempt.
+        self._silences = 0
+
+    def run(self, patience: float) -> Uploaded:
+        """Waits up to `patience` seconds for the files that the store is slow to confirm."""
+        with closing(self._stores):
+            self._crew.run({did: path.stat().st_size for did, path in self._files.items()}, self._upload)
+        give_up = time.monotonic() + patience
+        while self._pending and time.monotonic() < give_up:
+            time.sleep(0.3)
+            waiting, self._pending = list(self._pending.items()), {}
+            for start in range(0, len(waiting), BATCH_FILES):
+                self._result.failed |= self._finish(dict(waiting[start : start + BATCH_FILES]))
+        self._result.pending = list(self._pending.values())
+        return self._result
+
+    def _upload(self, batch: list[Did]) -> None:
+        facts = {}
+        for did in batch:
+            try:
+                facts[did] = facts_of(self._files[did], lambda _: self._crew.advance())
+            except OSError as error:
+                self._result.failed[did] = f"Cannot read it: {error.strerror}."
+        failures: dict[Did, str] = {}
+        for attempt in range(TRIES):
+            if not facts:
+                break
+            time.sleep(0.5 * attempt)
+            failures = self._try(facts)
+            facts = {did: facts[did] for did in failures}
+        self._result.failed |= failures
+
+    def _try(self, facts: Mapping[Did, Facts]) -> dict[Did, str]:
+        """Returns the failures that another try might mend."""
+        wanted = [{"did": str(did), "bytes": size, "adler32": f"{sum_:08x}"} for did, (size, sum_) in facts.items()]
+        tickets = self._api.post("/v1/uploads", {"store": self._store, "dataset": str(self._dataset), "files": wanted})
+        written, failures, meters = {}, {}, {}
+        for did, ticket in zip(facts, tickets, strict=True):
+            if ticket["error"]:
+                self._result.failed[did] = ticket["error"]["ExceptionMessage"]
+            elif not ticket["url"]:
+                self._result.skipped.append(did)
+                self._crew.advance(1, facts[did].size)
+            else:
+                meters[did] = Meter(self._crew)
+                if failure := self._write(did, ticket["url"], facts[did].size, meters[did]):
+                    failures[did] = failure
+                else:
+                    written[ticket["attempt"]] = did
+                    self._crew.advance(1)
+        rejected = self._finish(written)
+        self._crew.advance(-len(rejected))
+        for did in failures | rejected:
+            meters[did].undo()
+        return failures | rejected
+
+    def _write(self, did: Did, url: str, size: int, meter: Meter) -> str | None:
+        try:
+            self._stores.put(url, self._files[did], size, meter)
+        except StoreFailure as failure:
+            self._silences = self._silences + 1 if failure.status is None else 0
+            if self._silences >= SILENCES:
+                raise ServiceUnavailable(
+                    f"{self._store} is not answering: {failure}. Repeat the command later to send the rest, "
+                    "or choose another store."
+                ) from None
+            return f"{self._store} did not take it: {failure}."
+        self._silences = 0
+        return None
+
+    def _finish(self, attempts: Mapping[Any, Did]) -> dict[Did, str]:
+        """Has Kestrel check the files at the store, and returns those that failed the check."""
+        failures = {}
+        for outcome in self._api.post("/v1/uploads/finish", {"attempts": list(attempts)}) if attempts else ():
+            did = attempts[outcome["attempt"]]
+            if outcome["state"] == "available":
+                self._result.sent.append(did)
+            elif outcome["state"] == "pending":
+                self._pending[outcome["attempt"]] = did
+            else:
+                failures[did] = outcome["error"]["ExceptionMessage"]
+        return failures

@@ -1,0 +1,50 @@
+// Calls to the same API that the command line uses. The token lasts as long as the tab.
+
+import { queryString } from "./dom.js";
+
+const TOKEN = "kestrel.token";
+const TIMEOUT_MS = 20000;
+
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const signedIn = () => sessionStorage.getItem(TOKEN) !== null;
+export const useToken = (token) => sessionStorage.setItem(TOKEN, token);
+export const signOut = () => sessionStorage.removeItem(TOKEN);
+
+async function send(path, options) {
+  let response;
+  try {
+    // Relative, so that the dashboard also works under a proxy's prefix.
+    response = await fetch(`..${path}`, { ...options, cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  } catch {
+    throw new Refusal(503, "Kestrel is not answering.");
+  }
+  if (response.ok) return response;
+  const body = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, body.ExceptionMessage ?? `The server answered ${response.status}.`);
+}
+
+// Headers carry bytes, one to a character.
+const asBytes = (text) => String.fromCharCode(...new TextEncoder().encode(text));
+
+export async function signIn(username, password, account) {
+  const headers = { "X-Rucio-Username": asBytes(username), "X-Rucio-Password": asBytes(password) };
+  if (account) headers["X-Rucio-Account"] = asBytes(account);
+  useToken((await send("/auth/userpass", { headers })).headers.get("X-Rucio-Auth-Token"));
+}
+
+async function call(method, path, body) {
+  const headers = { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN) };
+  const response = await send(path, { method, headers, body: body && JSON.stringify(body) });
+  if (response.headers.get("Content-Type") !== "application/x-json-stream") return response.json();
+  return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+export const route = (...parts) => parts.map((part) => `/${encodeURIComponent(part)}`).join("");
+export const get = (path, query = {}) => call("GET", path + queryString(query));
+export const post = (path, body) => call("POST", path, body);

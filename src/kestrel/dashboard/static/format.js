@@ -1,0 +1,36 @@
+// Figures as people read them, in the units that the command line uses.
+
+export const count = (number) => Math.round(number).toLocaleString("en");
+
+export const plural = (number, one, many = `${one}s`) => `${count(number)} ${number === 1 ? one : many}`;
+
+export const brief = (number) => number.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export function size(bytes) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];
+  while (Math.abs(bytes) >= 999.5 && units.length > 1) {
+    bytes /= 1000;
+    units.shift();
+  }
+  return `${Number(bytes.toPrecision(3))} ${units[0]}`;
+}
+
+export function duration(seconds) {
+  for (const [unit, length] of [["d", 86400], ["h", 3600], ["min", 60]]) {
+    if (seconds >= length) return `${Number((seconds / length).toFixed(seconds < 10 * length ? 1 : 0))} ${unit}`;
+  }
+  return `${Math.round(seconds)} s`;
+}
+
+export const secondsSince = (moment) => (Date.now() - new Date(moment)) / 1000;
+
+export function when(moment) {
+  const past = secondsSince(moment);
+  return past > -1 ? `${duration(Math.max(past, 0))} ago` : `in ${duration(-past)}`;
+}
+
+// Rounded down, so that 100% means complete.
+export const percent = (part, whole) => `${whole ? Math.floor((100 * part) / whole) : 0}%`;
+
+// A word that a shell passes on unchanged.
+export const quoted = (word) => (/^[\w./:=-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
