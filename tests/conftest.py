@@ -1,7 +1,9 @@
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
+from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
 
 
@@ -18,3 +20,17 @@ def database_url(postgres_server):
     """A fresh, empty database. For a wider scope, use `fresh_database(postgres_server)`."""
     with fresh_database(postgres_server) as url:
         yield url
+
+
+@pytest.fixture(scope="module")
+def cluster(request, tmp_path_factory):
+    """One cluster for a whole module, which may define CLUSTER = {"settings": ..., "grid": ..., "ha": ...}."""
+    with Cluster(tmp_path_factory.mktemp("cluster"), **getattr(request.module, "CLUSTER", {})) as running:
+        yield running
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """Starts clusters for this test alone. Takes the arguments of Cluster, without the folder."""
+    with ExitStack() as stack:
+        yield lambda *args, **kwargs: stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), *args, **kwargs))

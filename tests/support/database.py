@@ -13,14 +13,19 @@ from kestrel.launcher import postgres
 from kestrel.launcher.ports import free_ports
 
 
+async def _wait_for(server):
+    connection = await asyncio.wait_for(postgres.connect_when_accepting(server.url()), 60)
+    await connection.close()
+
+
 @contextmanager
 def running_server(folder):
     server = postgres.Server(folder / "data", free_ports(1)[0], secrets.token_hex(16))
     with (folder / "postgres.log").open("w") as log:
-        process = subprocess.Popen(server.prepare(), stdout=log, stderr=log)
+        process = subprocess.Popen(server.prepare(postgres.Sizing()), stdout=log, stderr=log)
     try:
         with ThreadPoolExecutor(1) as thread:  # A test may have an event loop in this thread.
-            thread.submit(asyncio.run, asyncio.wait_for(postgres.wait_until_accepting(server.url()), 60)).result()
+            thread.submit(asyncio.run, _wait_for(server)).result()
         yield server
     finally:
         process.send_signal(signal.SIGQUIT)

@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from weakref import WeakSet
 
 import asyncpg
 import msgspec
 from asyncpg.connect_utils import SessionAttribute
 
 from kestrel.catalogue.migrate import check_schema
+from kestrel.catalogue.primary import Lookout, servers_in
 
 CONNECT_TIMEOUT = 5.0
 SESSION = {
@@ -32,6 +34,7 @@ CONNECTION_ERRORS = (
     asyncpg.OperatorInterventionError,
     asyncpg.InsufficientResourcesError,
     asyncpg.InvalidTransactionStateError,
+    asyncpg.InvalidCatalogNameError,  # For the moment in which a restore swaps databases.
     asyncpg.TargetServerAttributeNotMatched,
 )
 
@@ -41,18 +44,17 @@ class Pool:
         self._url, self._name = url, name
         self._idle: list[asyncpg.Connection] = []
         self._slots = asyncio.Semaphore(size)
+        self._lookout: Lookout | None = None
+        self._opening: set[asyncio.Timeout] = set()
+        self._open: WeakSet[asyncpg.Connection] = WeakSet()
+        self._database: int | None = None
 
     async def connect(self) -> asyncpg.Connection:
         """A new connection, outside the pool's count."""
-        connection = await asyncpg.connect(
-            self._url,
-            timeout=CONNECT_TIMEOUT,
-            target_session_attrs=SessionAttribute.primary,
-            statement_cache_size=500,
-            max_cached_statement_lifetime=0,
-            server_settings=SESSION | {"application_name": self._name},
-        )
+        connection = await self._reach_primary()
+        self._open.add(connection)
         async with _dropped_on_doubt(connection, CONNECT_TIMEOUT):
+            await self._check_same_catalogue(connection)
             await check_schema(connection)
             await connection.set_type_codec(
                 "jsonb",
@@ -78,8 +80,45 @@ class Pool:
             self._idle.append(connection)
 
     def close(self) -> None:
+        if self._lookout:
+            self._lookout.close()
+            self._lookout = None
         while self._idle:
             self._idle.pop().terminate()
+
+    async def _reach_primary(self) -> asyncpg.Connection:
+        if not self._lookout and len(servers_in(self._url)) > 1:
+            self._lookout = Lookout(self._url, self._leave_old_primary)
+        async with asyncio.timeout(CONNECT_TIMEOUT) as deadline:
+            host, port = await self._lookout.primary() if self._lookout else (None, None)
+            self._opening.add(deadline)
+            try:
+                return await asyncpg.connect(
+                    self._url,
+                    host=host,
+                    port=port,
+                    target_session_attrs=SessionAttribute.primary,
+                    statement_cache_size=500,
+                    max_cached_statement_lifetime=0,
+                    server_settings=SESSION | {"application_name": self._name},
+                )
+            finally:
+                self._opening.discard(deadline)
+
+    def _leave_old_primary(self) -> None:
+        """Whoever is waiting for it fails now, rather than at a deadline, and tries again."""
+        for deadline in self._opening:
+            if not deadline.expired():
+                deadline.reschedule(0)
+        for connection in list(self._open):
+            connection.terminate()
+
+    async def _check_same_catalogue(self, connection: asyncpg.Connection) -> None:
+        """After a restore, the ids that this process remembers may come to mean other things."""
+        database = await connection.fetchval("SELECT oid FROM pg_database WHERE datname = current_database()")
+        if self._database not in (None, database):
+            raise SystemExit("The catalogue has been restored from a backup, so this process must start afresh.")
+        self._database = database
 
 
 @asynccontextmanager

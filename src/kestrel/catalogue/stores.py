@@ -12,11 +12,11 @@ from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
+from kestrel.model.names import check_store_word
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
 
-_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
 _URL = re.compile(r"(?:https|davs)://([A-Za-z0-9.-]+|\[[0-9a-fA-F:]+\])(?::(\d{1,5}))?((?:/[A-Za-z0-9._~+=-]*)*)")
 _COMPUTED = ("rse", "type", "rse_type", "istape")
 
@@ -64,8 +64,7 @@ def _columns(store: Store) -> tuple[object, ...]:
 
 def _checked(store: Store) -> Store:
     for word in (store.name, *store.attributes):
-        if not _NAME.fullmatch(word):
-            raise InvalidObject(f"{word!r} cannot name a store or an attribute: use letters, digits and . _ -.")
+        check_store_word(word)
     if computed := [key for key in _COMPUTED if key in store.attributes]:
         raise InvalidObject(f"Store {store.name}: the attribute {computed[0]!r} follows from its name or its type.")
     if not store.url and not (store.can_read or store.can_write or store.can_delete):

@@ -1,8 +1,8 @@
 """A cluster's private certificate authority."""
 
 import ipaddress
+import shutil
 from collections.abc import Iterable
-from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from kestrel.launcher.directory import Identity
 from kestrel.launcher.files import write_private
 
 LOOPBACK = ("localhost", "127.0.0.1")
@@ -19,36 +20,33 @@ _CERTIFICATE_LIFE = timedelta(days=825)
 _CLOCK_SKEW = timedelta(days=7)
 
 
-@dataclass(frozen=True, slots=True)
-class Identity:
-    """The files with which a process proves who it is and recognises its peers."""
-
-    folder: Path
-
-    @property
-    def ca_file(self) -> Path:
-        return self.folder / "ca.pem"
-
-    @property
-    def cert_file(self) -> Path:
-        return self.folder / "cert.pem"
-
-    @property
-    def key_file(self) -> Path:
-        return self.folder / "key.pem"
-
-
 class Authority:
-    """Kept in `folder`, and made there on first use."""
+    """Kept in `folder`, and made there on first use.
+
+    It is replaced in three steps, with all processes restarted after each, so that any two always trust each other.
+    """
 
     def __init__(self, folder: Path) -> None:
-        self._files = Identity(folder)
-        if not self._files.ca_file.exists():
-            self._create()
-        self._certificate = x509.load_pem_x509_certificate(self._files.ca_file.read_bytes())
-        key = serialization.load_pem_private_key(self._files.key_file.read_bytes(), None)
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
-        self._key = key
+        self._previous, self._current, self._next = (Identity(folder / age) for age in ("previous", "current", "next"))
+        if not self._current.ca_file.exists() and not self._next.ca_file.exists():
+            _create(self._current)
+        self._load()
+
+    def advance(self) -> int:
+        """Takes the next step, and returns its number: trust a new key, sign with it, and distrust the old one."""
+        if self._next.ca_file.exists():
+            self._current.folder.rename(self._previous.folder)
+            self._load()
+            return 2
+        if self._previous.folder.exists():
+            shutil.rmtree(self._previous.folder)
+            return 3
+        _create(self._next)
+        return 1
+
+    def trusted(self) -> bytes:
+        ages = (self._previous, self._current, self._next)
+        return b"".join(age.ca_file.read_bytes() for age in ages if age.ca_file.exists())
 
     def issue(self, folder: Path, hosts: Iterable[str] = LOOPBACK, *, name: str = "kestrel") -> Identity:
         """Writes a new key into `folder`, with a certificate that serves these hosts as a server or a client."""
@@ -64,14 +62,31 @@ class Authority:
         )
         identity = Identity(folder)
         _save(key, identity.key_file, certificate, identity.cert_file)
-        write_private(identity.ca_file, self._files.ca_file.read_bytes())
+        write_private(identity.ca_file, self.trusted())
         return identity
 
-    def _create(self) -> None:
-        key = ec.generate_private_key(ec.SECP256R1())
-        name = f"Kestrel authority {x509.random_serial_number() % 16**8:08x}"
-        draft = _draft(name, key, _AUTHORITY_LIFE, authority=True).issuer_name(_name(name))
-        _save(key, self._files.key_file, draft.sign(key, hashes.SHA256()), self._files.ca_file)
+    def _load(self) -> None:
+        if not self._current.folder.exists():
+            self._next.folder.rename(self._current.folder)
+        self._certificate = x509.load_pem_x509_certificate(self._current.ca_file.read_bytes())
+        key = serialization.load_pem_private_key(self._current.key_file.read_bytes(), None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        self._key = key
+
+
+def hosts_of(identity: Identity) -> set[str]:
+    """The hosts that its certificate names, if it has one."""
+    if not (identity.cert_file.exists() and identity.ca_file.exists()):
+        return set()
+    extensions = x509.load_pem_x509_certificate(identity.cert_file.read_bytes()).extensions
+    return {str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value}
+
+
+def _create(files: Identity) -> None:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = f"Kestrel authority {x509.random_serial_number() % 16**8:08x}"
+    draft = _draft(name, key, _AUTHORITY_LIFE, authority=True).issuer_name(_name(name))
+    _save(key, files.key_file, draft.sign(key, hashes.SHA256()), files.ca_file)
 
 
 def _draft(name: str, key: ec.EllipticCurvePrivateKey, life: timedelta, *, authority: bool) -> x509.CertificateBuilder:

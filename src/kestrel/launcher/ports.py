@@ -1,8 +1,11 @@
-"""Free loopback ports."""
+"""Loopback ports."""
 
 import random
 import socket
-from contextlib import ExitStack, suppress
+from collections.abc import Iterable
+from itertools import islice
+
+from kestrel.launcher.errors import LaunchError
 
 # Below the range from which systems number outgoing connections, so that none of those can take the port of a
 # process that is being restarted.
@@ -10,12 +13,29 @@ _RANGE = range(10_000, 32_768)
 
 
 def free_ports(count: int) -> list[int]:
-    ports: list[int] = []
-    with ExitStack() as held:
-        for port in random.SystemRandom().sample(_RANGE, len(_RANGE)):
-            if len(ports) == count:
-                break
-            with suppress(OSError):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-                ports.append(port)
-    return ports
+    """For the next minute, no other caller on this machine is given the same ports."""
+    return list(islice(filter(_reserve, random.SystemRandom().sample(_RANGE, len(_RANGE))), count))
+
+
+def require_free(host: str, ports: Iterable[int]) -> None:
+    for port in ports:
+        try:
+            socket.create_server((host, port)).close()
+        except OSError as error:
+            raise LaunchError(
+                f"This cluster needs port {port} on {host}, and cannot have it: {error.strerror}"
+            ) from None
+
+
+def _reserve(port: int) -> bool:
+    """Leaves a closed connection on the port. A server may bind it all the same, but this strict bind may not."""
+    with socket.socket() as listener:
+        try:
+            listener.bind(("127.0.0.1", port))
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            listener.listen()
+        except OSError:
+            return False
+        with socket.create_connection(("127.0.0.1", port)):
+            listener.accept()[0].close()
+    return True

@@ -7,21 +7,34 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import asyncpg
+from asyncpg.connect_utils import SessionAttribute
 
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.files import write_private
+from kestrel.launcher.roster import find_postmaster, postmaster_pid
 
-USER = "kestrel"
-DATABASE = "postgres"
+# Each of these users has a database of the same name.
+ADMIN = "postgres"
+OWNER = "kestrel"
+CONNECTIONS_PER_PROCESS = 13  # A pool of ten, wake-ups, the lookout, and one to spare.
 _MB = 2**20
 
 
-def parameters(memory: int, connections: int) -> dict[str, str | int]:
-    """`memory` is what the server may use, in bytes. Half goes to its buffers."""
-    megabytes = memory // _MB
+@dataclass(frozen=True, slots=True)
+class Sizing:
+    memory: int = 512 * _MB  # What the server may use. Half goes to its buffers.
+    connections: int = 200
+
+    @property
+    def wal_megabytes(self) -> int:
+        return min(max(self.memory // _MB, 1024), 16384)
+
+
+def parameters(sizing: Sizing) -> dict[str, str | int]:
+    megabytes = sizing.memory // _MB
     return {
-        "max_connections": connections,
+        "max_connections": sizing.connections,
         "max_locks_per_transaction": 2048,  # Files are held by advisory locks, up to 2,000 in a transaction.
         "unix_socket_directories": "",
         "shared_buffers": f"{megabytes // 2}MB",
@@ -29,7 +42,7 @@ def parameters(memory: int, connections: int) -> dict[str, str | int]:
         "work_mem": f"{min(max(megabytes // 128, 16), 128)}MB",
         "maintenance_work_mem": f"{min(max(megabytes // 16, 64), 2048)}MB",
         "wal_buffers": f"{min(max(megabytes // 64, 4), 128)}MB",
-        "max_wal_size": f"{min(max(megabytes, 1024), 16384)}MB",
+        "max_wal_size": f"{sizing.wal_megabytes}MB",
         "checkpoint_timeout": "5min",
         "wal_compression": "lz4",
         "random_page_cost": "1.1",
@@ -54,28 +67,28 @@ class Server:
     data: Path
     port: int
     password: str = field(repr=False)
-    memory: int = 512 * _MB
-    connections: int = 200
 
-    def url(self, database: str = DATABASE) -> str:
-        return f"postgresql://{USER}:{self.password}@127.0.0.1:{self.port}/{database}?sslmode=disable"
+    def url(self, database: str = ADMIN) -> str:
+        return f"postgresql://{ADMIN}:{self.password}@127.0.0.1:{self.port}/{database}?sslmode=disable"
 
-    def prepare(self) -> list[str]:
+    def prepare(self, sizing: Sizing) -> list[str]:
         """Makes the data folder if there is none, and returns the command that runs the server in the foreground."""
         if not self.data.exists():
             self._initialise()
-        settings = parameters(self.memory, self.connections) | {"listen_addresses": "127.0.0.1", "port": self.port}
+        settings = parameters(sizing) | {"listen_addresses": "127.0.0.1", "port": self.port}
         lines = (f"{name} = '{value}'\n" for name, value in settings.items())
         write_private(self.data / "postgresql.conf", "# Rewritten at each start: use ALTER SYSTEM.\n" + "".join(lines))
         unprivileged.hand_over(self.data)
-        return unprivileged.command(binaries.program("postgres"), "-D", self.data)
+        # A dead server's process id may be a zombie's, or another program's by now. This has PostgreSQL overlook it.
+        stale = [] if find_postmaster(self.data) else [f"PG_GRANDPARENT_PID={postmaster_pid(self.data) or 0}"]
+        return ["env", *stale, *unprivileged.command(binaries.program("postgres"), "-D", self.data)]
 
     def _initialise(self) -> None:
         draft = self.data.with_name(f"{self.data.name}.new")  # So that an interrupted start leaves no half-made folder.
         shutil.rmtree(draft, ignore_errors=True)
         password_file = self.data.with_name("initial-password")
         write_private(password_file, self.password, durable=False)
-        options = ["--encoding=UTF8", "--locale=C", "--auth=scram-sha-256", f"--username={USER}"]
+        options = ["--encoding=UTF8", "--locale=C", "--auth=scram-sha-256", f"--username={ADMIN}"]
         argv = unprivileged.command(binaries.program("initdb"), *options, f"--pwfile={password_file}", draft)
         result = subprocess.run(argv, capture_output=True, text=True)
         password_file.unlink()
@@ -84,13 +97,15 @@ class Server:
         draft.rename(self.data)
 
 
-async def wait_until_accepting(url: str) -> None:
-    """Waits without limit while the server is down or starting."""
+async def connect_when_accepting(url: str) -> asyncpg.Connection:
+    """Waits without limit while no server in `url` is up as a primary."""
     while True:
         try:
-            connection = await asyncpg.connect(url, timeout=2)
-        except (OSError, asyncpg.OperatorInterventionError, asyncpg.PostgresConnectionError):
+            return await asyncpg.connect(url, timeout=2, target_session_attrs=SessionAttribute.primary)
+        except (
+            OSError,
+            asyncpg.OperatorInterventionError,
+            asyncpg.PostgresConnectionError,
+            asyncpg.TargetServerAttributeNotMatched,
+        ):
             await asyncio.sleep(0.05)
-        else:
-            await connection.close()
-            return

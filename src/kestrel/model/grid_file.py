@@ -93,7 +93,7 @@ def parse_grid_file(content: bytes) -> GridFile:
     grid = GridFile(
         {name: _convert(entry, StoreEntry, f"[stores.{name}]") for name, entry in tables.stores.items()},
         {name: _convert(entry, AccountEntry, f"[accounts.{name}]") for name, entry in tables.accounts.items()},
-        dict(_flattened(tables.settings)),
+        dict(flattened(tables.settings)),
     )
     for key, text in grid.settings.items():
         check_setting(key, text)
@@ -115,10 +115,10 @@ def _convert(table: Any, kind: type[T], place: str) -> T:
         raise InvalidObject(f"In the grid file, {place}: {error}.") from None
 
 
-def _flattened(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+def flattened(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
     """TOML reads `audit.grace = ...` as a table within a table."""
     for key, value in table.items():
         if isinstance(value, dict):
-            yield from _flattened(value, f"{prefix}{key}.")
+            yield from flattened(value, f"{prefix}{key}.")
         else:
             yield prefix + key, as_text(value)

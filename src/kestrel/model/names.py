@@ -6,6 +6,7 @@ from typing import NamedTuple
 from kestrel.model.errors import InvalidObject
 
 _SCOPE = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,24}")
+_STORE_WORD = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
 _NAME = re.compile(r"[A-Za-z0-9/][A-Za-z0-9_./-]{0,249}")
 _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
 INCARNATION_SUFFIX = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
@@ -27,6 +28,11 @@ def checked_scope(scope: str) -> str:
             f"{scope!r} is not a valid scope: use up to 25 letters, digits and _ . -, starting with a letter or digit."
         )
     return scope
+
+
+def check_store_word(word: str) -> None:
+    if not _STORE_WORD.fullmatch(word):
+        raise InvalidObject(f"{word!r} cannot name a store or an attribute: use letters, digits and . _ -.")
 
 
 def checked_did(scope: str, name: str) -> Did:

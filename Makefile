@@ -1,0 +1,52 @@
+# Every target installs what it needs into .venv. Python 3.11 or later and make are all that must be there.
+
+PYTHON ?= $(firstword $(foreach name,python3 python3.14 python3.13 python3.12 python3.11,\
+	$(shell $(name) -c 'import sys; assert sys.version_info >= (3, 11)' 2>/dev/null && echo $(name))))
+BIN := .venv/bin
+PIP := $(BIN)/python -m pip install --quiet --disable-pip-version-check
+# A test cluster keeps several cores busy, so there are fewer workers than cores.
+JOBS ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores < 32 ? cores / 4 : 8)))
+PYTEST = $(BIN)/pytest -q -n $(JOBS) --dist loadfile
+
+.PHONY: help install demo test faults lint check bench requirements
+
+help:  ## List these targets
+	@awk -F':.*## ' '/^[a-z]+:.*## / {printf "make %-14s%s\n", $$1, $$2}' Makefile
+
+install: .venv/server.done  ## Install the `kestrel` command as .venv/bin/kestrel
+
+demo: .venv/server.done  ## Start a cluster and watch it do the main job
+	@$(BIN)/python examples/demo.py
+
+test: .venv/dev.done  ## Run the tests; ARGS goes to pytest
+	$(PYTEST) -m 'not slow' $(ARGS)
+
+faults: .venv/dev.done  ## Run the long tests: faults, failover and real storage servers
+	$(PYTEST) -m slow $(ARGS)
+
+lint: .venv/dev.done  ## Check style, types and the layers
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+check: lint test  ## Both lint and test
+
+bench: .venv/dev.done  ## Run the daily mix; try ARGS=--help
+	$(BIN)/python -m benchmarks.mix $(ARGS)
+
+requirements: $(BIN)/python  ## Pin the dependencies again, after a change in pyproject.toml; ARGS=--upgrade for the newest
+	$(PIP) uv
+	$(PIN) --extra server -o requirements/server.txt
+	$(PIN) --extra server --extra dev --constraint requirements/server.txt -o requirements/dev.txt
+
+PIN = $(BIN)/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-header --no-annotate $(ARGS)
+
+$(BIN)/python:
+	$(or $(PYTHON),$(error Kestrel needs Python 3.11 or later. Name one with: make PYTHON=/path/to/python)) -m venv .venv \
+		|| { rm -rf .venv; exit 1; }
+
+.venv/%.done: requirements/%.txt pyproject.toml | $(BIN)/python
+	@echo "Installing Kestrel and its dependencies into .venv ..."
+	@$(PIP) --requirement $< --editable .
+	@touch $@

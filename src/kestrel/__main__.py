@@ -1,0 +1,13 @@
+"""The `kestrel` command: the client's commands, and the launcher's, each loaded only when it is asked for."""
+
+from kestrel.cli import cli
+
+cli.borrow("kestrel.launcher.commands.cluster", "up", "down", "ps", "fault", "run")
+
+
+def main() -> None:
+    cli(prog_name="kestrel")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,71 @@
+"""Which of a catalogue's servers is the primary.
+
+A deposed primary still calls itself one, and a frozen one keeps its clients waiting. So every server is asked all
+the time, each on its own, and the primary is the one on the latest timeline. This only saves time: it is the fence
+that keeps a wrong choice from giving a wrong answer.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+import asyncpg
+
+_EVERY = 0.3
+_PATIENCE = 2.0
+_TIMELINE = "SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
+
+
+class Server(NamedTuple):
+    host: str
+    port: int
+
+
+def servers_in(url: str) -> list[Server]:
+    addresses = (urlsplit(f"//{address}") for address in urlsplit(url).netloc.rpartition("@")[2].split(","))
+    return [Server(address.hostname, address.port or 5432) for address in addresses if address.hostname]
+
+
+class Lookout:
+    def __init__(self, url: str, on_change: Callable[[], None]) -> None:
+        self._url, self._on_change = url, on_change
+        self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
+        self._primary: Server | None = None
+        self._found = asyncio.Event()
+        self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(url)]
+
+    async def primary(self) -> Server:
+        """Waits while no server says that it is."""
+        while not (self._timelines and self._primary):
+            self._found.clear()
+            await self._found.wait()
+        return self._primary
+
+    def close(self) -> None:
+        for task in self._watching:
+            task.cancel()
+
+    async def _watch(self, server: Server) -> None:
+        while True:
+            with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
+                connection = await asyncpg.connect(self._url, host=server.host, port=server.port, timeout=_PATIENCE)
+                try:
+                    while True:
+                        self._note(server, await connection.fetchval(_TIMELINE, timeout=_PATIENCE))
+                        await asyncio.sleep(_EVERY)
+                finally:
+                    connection.terminate()
+            self._note(server, None)
+            await asyncio.sleep(_EVERY)
+
+    def _note(self, server: Server, timeline: str | None) -> None:
+        self._timelines.pop(server, None)
+        if timeline:
+            self._timelines[server] = timeline
+        if self._timelines:
+            before, self._primary = self._primary, max(self._timelines, key=lambda each: (self._timelines[each], each))
+            self._found.set()
+            if before not in (None, self._primary):
+                self._on_change()

@@ -1,0 +1,125 @@
+"""The three ways to have a catalogue: one server, three replicated nodes, or a server that someone else runs."""
+
+import asyncio
+import signal
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from kestrel.launcher import postgres
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha import etcd, patroni
+from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.node import Address, Node, tls_url
+from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
+from kestrel.launcher.supervisor import Program, kestrel_run
+
+_SHUTDOWN_SECONDS = 120  # The last checkpoint writes every changed buffer.
+
+
+class Catalogue(msgspec.Struct, tag=str.lower, kw_only=True):
+    def url(self, directory: Directory) -> str:
+        """For Kestrel's processes."""
+        raise NotImplementedError
+
+    def admin_url(self, directory: Directory) -> str | None:
+        """For creating databases, if this machine may."""
+        return None
+
+    def names(self) -> list[str]:
+        """The nodes on this machine."""
+        return []
+
+    def ports(self) -> list[int]:
+        return []
+
+    def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
+        return []
+
+    async def primary(self, directory: Directory) -> str | None:
+        return None
+
+
+class External(Catalogue):
+    address: str
+
+    def url(self, directory: Directory) -> str:
+        return self.address
+
+
+class Single(Catalogue):
+    port: int
+    password: str
+
+    def url(self, directory: Directory) -> str:
+        return self._server(directory).url(OWNER)
+
+    def admin_url(self, directory: Directory) -> str:
+        return self._server(directory).url()
+
+    def names(self) -> list[str]:
+        return ["catalogue"]
+
+    def ports(self) -> list[int]:
+        return [self.port]
+
+    def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
+        async def command(_: bool) -> list[str]:
+            return await asyncio.to_thread(self._server(directory).prepare, sizing)
+
+        return [[Program("catalogue", "catalogue", command, stop_signal=signal.SIGINT, patience=_SHUTDOWN_SECONDS)]]
+
+    async def primary(self, directory: Directory) -> str:
+        return "catalogue"
+
+    def _server(self, directory: Directory) -> postgres.Server:
+        return postgres.Server(directory.postgres_data("catalogue"), self.port, self.password)
+
+
+class Replicated(Catalogue):
+    group: list[Address]
+    password: str
+    hosted: list[str] = []
+    admin_password: str = ""  # Known only to the machines that host a node.
+    bind: str = "127.0.0.1"
+
+    def url(self, directory: Directory) -> str:
+        return tls_url(OWNER, self.password, self.group, directory)
+
+    def admin_url(self, directory: Directory) -> str | None:
+        return tls_url(ADMIN, self.admin_password, self.group, directory) if self.hosted else None
+
+    def names(self) -> list[str]:
+        return self.hosted
+
+    def ports(self) -> list[int]:
+        return [
+            port for a in self.group if a.name in self.hosted for port in (a.postgres, a.patroni, a.etcd, a.etcd_peer)
+        ]
+
+    def node(self, directory: Directory, name: str) -> Node:
+        [address] = [each for each in self.group if each.name == name]
+        return Node(directory, address, self.group, self.bind, self.admin_password)
+
+    def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
+        members, managers, watchdogs = [], [], []
+        for name in self.hosted:
+            node = self.node(directory, name)
+            manage = partial(patroni.command, node, sizing)
+            watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--node={name}")
+            members.append(Program("etcd", f"{name}-etcd", partial(etcd.command, node), patience=2))
+            managers.append(Program("patroni", f"{name}-patroni", manage, patience=_SHUTDOWN_SECONDS))
+            watchdogs.append(Program("watchdog", f"{name}-watchdog", watch))
+        return [members, managers, watchdogs]
+
+    async def primary(self, directory: Directory) -> str | None:
+        """The holder of the lease, once it has been promoted. Without etcd, a node here that runs as a primary."""
+        candidates = self.hosted
+        with suppress(Unanswered):
+            async with self.node(directory, self.hosted[0]).session() as session:
+                leader = (await Consensus(session, self.group).view()).leader
+            candidates = [name for name in candidates if name == leader]
+        return next(
+            (name for name in candidates if not (directory.postgres_data(name) / "standby.signal").exists()), None
+        )

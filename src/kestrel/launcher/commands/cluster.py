@@ -1,0 +1,168 @@
+"""Starting, stopping and looking at a cluster's processes."""
+
+import asyncio
+import importlib
+import os
+import shlex
+from pathlib import Path
+
+import click
+import msgspec
+
+from kestrel.cli import output
+from kestrel.cli.arguments import PAIR
+from kestrel.launcher.commands import ServerCommand, directory_option
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.roles import ROLES
+from kestrel.model.node import NodeConfig
+from kestrel.model.settings import suggestion
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.option("--grid", type=_FILE, help="A TOML file of stores, accounts and quotas. A new cluster gets a demo grid.")
+@click.option("--ha", is_flag=True, help="Run three catalogue nodes, which survive the loss of one.")
+@click.option("--database-url", metavar="URL", help="Use this PostgreSQL database, and start none.")
+@click.option("--set", "settings", type=PAIR, multiple=True, help="Change a setting. It stays changed.")
+@click.option("--detach", is_flag=True, help="Return once the cluster is ready, and leave it running.")
+@click.option("--until-exit-of", "owner", type=int, metavar="PID", help="Stop when that process has ended.")
+def up(
+    directory: Directory,
+    grid: Path | None,
+    ha: bool,
+    database_url: str | None,
+    settings: tuple[tuple[str, str], ...],
+    detach: bool,
+    owner: int | None,
+) -> None:
+    """Start a cluster on this machine, or resume one.
+
+    The catalogue, the API, the daemons and the stand-in stores run as separate processes, and any that dies is
+    started again.
+    """
+    from kestrel.launcher.local import Request
+    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.up import up
+
+    def announce(plan: Plan) -> None:
+        folder = shlex.quote(str(directory.root))
+        output.show(
+            {"dir": str(directory.root), "url": plan.api_url},
+            f"Kestrel is ready at {plan.api_url} (dashboard: {plan.api_url}/ui/).\n"
+            + (f"  To use it:   export KESTREL_DIR={folder}\n" if directory.client_config.exists() else "")
+            + f"  To stop it:  {f'kestrel down --dir {folder}' if detach else 'Ctrl-C'}",
+        )
+
+    up(directory, Request(grid, ha, database_url, dict(settings)), announce, detach=detach, owner=owner)
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+def down(directory: Directory) -> None:
+    """Stop the cluster's processes on this machine, and keep the data."""
+    from kestrel.launcher.machine import stop
+    from kestrel.launcher.plan import Plan
+
+    stopped = stop(directory, Plan.load(directory))
+    output.show(
+        {"stopped": stopped}, f"{'Stopped' if stopped else 'Nothing was running'}. The data is in {directory.root}."
+    )
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+def ps(directory: Directory) -> None:
+    """List the cluster's processes on this machine. With --json, only those that are running."""
+    from kestrel.launcher.listing import list_processes
+
+    rows = asyncio.run(list_processes(directory))
+    running = [row for row in rows if row["pid"]]
+    cells = (
+        [
+            row["role"],
+            row["name"],
+            str(row["pid"] or "down"),
+            row["restarts"],
+            row.get("root", "primary" if row.get("primary") else ""),
+        ]
+        for row in (rows if running else [])
+    )
+    output.show(
+        running, lambda _: output.table(["role", "name", "pid", "restarts", ""], cells, empty="Nothing is running.")
+    )
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("store")
+@click.argument("mode", metavar="down|hang|slow|corrupt|unmounted|ok")
+def fault(directory: Directory, store: str, mode: str) -> None:
+    """Set a stand-in store's fault switch. Kestrel itself is not told."""
+    from kestrel.launcher.plan import Plan
+    from kestrel.standin.faults import set_fault
+
+    if store not in (standins := Plan.load(directory).standins):
+        raise LaunchError(f"There is no stand-in store {store!r} on this machine.{suggestion(store, standins)}")
+    try:
+        set_fault(directory.store_state(store), mode)
+    except ValueError as error:
+        raise click.UsageError(str(error)) from None
+    output.show({"store": store, "fault": mode}, f"{store} is now set to {mode}.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("role", type=click.Choice([*ROLES, "store", "watchdog"]))
+@click.option("--spec", type=_FILE, help="For a stand-in store: the JSON file that describes it.")
+@click.option("--node", help="For a watchdog: its catalogue node.")
+def run(directory: Directory, role: str, spec: Path | None, node: str | None) -> None:
+    """Run one part in the foreground, for systemd or a container.
+
+    The API and the daemons read KESTREL_DATABASE_URL, KESTREL_CA_FILE, KESTREL_TLS_CERT, KESTREL_TLS_KEY and
+    KESTREL_LISTEN. Without the first, they join the cluster in --dir.
+    """
+    if role == "store":
+        _run_store(spec)
+    elif role == "watchdog":
+        _run_watchdog(directory, node)
+    else:
+        from kestrel.runner import process
+
+        process.run(role, importlib.import_module(ROLES[role]).main, _node_config(directory))
+
+
+def _node_config(directory: Directory) -> NodeConfig:
+    if "KESTREL_DATABASE_URL" in os.environ or not directory.plan.exists():
+        return NodeConfig.from_environment(os.environ)
+    from kestrel.launcher.plan import Plan
+
+    return NodeConfig.from_environment(Plan.load(directory).environment(directory) | dict(os.environ))
+
+
+def _run_store(spec: Path | None) -> None:
+    from kestrel.standin.server import serve
+    from kestrel.standin.spec import StandinSpec
+
+    if not spec:
+        raise click.UsageError("A store needs --spec FILE. `kestrel up` writes examples into its folder, under specs/.")
+    try:
+        described = msgspec.json.decode(spec.read_bytes(), type=StandinSpec)
+    except msgspec.DecodeError as error:
+        raise LaunchError(f"{spec} does not describe stand-in stores: {error}") from None
+    serve(described)
+
+
+def _run_watchdog(directory: Directory, node: str | None) -> None:
+    from kestrel.launcher.catalogues import Replicated
+    from kestrel.launcher.ha.watchdog import watch
+    from kestrel.launcher.plan import Plan
+    from kestrel.runner.logs import start_logging
+
+    plan = Plan.load(directory)
+    if not isinstance(plan.catalogue, Replicated) or not node or node not in plan.catalogue.hosted:
+        raise click.UsageError("A watchdog needs --node NAME, naming a replicated catalogue node on this machine.")
+    start_logging("watchdog")
+    asyncio.run(watch(plan.catalogue.node(directory, node), plan.options["catalogue.failover_after"]))

@@ -1,0 +1,53 @@
+"""The certificates and passwords of a local cluster, or of all the machines in a deployment's folder."""
+
+import configparser
+import io
+import secrets
+from urllib.parse import urlsplit
+
+from kestrel.launcher.catalogues import Replicated
+from kestrel.launcher.certificates import LOOPBACK, Authority, hosts_of
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.files import write_private
+from kestrel.launcher.plan import Plan
+
+
+def new_password() -> str:
+    return secrets.token_hex(20)
+
+
+def authorities(home: Directory) -> tuple[Authority, Authority]:
+    """That of the services, and that of etcd and Patroni."""
+    return Authority(home.authority(home.identity)), Authority(home.authority(home.consensus_identity))
+
+
+def issue_certificates(home: Directory, *, renew: bool) -> None:
+    """Without `renew`, a certificate that is there stays, if it names the right hosts."""
+    service, consensus = authorities(home)
+    for machine in home.machines():
+        plan = Plan.load(machine)
+        hosts = [plan.host, *LOOPBACK]
+        public = [str(urlsplit(plan.api_url).hostname)] if "api" in plan.roles else []
+        wanted = [(service, machine.identity, hosts + public)]
+        if isinstance(plan.catalogue, Replicated) and plan.catalogue.hosted:
+            wanted.append((consensus, machine.consensus_identity, hosts))
+        for authority, identity, names in wanted:
+            if renew or not hosts_of(identity).issuperset(names):
+                authority.issue(identity.folder, names)
+    write_private(home.identity.ca_file, service.trusted())
+
+
+def write_client_config(directory: Directory, api_urls: list[str], root_password: str) -> None:
+    """The user's own changes, such as a new password, are kept. Paths follow the folder if it has moved."""
+    config = configparser.ConfigParser(interpolation=None)
+    config["client"] = {"auth_type": "userpass", "account": "root", "username": "root", "password": root_password}
+    config.read(directory.client_config, encoding="utf-8-sig")
+    config["client"].update(
+        rucio_host=api_urls[0],
+        auth_host=api_urls[0],
+        kestrel_hosts=" ".join(api_urls),
+        ca_cert=str(directory.identity.ca_file),
+        auth_token_file_path=str(directory.root / "rucio-token"),
+    )
+    config.write(text := io.StringIO())
+    write_private(directory.client_config, text.getvalue())

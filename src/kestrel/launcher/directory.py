@@ -1,0 +1,89 @@
+"""Where a cluster keeps what on one machine."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    """The files with which a process proves who it is and recognises its peers."""
+
+    folder: Path
+
+    @property
+    def ca_file(self) -> Path:
+        return self.folder / "ca.pem"
+
+    @property
+    def cert_file(self) -> Path:
+        return self.folder / "cert.pem"
+
+    @property
+    def key_file(self) -> Path:
+        return self.folder / "key.pem"
+
+
+@dataclass(frozen=True, slots=True)
+class Directory:
+    root: Path
+
+    @property
+    def plan(self) -> Path:
+        return self.root / "plan.json"
+
+    @property
+    def roster(self) -> Path:
+        return self.root / "processes.json"
+
+    @property
+    def lock(self) -> Path:
+        return self.root / "supervisor.lock"
+
+    @property
+    def client_config(self) -> Path:
+        return self.root / "rucio.cfg"
+
+    @property
+    def holds(self) -> Path:
+        """The supervisor does not start a program while a file here has its name."""
+        return self.root / "held"
+
+    @property
+    def identity(self) -> Identity:
+        """For the API, the stand-in stores and PostgreSQL."""
+        return Identity(self.root / "tls" / "service")
+
+    @property
+    def consensus_identity(self) -> Identity:
+        """For etcd and Patroni, which obey any certificate of their authority, and so have one of their own."""
+        return Identity(self.root / "tls" / "consensus")
+
+    def authority(self, identity: Identity) -> Path:
+        return self.root / "authorities" / identity.folder.name
+
+    def machine(self, host: str) -> "Directory":
+        """In a deployment's folder, what is to be copied to that host."""
+        return Directory(self.root / "machines" / host)
+
+    def machines(self) -> list["Directory"]:
+        """A local cluster is its own only machine."""
+        return (
+            [self]
+            if self.plan.exists()
+            else [Directory(plan.parent) for plan in self.root.glob("machines/*/plan.json")]
+        )
+
+    def log(self, name: str) -> Path:
+        return self.root / "logs" / f"{name}.log"
+
+    def store_root(self, store: str) -> Path:
+        return self.root / "stores" / store / "files"
+
+    def store_state(self, store: str) -> Path:
+        return self.root / "stores" / store / "state"
+
+    def postgres_data(self, node: str) -> Path:
+        return self.root / node / "postgres"
+
+    def etcd_data(self, node: str) -> Path:
+        return self.root / node / "etcd"

@@ -1,0 +1,68 @@
+"""Brings a catalogue from an empty server to one that Kestrel's processes can use."""
+
+import asyncio
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+import asyncpg
+
+from kestrel.catalogue import settings
+from kestrel.catalogue.apply import apply
+from kestrel.catalogue.bootstrap import bootstrap
+from kestrel.catalogue.database import Database
+from kestrel.catalogue.migrate import migrate
+from kestrel.catalogue.transaction import Gate, Tx
+from kestrel.launcher.plan import Contents, Founding
+from kestrel.launcher.postgres import OWNER, connect_when_accepting
+from kestrel.storage.tokens import new_signing_key
+
+_FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
+
+
+async def create_database(admin_url: str, url: str) -> None:
+    """The owner is no superuser, so its password opens the catalogue's tables but not the catalogue's machines."""
+    connection = await connect_when_accepting(admin_url)
+    try:
+        password = await connection.fetchval("SELECT quote_literal($1::text)", urlsplit(url).password)
+        for statement in (
+            f"CREATE ROLE {OWNER} LOGIN PASSWORD {password} IN ROLE pg_monitor",
+            f"CREATE DATABASE {OWNER} OWNER {OWNER}",
+        ):
+            # Several machines may do this at once.
+            with suppress(asyncpg.DuplicateObjectError, asyncpg.DuplicateDatabaseError, asyncpg.UniqueViolationError):
+                await connection.execute(statement)
+    finally:
+        await connection.close()
+
+
+async def fill(url: str, founding: Founding, changes: Contents) -> None:
+    async def work(tx: Tx) -> None:
+        await tx.lock(Gate.SINGLETON, [0])
+        contents = changes
+        if not await tx.value(_FOUNDED):
+            key = new_signing_key()
+            await bootstrap(tx, founding.root_password, key.id, key.private_pem)
+            contents = founding.contents
+        if contents.grid is not None:
+            await apply(tx, contents.grid)
+        await settings.change(tx, contents.settings)
+
+    await migrate(url)
+    database = Database(url, "launcher", size=1)
+    try:
+        await database.run(work, long=True)
+    finally:
+        database.close()
+
+
+async def wait_until_founded(url: str) -> None:
+    """For the machines that leave founding to the catalogue's."""
+    while True:
+        with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, OSError):
+            connection = await connect_when_accepting(url)
+            try:
+                if await connection.fetchval(_FOUNDED, timeout=5):
+                    return
+            finally:
+                connection.terminate()
+        await asyncio.sleep(1)

@@ -1,0 +1,89 @@
+"""Questions to etcd, through its JSON gateway, and what Patroni keeps there."""
+
+import asyncio
+from base64 import b64decode, b64encode
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from kestrel.launcher.ha.node import Address
+
+SCOPE = "kestrel"
+_PREFIX = f"/service/{SCOPE}/"
+
+
+class Unanswered(Exception):
+    """None of the members that were asked gave an answer."""
+
+
+@dataclass(frozen=True, slots=True)
+class View:
+    """Patroni's keys at one moment."""
+
+    leader: str | None
+    leader_revision: int  # Changes whenever the lease changes hands.
+    synchronous: str | None  # The one standby that may be promoted.
+    marks: dict[str, int]  # For each node, a position up to which it has had the WAL on its disk.
+
+
+class Consensus:
+    def __init__(self, session: aiohttp.ClientSession, members: Sequence[Address]) -> None:
+        self._session = session
+        self._members = members
+
+    async def view(self) -> View:
+        """Is answered only by a member in touch with a majority, so it is never stale."""
+        answer = await self.call("kv/range", {"key": _encode(_PREFIX), "range_end": _encode(f"{_PREFIX}~")})
+        pairs = {b64decode(pair["key"]).decode().removeprefix(_PREFIX): pair for pair in answer.get("kvs", [])}
+        values = {key: b64decode(pair.get("value", "")) for key, pair in pairs.items()}
+        slots = msgspec.json.decode(values.get("status", b"{}")).get("slots", {})
+        return View(
+            leader=values["leader"].decode() if "leader" in values else None,
+            leader_revision=int(pairs["leader"]["mod_revision"]) if "leader" in pairs else 0,
+            synchronous=msgspec.json.decode(values.get("sync", b"{}")).get("sync_standby"),
+            marks={slot.replace("_", "-"): position for slot, position in slots.items()},
+        )
+
+    async def end_lease(self, view: View) -> None:
+        """Does what the lease's expiry would do, unless the lease has changed hands since `view`."""
+        key = _encode(f"{_PREFIX}leader")
+        unchanged = {"key": key, "target": "MOD", "mod_revision": view.leader_revision}
+        await self.call("kv/txn", {"compare": [unchanged], "success": [{"request_delete_range": {"key": key}}]})
+
+    async def call(self, method: str, body: dict[str, Any]) -> Any:
+        """Asks all members at once, so that a frozen one costs no time. The call must be safe to repeat."""
+        return await self._first("POST", (f"{each.https(each.etcd)}/v3/{method}" for each in self._members), body)
+
+    async def membership(self) -> list[dict[str, Any]]:
+        """The members as some member knows them. Unlike the client port, the peer port answers without a majority."""
+        members: list[dict[str, Any]] = await self._first(
+            "GET", (f"{each.https(each.etcd_peer)}/members" for each in self._members), None
+        )
+        return members
+
+    async def _first(self, verb: str, urls: Iterable[str], body: dict[str, Any] | None) -> Any:
+        attempts = [asyncio.create_task(self._ask(verb, url, body)) for url in urls]
+        for attempt in attempts:  # The slower ones run to their end, which keeps their connections usable.
+            _unfinished.add(attempt)
+            attempt.add_done_callback(_unfinished.discard)
+        for outcome in asyncio.as_completed(attempts):
+            if (answer := await outcome) is not None:
+                return answer
+        raise Unanswered
+
+    async def _ask(self, verb: str, url: str, body: dict[str, Any] | None) -> Any:
+        try:
+            async with self._session.request(verb, url, json=body, raise_for_status=True) as response:
+                return await response.json(content_type=None)
+        except (aiohttp.ClientError, TimeoutError):
+            return None
+
+
+_unfinished: set[asyncio.Task[Any]] = set()
+
+
+def _encode(key: str) -> str:
+    return b64encode(key.encode()).decode()

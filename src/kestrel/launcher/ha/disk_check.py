@@ -1,0 +1,69 @@
+"""Patroni trusts whatever disk it finds. An old one that became primary would lose acknowledged writes."""
+
+import asyncio
+import logging
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from kestrel.launcher import binaries
+from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.node import Node
+
+log = logging.getLogger(__name__)
+
+_SEGMENT = 16 * 2**20
+_SEGMENTS_PER_NAME = 2**32 // _SEGMENT
+
+
+async def set_aside_if_old(node: Node) -> None:
+    """Waits for etcd, which knows how much WAL this node once held. Patroni clones a node that has no data folder."""
+    if not node.data.exists() or not any(node.data.iterdir()):
+        return
+    async with node.session() as session:
+        while True:
+            try:
+                view = await Consensus(session, node.group).view()
+                break
+            except Unanswered:
+                await asyncio.sleep(0.2)
+    if not await asyncio.to_thread(holds_wal, node.data, view.marks.get(node.name, 0)):
+        aside = node.data.with_name("postgres.old")
+        log.warning("The disk of %s lacks writes that it once held. It is kept as %s.", node.name, aside)
+        await asyncio.to_thread(shutil.rmtree, aside, ignore_errors=True)
+        node.data.rename(aside)
+
+
+def holds_wal(data: Path, mark: int) -> bool:
+    """Whether the WAL in this data folder reaches `mark`, which may lie in the middle of a record."""
+    if not (data / "global" / "pg_control").exists():  # A clone that was cut short.
+        return False
+    control = _run("pg_controldata", str(data))
+    control.check_returncode()  # Not knowing is no reason to discard a disk.
+    [(high, low)] = re.findall(r"Latest checkpoint location: +(\w+)/(\w+)", control.stdout)
+    checkpoint = int(high, 16) << 32 | int(low, 16)
+    if checkpoint >= mark:
+        return True
+    last = (mark - 1) // _SEGMENT
+    name = f"{last // _SEGMENTS_PER_NAME:08X}{last % _SEGMENTS_PER_NAME:08X}"
+    # Reading needs a record that begins before the mark. If none does in the last segment, start one earlier.
+    starts = dict.fromkeys(max(checkpoint, segment * _SEGMENT) for segment in (last, last - 1))
+    return any(
+        _run(
+            "pg_waldump", "-q", f"-p{file.parent}", f"-t0x{file.name[:8]}", f"-s{_lsn(start)}", f"-e{_lsn(mark)}"
+        ).returncode
+        == 0
+        for file in (data / "pg_wal").glob(f"????????{name}")
+        for start in starts
+    )
+
+
+def _lsn(position: int) -> str:
+    return f"{position >> 32:X}/{position & 0xFFFFFFFF:X}"
+
+
+def _run(program: str, *arguments: str) -> subprocess.CompletedProcess[str]:
+    environment = os.environ | {"LC_ALL": "C"}
+    return subprocess.run([binaries.program(program), *arguments], capture_output=True, text=True, env=environment)

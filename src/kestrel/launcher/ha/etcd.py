@@ -1,0 +1,84 @@
+"""Starts a node's etcd member, and replaces the member if its disk is empty, old or damaged."""
+
+import asyncio
+import logging
+import shutil
+from contextlib import suppress
+from typing import Any
+
+from kestrel.launcher import binaries
+from kestrel.launcher.files import write_private
+from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.node import Node
+
+log = logging.getLogger(__name__)
+
+
+async def command(node: Node, gave_up: bool) -> list[str]:
+    """Waits until the member may start.
+
+    A member that has forgotten what it promised must not vote under its old identity. Etcd notices an old disk
+    itself, at the leader's first heartbeat, and exits. Such a member, like one with no disk, leaves the group
+    and joins as a stranger. Only the other two together can allow that, and then they hold all that was decided.
+    """
+    async with node.session() as session:
+        others = Consensus(session, node.others)
+        while not (state := await _way_in(node, others, gave_up)):
+            await asyncio.sleep(0.2)
+    write_private(node.directory.root / f"{node.name}.joined", "")
+    return [str(binaries.program("etcd")), *_options(node), f"--initial-cluster-state={state}"]
+
+
+async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
+    data = node.directory.etcd_data(node.name)
+    has_disk = (data / "member" / "wal").exists()
+    if has_disk and not gave_up:
+        return "existing"
+    try:
+        own = _own_record(node, await others.membership())
+    except Unanswered:
+        first_start = not (node.directory.root / f"{node.name}.joined").exists()
+        return "existing" if has_disk else "new" if first_start else None
+    if own and not own.get("clientURLs") and not has_disk:  # This identity has never run, so it has promised nothing.
+        return "new" if own.get("name") else "existing"
+    try:
+        await others.view()
+    except Unanswered:
+        return "existing" if has_disk else None
+    with suppress(Unanswered):  # Refused while the other two have been in touch for under 5 s; the next look tells.
+        if own:
+            log.warning("The etcd member of %s has no usable disk, and joins afresh.", node.name)
+            await others.call("cluster/member/remove", {"ID": str(own["id"])})
+        shutil.rmtree(data, ignore_errors=True)
+        await others.call("cluster/member/add", {"peerURLs": [node.address.https(node.address.etcd_peer)]})
+    return None
+
+
+def _own_record(node: Node, members: list[dict[str, Any]]) -> dict[str, Any] | None:
+    url = node.address.https(node.address.etcd_peer)
+    return next((member for member in members if url in member["peerURLs"]), None)
+
+
+def _options(node: Node) -> list[str]:
+    address, tls = node.address, node.directory.consensus_identity
+    options = {
+        "name": node.name,
+        "data-dir": node.directory.etcd_data(node.name),
+        "listen-client-urls": f"https://{node.bind}:{address.etcd}",
+        "advertise-client-urls": address.https(address.etcd),
+        "listen-peer-urls": f"https://{node.bind}:{address.etcd_peer}",
+        "initial-advertise-peer-urls": address.https(address.etcd_peer),
+        "initial-cluster": ",".join(f"{each.name}={each.https(each.etcd_peer)}" for each in node.group),
+        "pre-vote": "true",  # So that a member that was cut off does not unseat the leader on its return.
+        "auto-compaction-retention": "1h",  # Patroni writes every second, and etcd would keep each version.
+        "logger": "zap",
+        "log-level": "error",
+    }
+    for side in ("", "peer-"):
+        options |= {
+            f"{side}cert-file": tls.cert_file,
+            f"{side}key-file": tls.key_file,
+            f"{side}trusted-ca-file": tls.ca_file,
+            f"{side}client-cert-auth": "true",
+        }
+    return [f"--{name}={value}" for name, value in options.items()]

@@ -1,0 +1,77 @@
+"""The addresses of the catalogue's nodes, and one node as its own machine sees it."""
+
+import ssl
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.postgres import ADMIN
+
+NODE_NAMES = ("catalogue-1", "catalogue-2", "catalogue-3")
+
+
+class Address(msgspec.Struct, frozen=True):
+    name: str
+    host: str
+    postgres: int
+    patroni: int
+    etcd: int
+    etcd_peer: int
+
+    def https(self, port: int) -> str:
+        return f"https://{self.host}:{port}"
+
+
+def tls_url(user: str, password: str, addresses: Iterable[Address], directory: Directory) -> str:
+    """For the database that has the user's name."""
+    hosts = ",".join(f"{address.host}:{address.postgres}" for address in addresses)
+    ca_file = quote(str(directory.identity.ca_file))
+    return f"postgresql://{user}:{password}@{hosts}/{user}?sslmode=verify-full&sslrootcert={ca_file}"
+
+
+@dataclass(frozen=True, slots=True)
+class Node:
+    directory: Directory
+    address: Address
+    group: list[Address]  # All three, this one included.
+    bind: str
+    admin_password: str = field(repr=False)
+
+    @property
+    def name(self) -> str:
+        return self.address.name
+
+    @property
+    def others(self) -> list[Address]:
+        return [address for address in self.group if address != self.address]
+
+    @property
+    def data(self) -> Path:
+        return self.directory.postgres_data(self.name)
+
+    def admin_url(self, address: Address) -> str:
+        return tls_url(ADMIN, self.admin_password, [address], self.directory)
+
+    def session(self) -> aiohttp.ClientSession:
+        """For etcd and Patroni."""
+        identity = self.directory.consensus_identity
+        tls = ssl.create_default_context(cafile=identity.ca_file)
+        tls.load_cert_chain(identity.cert_file, identity.key_file)
+        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls), timeout=aiohttp.ClientTimeout(total=2))
+
+
+async def ask_patroni(session: aiohttp.ClientSession, address: Address, verb: str, route: str) -> dict[str, Any]:
+    """Its answer, or nothing if it gives none."""
+    with suppress(aiohttp.ClientError, TimeoutError):
+        url = f"{address.https(address.patroni)}/{route}"
+        async with session.request(verb, url, json={} if verb == "POST" else None) as response:
+            answer: dict[str, Any] = await response.json()
+            return answer
+    return {}

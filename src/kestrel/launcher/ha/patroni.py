@@ -1,0 +1,106 @@
+"""Configures and starts a node's Patroni, which runs its PostgreSQL."""
+
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from kestrel.launcher import binaries, postgres, unprivileged
+from kestrel.launcher.files import write_private
+from kestrel.launcher.ha import disk_check
+from kestrel.launcher.ha.consensus import SCOPE
+from kestrel.launcher.ha.node import Node
+from kestrel.launcher.roster import find_postmaster
+
+_REPLICATION = {
+    "synchronous_commit": "on",
+    "wal_log_hints": "on",
+    "restart_after_crash": "off",
+    "wal_sender_timeout": "5s",
+    "wal_receiver_timeout": "5s",
+    "wal_receiver_status_interval": "1s",
+    "wal_retrieve_retry_interval": "500ms",
+    "wal_keep_size": "128MB",
+}
+
+
+async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
+    if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
+        await disk_check.set_aside_if_old(node)
+    path = node.directory.root / f"{node.name}.patroni.yml"
+    write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
+    node.data.parent.mkdir(exist_ok=True)
+    unprivileged.hand_over(node.data)
+    return unprivileged.command(sys.executable, "-P", "-m", "patroni", path)
+
+
+def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
+    parameters = postgres.parameters(sizing)
+    address, tls, service = node.address, node.directory.consensus_identity, node.directory.identity
+    admin = {
+        "username": postgres.ADMIN,
+        "password": node.admin_password,
+        "sslmode": "verify-full",
+        "sslrootcert": str(service.ca_file),
+    }
+    own_parameters = {"ssl": "on", "ssl_cert_file": str(service.cert_file), "ssl_key_file": str(service.key_file)}
+    # A standby that falls further behind than this is cloned again, rather than filling the primary's disk.
+    own_parameters["max_slot_wal_keep_size"] = f"{4 * sizing.wal_megabytes}MB"
+    return {
+        "scope": SCOPE,
+        "name": node.name,
+        "log": {"deduplicate_heartbeat_logs": True},
+        "restapi": {
+            "listen": f"{node.bind}:{address.patroni}",
+            "connect_address": f"{address.host}:{address.patroni}",
+            "certfile": str(tls.cert_file),
+            "keyfile": str(tls.key_file),
+            "cafile": str(tls.ca_file),
+            "verify_client": "required",
+        },
+        "ctl": {"cacert": str(tls.ca_file), "certfile": str(tls.cert_file), "keyfile": str(tls.key_file)},
+        "etcd3": {
+            "protocol": "https",
+            "hosts": [f"{each.host}:{each.etcd}" for each in node.group],
+            "cacert": str(tls.ca_file),
+            "cert": str(tls.cert_file),
+            "key": str(tls.key_file),
+        },
+        "bootstrap": {"initdb": [{"encoding": "UTF8"}, {"locale": "C"}], "dcs": _shared_configuration(parameters)},
+        "postgresql": {
+            "listen": f"{node.bind}:{address.postgres}",
+            "connect_address": f"{address.host}:{address.postgres}",
+            "data_dir": str(node.data),
+            "bin_dir": str(binaries.program("postgres").parent),
+            "pgpass": str(node.directory.root / f"{node.name}.pgpass"),
+            "authentication": {"superuser": admin, "replication": admin},
+            "basebackup": [{"checkpoint": "fast"}],
+            "parameters": {**parameters, **_REPLICATION, **own_parameters},
+            "pg_hba": [f"hostssl {database} all all scram-sha-256" for database in ("all", "replication")],
+        },
+        "watchdog": {"mode": "off"},
+    }
+
+
+def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]:
+    return {
+        "ttl": 20,  # These three are the least that Patroni allows.
+        "loop_wait": 1,
+        "retry_timeout": 3,
+        "primary_start_timeout": 0,  # Fail over rather than restart.
+        # One named standby confirms every commit, and only it can be promoted. So a deposed primary commits nothing.
+        "synchronous_mode": True,
+        "synchronous_mode_strict": True,
+        "synchronous_node_count": 1,
+        "failsafe_mode": True,
+        "check_timeline": True,
+        "maximum_lag_on_failover": 2**40,  # Off: unsent WAL was never acknowledged, and old disks have their own check.
+        "postgresql": {
+            "use_pg_rewind": True,
+            "use_slots": True,
+            "remove_data_directory_on_rewind_failure": True,
+            "remove_data_directory_on_diverged_timelines": True,
+            "parameters": {name: parameters[name] for name in ("max_connections", "max_locks_per_transaction")},
+        },
+    }

@@ -1,0 +1,110 @@
+"""Runs beside each catalogue node, and does two things that Patroni does not.
+
+It ends the lease of a primary that has gone silent, long before the lease would run out. That can lose no write,
+for the same reason that an expiry cannot: the old primary commits nothing without this very standby.
+And it has its standby cloned again when that can no longer catch up, because the WAL that it needs is gone.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from datetime import timedelta
+
+import aiohttp
+import asyncpg
+
+from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
+from kestrel.launcher.ha.node import Address, Node, ask_patroni
+
+log = logging.getLogger(__name__)
+
+# Time is counted in beats, not read from a clock, so that a pause of our own is not taken for another's silence.
+_BEAT = 0.25
+_STRANDED_LOOKS = 30  # A second apart.
+
+
+async def watch(node: Node, silence: timedelta) -> None:
+    async with node.session() as session:
+        watchdog = _Watchdog(node, session)
+        await asyncio.gather(
+            watchdog.follow_etcd(), watchdog.depose_silent_primary(silence), watchdog.rescue_stranded_standby()
+        )
+
+
+class _Watchdog:
+    def __init__(self, node: Node, session: aiohttp.ClientSession) -> None:
+        self._node = node
+        self._session = session
+        self._consensus = Consensus(session, node.group)
+        self._view = View(leader=None, leader_revision=0, synchronous=None, marks={})
+        self._silent_beats = 0
+
+    async def follow_etcd(self) -> None:
+        listening: asyncio.Task[None] | None = None
+        while True:
+            with suppress(Unanswered):
+                before, self._view = self._view, await self._consensus.view()
+                if self._view.leader_revision != before.leader_revision:
+                    if listening:
+                        listening.cancel()
+                    self._silent_beats = 0
+                    listening = asyncio.create_task(self._listen(leader)) if (leader := self._leader()) else None
+            await asyncio.sleep(1)
+
+    async def depose_silent_primary(self, silence: timedelta) -> None:
+        while True:
+            await asyncio.sleep(_BEAT)
+            self._silent_beats += 1
+            view = self._view
+            if (
+                self._silent_beats * _BEAT > silence.total_seconds()
+                and view.leader
+                and view.synchronous == self._node.name
+            ):
+                with suppress(Unanswered):
+                    # Once the primary has named another standby, it is alive, and only cut off from us.
+                    if (await self._consensus.view()).synchronous == self._node.name:
+                        log.warning(
+                            "%s has been silent for %.1f s: ending its lease.", view.leader, self._silent_beats * _BEAT
+                        )
+                        await self._consensus.end_lease(view)
+                    self._silent_beats = 0
+
+    async def rescue_stranded_standby(self) -> None:
+        last_position, looks = None, 0
+        while True:
+            await asyncio.sleep(1)
+            position = await self._stranded_at()
+            looks = looks + 1 if position is not None and position == last_position else 0
+            last_position = position
+            if looks >= _STRANDED_LOOKS:
+                log.warning("%s cannot catch up with a primary that answers: cloning it again.", self._node.name)
+                await ask_patroni(self._session, self._node.address, "POST", "reinitialize")
+                looks = 0
+
+    async def _stranded_at(self) -> int | None:
+        """Our position in the WAL, if we are a standby that nothing depends on and that is not being fed."""
+        if not self._leader() or self._silent_beats * _BEAT > 1 or self._view.synchronous == self._node.name:
+            return None
+        status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
+        if status.get("state") != "running" or status.get("replication_state") == "streaming":
+            return None
+        position: int | None = status.get("xlog", {}).get("replayed_location")
+        return position
+
+    def _leader(self) -> Address | None:
+        """The holder of the lease, unless that is us."""
+        return next((address for address in self._node.others if address.name == self._view.leader), None)
+
+    async def _listen(self, primary: Address) -> None:
+        while True:
+            with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+                connection = await asyncpg.connect(self._node.admin_url(primary), timeout=3)
+                try:
+                    while True:
+                        await connection.execute("SELECT", timeout=10)
+                        self._silent_beats = 0
+                        await asyncio.sleep(_BEAT)
+                finally:
+                    connection.terminate()
+            await asyncio.sleep(_BEAT)

@@ -1,0 +1,85 @@
+"""The plan of a whole cluster on one machine."""
+
+import copy
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from kestrel.launcher.catalogues import External, Replicated, Single
+from kestrel.launcher.credentials import new_password
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.ha.node import NODE_NAMES, Address
+from kestrel.launcher.options import sort_settings
+from kestrel.launcher.plan import Contents, Founding, Plan
+from kestrel.launcher.ports import free_ports
+from kestrel.launcher.roles import ROLES
+from kestrel.model.grid_file import GridFile, parse_grid_file
+from kestrel.model.settings import TOKEN_ISSUER
+
+DEFAULT_GRID = Path(__file__).with_name("default_grid.toml")
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """What `kestrel up` was told."""
+
+    grid: Path | None = None
+    ha: bool = False
+    database_url: str | None = field(default=None, repr=False)
+    settings: dict[str, str] = field(default_factory=dict)
+
+
+def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
+    """Returns the plan to run, and the changes to make in the catalogue. Writes nothing."""
+    options, settings = sort_settings(request.settings)
+    plan = copy.deepcopy(previous) if previous else _new_plan(request)
+    _check_catalogue(plan, request)
+    if plan.deployed and (settings or request.grid):
+        raise LaunchError(
+            "This machine is one of several. Change the grid or the cluster's settings with `kestrel apply`."
+        )
+    plan.given_options = plan.given_options | options
+    changes = Contents(settings=settings)
+    if request.grid or not previous:
+        changes.grid = _place_standins(plan, request.grid or DEFAULT_GRID)
+    if plan.founding:
+        first = plan.founding.contents
+        contents = Contents(changes.grid or first.grid, first.settings | settings)
+        plan.founding = Founding(plan.founding.root_password, contents)
+    return plan, changes
+
+
+def _new_plan(request: Request) -> Plan:
+    catalogue: Single | Replicated | External
+    if request.database_url:
+        catalogue = External(address=request.database_url)
+    elif request.ha:
+        group = [Address(name, "127.0.0.1", *free_ports(4)) for name in NODE_NAMES]
+        catalogue = Replicated(
+            group=group, hosted=list(NODE_NAMES), password=new_password(), admin_password=new_password()
+        )
+    else:
+        catalogue = Single(port=free_ports(1)[0], password=new_password())
+    [port] = free_ports(1)
+    url = f"https://127.0.0.1:{port}"
+    founding = Founding(new_password(), Contents(settings={TOKEN_ISSUER.key: url}))
+    return Plan(api_urls=[url], api_port=port, catalogue=catalogue, founding=founding, roles=list(ROLES))
+
+
+def _check_catalogue(plan: Plan, request: Request) -> None:
+    if request.ha and request.database_url:
+        raise LaunchError("--ha starts three catalogue nodes, and --database-url uses yours: give only one of them.")
+    if request.database_url and isinstance(plan.catalogue, External):
+        plan.catalogue = External(address=request.database_url)
+    elif request.database_url or (request.ha and not isinstance(plan.catalogue, Replicated)):
+        raise LaunchError(
+            "This cluster was made with another kind of catalogue, and keeps it. "
+            "To change, use `kestrel backup` here and `kestrel restore` in a new cluster."
+        )
+
+
+def _place_standins(plan: Plan, grid_file: Path) -> GridFile:
+    grid = parse_grid_file(grid_file.read_bytes())
+    for name, entry in grid.stores.items():
+        if entry.url is None:
+            plan.host_standin(name, entry, free_ports(1)[0])
+    return grid

@@ -1,0 +1,72 @@
+"""The launcher's own settings. Every other key of `--set` is a setting of the cluster, kept in the catalogue."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any
+
+from kestrel.launcher.roles import ROLES
+from kestrel.model.errors import InvalidObject
+from kestrel.model.settings import SETTINGS, check_setting, parse_flag, suggestion
+from kestrel.model.units import parse_duration, parse_size
+
+
+@dataclass(frozen=True, slots=True)
+class Options:
+    """Only what was given is kept, as text, so that defaults may improve."""
+
+    given: Mapping[str, str]
+
+    def __getitem__(self, key: str) -> Any:
+        parse, default = KEYS[key]
+        try:
+            return parse(self.given.get(key, default))
+        except InvalidObject as error:
+            raise InvalidObject(f"Setting {key}: {error}") from None
+
+
+def sort_settings(settings: Mapping[str, str]) -> tuple[dict[str, str], dict[str, str]]:
+    """Checks the settings, and returns the launcher's and the cluster's apart."""
+    own, shared = dict[str, str](), dict[str, str]()
+    for key, text in settings.items():
+        if key in KEYS:
+            Options(settings)[key]
+            own[key] = text
+        elif key in SETTINGS:
+            check_setting(key, text)
+            shared[key] = text
+        else:
+            raise InvalidObject(f"There is no setting {key!r}.{suggestion(key, [*KEYS, *SETTINGS])}")
+    return own, shared
+
+
+def _count(least: int, most: int) -> Callable[[str], int]:
+    def parse(text: str) -> int:
+        if not (text.isdecimal() and least <= int(text) <= most):
+            raise InvalidObject(f"{text!r} is not a whole number from {least} to {most:,}.")
+        return int(text)
+
+    return parse
+
+
+def _memory(text: str) -> int:
+    if (size := parse_size(text)) < parse_size("64MB"):
+        raise InvalidObject(f"{text!r} is too little: PostgreSQL needs at least 64MB.")
+    return size
+
+
+def _silence(text: str) -> timedelta:
+    if (duration := parse_duration(text)) < timedelta(seconds=1):
+        raise InvalidObject(f"{text!r} would depose a healthy primary: give at least 1s.")
+    return duration
+
+
+KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
+    **{f"processes.{role}": (_count(1 if role == "api" else 0, 256), "1") for role in ROLES},
+    "catalogue.memory": (_memory, "512MiB"),
+    "catalogue.spare_connections": (_count(10, 5000), "100"),
+    "catalogue.failover_after": (_silence, "3s"),
+    "standin.sync": (parse_flag, "true"),
+    "standin.synthetic": (parse_flag, "false"),
+    "standin.stores_per_process": (_count(1, 10_000), "1"),
+}

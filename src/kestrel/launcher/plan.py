@@ -1,0 +1,91 @@
+"""What one machine runs. It is kept in the machine's folder, so that a cluster resumes on the same ports."""
+
+import msgspec
+
+from kestrel.launcher.catalogues import External, Replicated, Single
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.files import write_private
+from kestrel.launcher.options import Options
+from kestrel.launcher.standins import Standin
+from kestrel.model.grid_file import GridFile, StoreEntry
+
+
+class Contents(msgspec.Struct):
+    """What to put into the catalogue."""
+
+    grid: GridFile | None = None
+    settings: dict[str, str] = {}
+
+
+class Founding(msgspec.Struct):
+    """What a new catalogue gets. One that has been founded is left alone, with all that operators did since."""
+
+    root_password: str
+    contents: Contents
+
+
+class Plan(msgspec.Struct, kw_only=True):
+    host: str = "127.0.0.1"
+    bind: str = "127.0.0.1"
+    api_urls: list[str]  # The first is the issuer of our tokens.
+    api_port: int
+    catalogue: Single | Replicated | External | None  # None on a machine that has only stores.
+    founding: Founding | None = None
+    roles: list[str]
+    standins: dict[str, Standin] = {}
+    given_options: dict[str, str] = {}
+    deployed: bool = False  # Written from a cluster file, for one machine of several.
+    processes_elsewhere: int = 0  # Those of other machines that use the catalogue.
+
+    @classmethod
+    def load(cls, directory: Directory) -> "Plan":
+        try:
+            return msgspec.json.decode(directory.plan.read_bytes(), type=cls)
+        except FileNotFoundError:
+            raise LaunchError(
+                f"There is no cluster in {directory.root}. Start one with: kestrel up --dir DIR"
+            ) from None
+        except msgspec.DecodeError as error:
+            raise LaunchError(f"{directory.plan} is damaged: {error}") from None
+
+    def save(self, directory: Directory) -> None:
+        write_private(directory.plan, msgspec.json.format(msgspec.json.encode(self)))
+
+    @property
+    def api_url(self) -> str:
+        return self.api_urls[0]
+
+    @property
+    def options(self) -> Options:
+        return Options(self.given_options)
+
+    @property
+    def processes(self) -> dict[str, int]:
+        return {role: self.options[f"processes.{role}"] for role in self.roles}
+
+    def host_standin(self, name: str, entry: StoreEntry, port: int) -> None:
+        """Gives the entry its URL. A store that is already here keeps its port."""
+        known = self.standins.get(name)
+        tape = entry.type == "tape" if entry.type or not known else known.tape
+        self.standins[name] = Standin.declare(name, known.port if known else port, tape, entry.standin)
+        entry.url, entry.standin = self.standins[name].url(self.host), {}
+
+    def ports(self) -> list[int]:
+        api = [self.api_port] if "api" in self.roles else []
+        return [*api, *(self.catalogue.ports() if self.catalogue else []), *(s.port for s in self.standins.values())]
+
+    def database_url(self, directory: Directory) -> str:
+        if not self.catalogue:
+            raise LaunchError(f"The machine in {directory.root} has only stores, and no access to the catalogue.")
+        return self.catalogue.url(directory)
+
+    def environment(self, directory: Directory) -> dict[str, str]:
+        """For the API and the daemons. Unlike arguments, it is hidden from other users."""
+        return {
+            "KESTREL_DATABASE_URL": self.database_url(directory),
+            "KESTREL_CA_FILE": str(directory.identity.ca_file),
+            "KESTREL_TLS_CERT": str(directory.identity.cert_file),
+            "KESTREL_TLS_KEY": str(directory.identity.key_file),
+            "KESTREL_LISTEN": f"{self.bind}:{self.api_port}",
+        }

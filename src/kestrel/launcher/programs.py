@@ -1,0 +1,41 @@
+"""The API's, the daemons' and the stores' programs on one machine."""
+
+from importlib.util import find_spec
+
+import msgspec
+
+from kestrel.launcher import standins
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.files import write_private
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.roles import ROLES
+from kestrel.launcher.supervisor import Program, kestrel_run
+from kestrel.standin.spec import StandinSpec
+
+
+def services(plan: Plan, directory: Directory) -> list[Program]:
+    return [
+        Program(role, f"{role}-{number}", kestrel_run(role), plan.environment(directory))
+        for role, count in plan.processes.items()
+        for number in range(1, count + 1)
+        if find_spec(ROLES[role])
+    ]
+
+
+def stores(plan: Plan, directory: Directory) -> list[Program]:
+    tls = directory.identity
+    programs = []
+    for name, served in standins.by_process(plan.standins, plan.options).items():
+        spec = StandinSpec(
+            host=plan.host,
+            bind=plan.bind,
+            cert_file=str(tls.cert_file),
+            key_file=str(tls.key_file),
+            ca_file=str(tls.ca_file),
+            issuer=plan.api_url,
+            stores=[standin.spec(directory, plan.options) for standin in served],
+        )
+        path = directory.root / "specs" / f"{name}.json"
+        write_private(path, msgspec.json.encode(spec), durable=False)
+        programs.append(Program("store", name, kestrel_run("store", f"--spec={path}")))
+    return programs

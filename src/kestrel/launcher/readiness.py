@@ -1,0 +1,52 @@
+"""Whether a running process has begun to do its job."""
+
+import asyncio
+import socket
+from collections.abc import Collection
+from contextlib import suppress
+
+import asyncpg
+import psutil
+
+from kestrel.launcher import standins
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.postgres import connect_when_accepting
+from kestrel.launcher.roles import ROLES
+from kestrel.launcher.roster import Roster
+
+
+async def wait_until_serving(plan: Plan, directory: Directory, names: Collection[str]) -> None:
+    waiting = set(names)
+    stores = standins.by_process(plan.standins, plan.options)
+    while True:
+        entries = [entry for entry in Roster.load(directory).entries.values() if entry.name in waiting]
+        working = await _working(plan, directory) if any(entry.role in ROLES for entry in entries) else set()
+        for entry in entries:
+            ports = {plan.api_port} if entry.role == "api" else {store.port for store in stores.get(entry.name, [])}
+            process = entry.find()
+            if process and (entry.role not in ROLES or process.pid in working) and _listens(process, ports):
+                waiting.remove(entry.name)
+        if not waiting:
+            return
+        await asyncio.sleep(0.1)
+
+
+async def _working(plan: Plan, directory: Directory) -> set[int]:
+    """The processes of this machine that have reported to the catalogue."""
+    with suppress(OSError, asyncpg.PostgresConnectionError, asyncpg.OperatorInterventionError, asyncpg.InterfaceError):
+        connection = await connect_when_accepting(plan.database_url(directory))
+        try:
+            rows = await connection.fetch("SELECT pid FROM workers WHERE host = $1", socket.gethostname(), timeout=5)
+            return {row["pid"] for row in rows}
+        finally:
+            connection.terminate()
+    return set()
+
+
+def _listens(process: psutil.Process, ports: set[int]) -> bool:
+    """Asks about the process, not the port, which others may share."""
+    with suppress(psutil.Error):
+        sockets = process.net_connections("tcp4") if ports else []
+        return ports <= {each.laddr.port for each in sockets if each.status == psutil.CONN_LISTEN}
+    return False

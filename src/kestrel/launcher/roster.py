@@ -1,0 +1,111 @@
+"""The supervisor's record of its processes, which other commands read."""
+
+import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.files import write_private
+
+
+class Running(msgspec.Struct, frozen=True):
+    """Process ids are reused, so a process is known by its id and its start, in seconds since boot."""
+
+    pid: int
+    born: float
+
+    @classmethod
+    def of(cls, pid: int) -> "Running | None":
+        with suppress(psutil.Error):
+            return cls(pid, _born(psutil.Process(pid)))
+        return None
+
+    def find(self) -> psutil.Process | None:
+        with suppress(psutil.Error):
+            process = psutil.Process(self.pid)
+            if abs(_born(process) - self.born) < 2 and process.status() != psutil.STATUS_ZOMBIE:
+                return process
+        return None
+
+
+def _born(process: psutil.Process) -> float:
+    boot = psutil.boot_time()  # Read first: it refreshes what create_time() builds on, should the clock have been set.
+    return process.create_time() - boot
+
+
+class Entry(msgspec.Struct):
+    role: str
+    name: str
+    running: Running | None = None
+    restarts: int = 0
+
+    def find(self) -> psutil.Process | None:
+        return self.running.find() if self.running else None
+
+
+class Roster(msgspec.Struct):
+    supervisor: Running | None = None
+    ready: bool = False
+    entries: dict[str, Entry] = {}
+
+    @classmethod
+    def load(cls, directory: Directory) -> "Roster":
+        try:
+            return msgspec.json.decode(directory.roster.read_bytes(), type=cls)
+        except (FileNotFoundError, msgspec.DecodeError):  # A power loss may leave it empty, and ends all it named.
+            return cls()
+
+    def save(self, directory: Directory) -> None:
+        write_private(directory.roster, msgspec.json.encode(self), durable=False)
+
+    def find_supervisor(self) -> psutil.Process | None:
+        return self.supervisor.find() if self.supervisor else None
+
+
+def postmaster_pid(data: Path) -> int | None:
+    with suppress(OSError, ValueError):
+        return abs(int((data / "postmaster.pid").read_text().partition("\n")[0]))  # Negative in single-user mode.
+    return None
+
+
+def find_postmaster(data: Path) -> psutil.Process | None:
+    """The PostgreSQL that runs on this data folder, whoever started it."""
+    with suppress(OSError, psutil.Error):
+        if (pid := postmaster_pid(data)) and os.path.samefile((process := psutil.Process(pid)).cwd(), data):
+            return process
+    return None
+
+
+def ask_to_stop(process: psutil.Process, how: signal.Signals = signal.SIGTERM) -> None:
+    for member in family(process):
+        with suppress(psutil.Error):
+            member.resume()  # A paused process would never see the request.
+    with suppress(psutil.Error):
+        process.send_signal(how)
+
+
+def kill(process: psutil.Process) -> None:
+    for member in family(process):
+        with suppress(psutil.Error):
+            member.kill()
+
+
+def wait_until_gone(processes: list[psutil.Process]) -> None:
+    """A zombie counts as gone: its parent may never come for it."""
+    for process in processes:
+        with suppress(psutil.Error):
+            while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                time.sleep(0.02)
+
+
+def family(process: psutil.Process) -> list[psutil.Process]:
+    """The process, and for PostgreSQL the children that do its work."""
+    with suppress(psutil.Error):
+        if process.name() == "postgres":
+            return [process, *process.children()]
+    return [process]

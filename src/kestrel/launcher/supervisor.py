@@ -1,0 +1,134 @@
+"""Keeps programs running: each is started again as soon as it dies."""
+
+import asyncio
+import logging
+import os
+import signal
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from kestrel.launcher import roster
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.roster import Entry, Roster, Running
+
+log = logging.getLogger(__name__)
+
+_STEADY_SECONDS = 10  # A program that fails later than this did start properly.
+_LONGEST_PAUSE = 5.0
+_FAILURES_THAT_END_A_START = 3
+
+
+@dataclass(frozen=True, slots=True)
+class Program:
+    role: str
+    name: str
+    # Asked before every start, and may wait. Is told if the last run ended by itself, rather than by a signal.
+    command: Callable[[bool], Awaitable[list[str]]]
+    environment: Mapping[str, str] = field(default_factory=dict, repr=False)
+    stop_signal: signal.Signals = signal.SIGTERM
+    patience: float = 5  # Seconds from the request to stop until it is killed.
+
+
+def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
+    async def command(_: bool) -> list[str]:
+        return [sys.executable, "-P", "-m", "kestrel", "run", *arguments]
+
+    return command
+
+
+class Supervisor:
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self._roster = Roster(Running.of(os.getpid()))
+        self._changed = asyncio.Event()
+        self._stages: list[list[asyncio.Task[None]]] = []
+        self.failure: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # Set if a start is hopeless.
+
+    async def __aenter__(self) -> "Supervisor":
+        self._roster.save(self._directory)
+        self._recorder = asyncio.create_task(self._record())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """Stops the stages in reverse order, so that nothing loses what it depends on."""
+        self._roster.ready = False
+        self._changed.set()
+        for stage in [[self._recorder], *self._stages][::-1]:
+            for task in stage:
+                task.cancel()
+            await asyncio.gather(*stage, return_exceptions=True)
+
+    def start(self, programs: Iterable[Program]) -> None:
+        self._stages.append([asyncio.create_task(self._keep_running(program)) for program in programs])
+
+    def declare_ready(self) -> None:
+        self._roster.ready = True
+        self._roster.save(self._directory)
+
+    async def _record(self) -> None:
+        while await self._changed.wait():
+            self._changed.clear()
+            try:
+                self._roster.save(self._directory)
+            except OSError as error:  # A full disk must not end the supervision.
+                log.warning("Cannot record the processes: %s", error)
+                self._changed.set()
+                await asyncio.sleep(1)
+            await asyncio.sleep(0.01)
+
+    async def _keep_running(self, program: Program) -> None:
+        entry = self._roster.entries[program.name] = Entry(program.role, program.name)
+        failures = 0
+        while True:
+            while (self._directory.holds / program.name).exists():
+                await asyncio.sleep(0.05)
+            started = time.monotonic()
+            try:
+                code = await self._run(program, entry, await program.command(failures > 0))
+                trouble = f"{program.name} ended with status {code}."
+            except (OSError, LaunchError) as error:
+                code, trouble = 1, f"{program.name} could not start: {error}"
+            log.warning("%s", trouble)
+            entry.restarts += 1
+            failures = 0 if code < 0 else 1 if time.monotonic() - started > _STEADY_SECONDS else failures + 1
+            if failures >= _FAILURES_THAT_END_A_START and not self.failure.done():
+                self.failure.set_result(f"{trouble}{self._last_words(program)}")
+            await asyncio.sleep(min(0.1 * (2 ** min(failures, 8) - 1), _LONGEST_PAUSE))
+
+    async def _run(self, program: Program, entry: Entry, argv: list[str]) -> int:
+        with self._directory.log(program.name).open("ab") as output:
+            child = await asyncio.create_subprocess_exec(
+                *argv,
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                cwd=self._directory.root,
+                env={**os.environ, **program.environment},
+                start_new_session=True,  # Ctrl-C then reaches the supervisor alone, which stops things in order.
+            )
+        entry.running = Running.of(child.pid)
+        self._changed.set()
+        try:
+            return await child.wait()
+        finally:
+            if process := entry.find():
+                roster.ask_to_stop(process, program.stop_signal)
+                try:
+                    await asyncio.wait_for(child.wait(), program.patience)
+                except TimeoutError:
+                    roster.kill(process)
+                    await child.wait()
+            entry.running = None
+            self._changed.set()
+
+    def _last_words(self, program: Program) -> str:
+        path = self._directory.log(program.name)
+        with suppress(OSError), path.open("rb") as file:
+            file.seek(max(0, path.stat().st_size - 2000))
+            if lines := file.read().decode(errors="replace").splitlines()[-8:]:
+                return "\n  ".join([f" The end of {path}:", *lines])
+        return ""

@@ -1,0 +1,81 @@
+"""`kestrel up`, in the foreground or detached."""
+
+import asyncio
+import logging
+import os
+import signal
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack
+
+import asyncpg
+
+from kestrel.launcher import local
+from kestrel.launcher.credentials import issue_certificates, write_client_config
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.files import locked
+from kestrel.launcher.machine import Machine
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.roster import Roster, Running
+from kestrel.model.errors import KestrelError
+
+
+def up(
+    directory: Directory, request: local.Request, announce: Callable[[Plan], None], *, detach: bool, owner: int | None
+) -> None:
+    running = Roster.load(directory)
+    if detach and running.ready and running.find_supervisor() and request == local.Request(ha=request.ha):
+        return announce(local.revise(Plan.load(directory), request)[0])
+    previous = Plan.load(directory) if directory.plan.exists() else None
+    plan, changes = local.revise(previous, request)
+    let_go = _detach(directory) if detach else lambda: None
+    if let_go is None:
+        return
+
+    def on_ready() -> None:
+        announce(plan)
+        let_go()
+
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
+    directory.root.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(locked(directory.lock, wait=False))
+        except BlockingIOError:
+            raise LaunchError(
+                f"The cluster in {directory.root} is already running. Stop it with: kestrel down --dir {directory.root}"
+            ) from None
+        plan.save(directory)
+        if not plan.deployed:
+            issue_certificates(directory, renew=False)
+        if plan.founding:
+            write_client_config(directory, plan.api_urls, plan.founding.root_password)
+        try:
+            asyncio.run(Machine(directory, plan, changes).run(on_ready, Running.of(owner) if owner else None))
+        except (KestrelError, asyncpg.PostgresError, asyncpg.InterfaceError) as error:
+            if previous:  # So that a plain `kestrel up` brings back what worked.
+                previous.save(directory)
+            raise error if isinstance(error, KestrelError) else LaunchError(f"The catalogue refused: {error}") from None
+
+
+def _detach(directory: Directory) -> Callable[[], None] | None:
+    """Forks. The child gets the function that releases the parent, and the terminal until it calls that."""
+    waiting, releasing = os.pipe()
+    if child := os.fork():
+        os.close(releasing)
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: os.kill(child, signal.SIGTERM))
+        if not os.read(waiting, 1):
+            sys.exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+        return None
+    os.setsid()
+
+    def let_go() -> None:
+        sys.stdout.flush()
+        with open(os.devnull) as nothing, directory.log("supervisor").open("a") as log:
+            for target, file in enumerate((nothing, log, log)):
+                os.dup2(file.fileno(), target)
+        os.write(releasing, b".")
+
+    return let_go

@@ -1,0 +1,230 @@
+"""A real cluster for tests and benchmarks, driven from outside as a user would."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import cached_property
+from pathlib import Path
+
+import psutil
+import psycopg
+from psycopg.rows import dict_row
+
+from kestrel.client import Client
+from kestrel.client.profile import read_rucio_config
+from kestrel.launcher import roster
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.listing import list_processes
+from kestrel.launcher.plan import Plan
+from kestrel.standin.faults import set_fault
+from kestrel.standin.log import read_log
+
+
+def wait_until(condition, timeout=60, *, every=0.05, what=None):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            code = condition.__code__
+            raise AssertionError(
+                f"{what or f'{code.co_filename}:{code.co_firstlineno}'} was not true after {timeout} s"
+            )
+        time.sleep(every)
+    return value
+
+
+class Cluster:
+    """Use it as a context manager: it starts on entry, and on exit stops and deletes all but its logs.
+
+    `settings` are those of `--set`; `grid` is a grid file's path or text. Stand-in stores share one process, which
+    saves most of the start-up, unless `standin.stores_per_process` says otherwise.
+    """
+
+    wait_until = staticmethod(wait_until)
+
+    def __init__(self, folder, settings=None, *, grid=None, ha=False, database_url=None):
+        self.dir = Path(folder).resolve()
+        self.directory = Directory(self.dir)
+        self._settings = {"standin.stores_per_process": 8} | (settings or {})
+        self._options = [*(["--ha"] if ha else []), *(["--database-url", database_url] if database_url else [])]
+        self._grid = grid
+
+    def __enter__(self):
+        self.dir.mkdir(parents=True, exist_ok=True)
+        if isinstance(self._grid, str):
+            (self.dir / "grid.toml").write_text(self._grid)
+            self._grid = self.dir / "grid.toml"
+        self.start(*self._options, *(["--grid", self._grid] if self._grid else []), settings=self._settings)
+        return self
+
+    def __exit__(self, *_):
+        if "client" in vars(self):
+            self.client.close()
+        self.stop()
+        for path in self.dir.iterdir():
+            if path.is_dir() and path.name != "logs":
+                shutil.rmtree(path)
+
+    def start(self, *options, settings=None):
+        """After `stop`, this resumes. The cluster never outlives this process."""
+        pairs = [f"--set={key}={value}" for key, value in (settings or {}).items()]
+        self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280)
+
+    def stop(self):
+        self.cli("down", timeout=280)
+
+    # Talking to it.
+
+    @property
+    def profile(self):
+        return read_rucio_config(self.directory.client_config)
+
+    @property
+    def url(self):
+        return self.profile.urls[0]
+
+    @property
+    def ca_file(self):
+        return str(self.directory.identity.ca_file)
+
+    @property
+    def environment(self):
+        """Points our command and the stock client at this cluster."""
+        return os.environ | {"KESTREL_DIR": str(self.dir), "RUCIO_CONFIG": str(self.directory.client_config)}
+
+    @cached_property
+    def client(self):
+        """As root."""
+        return Client(self.profile)
+
+    def client_as(self, username, password, account=None):
+        return Client.at(self.url, username=username, password=password, account=account, ca_file=self.ca_file)
+
+    def cli(self, *arguments, check=True, timeout=120, **options):
+        """Runs `kestrel ARGUMENTS` and returns the CompletedProcess. Unless `check` is off, it must succeed."""
+        argv = [sys.executable, "-m", "kestrel", *map(str, arguments)]
+        result = subprocess.run(
+            argv, capture_output=True, text=True, timeout=timeout, **{"env": self.environment} | options
+        )
+        if check and result.returncode:
+            raise AssertionError(
+                f"kestrel {' '.join(argv[3:])}: exit {result.returncode}\n{result.stdout}{result.stderr}"
+            )
+        return result
+
+    def json(self, *arguments, **options):
+        return json.loads(self.cli(*arguments, "--json", **options).stdout)
+
+    def check(self):
+        """Fails if `kestrel check` finds a breach."""
+        self.cli("check", timeout=None)
+
+    @property
+    def database_url(self):
+        return Plan.load(self.directory).database_url(self.directory)
+
+    def sql(self, statement, parameters=None):
+        """Runs one statement behind Kestrel's back, and returns its rows as dicts."""
+        options = {"target_session_attrs": "primary", "connect_timeout": 5, "autocommit": True, "row_factory": dict_row}
+        with psycopg.connect(self.database_url, **options) as connection:
+            cursor = connection.execute(statement, parameters)
+            return cursor.fetchall() if cursor.description else []
+
+    # Its stores.
+
+    @property
+    def stores(self):
+        return list(Plan.load(self.directory).standins)
+
+    def store_root(self, store):
+        return self.directory.store_root(store)
+
+    def store_files(self, store):
+        return sorted(path for path in self.store_root(store).rglob("*") if path.is_file())
+
+    def store_log(self, store):
+        """Every write and delete that the store has seen."""
+        return read_log(self.directory.store_state(store))
+
+    def fault(self, store, mode):
+        set_fault(self.directory.store_state(store), mode)
+
+    @contextmanager
+    def faulty(self, store, mode):
+        self.fault(store, mode)
+        try:
+            yield
+        finally:
+            self.fault(store, "ok")
+
+    # Its processes. `which` is a role, such as "mover", or a name, such as "mover-2" or "catalogue-1-etcd".
+
+    def processes(self, which=None):
+        """The rows of `kestrel ps --json`."""
+        with ThreadPoolExecutor(1) as thread:  # The caller may have an event loop.
+            rows = thread.submit(asyncio.run, list_processes(self.directory)).result()
+        return [row for row in rows if row["pid"] and which in (None, row["role"], row["name"])]
+
+    def primary(self):
+        """The name of the catalogue's primary node."""
+        return wait_until(lambda: [row["name"] for row in self.processes("catalogue") if row["primary"]])[0]
+
+    def kill(self, *which):
+        """The supervisor starts them again at once, unless they are `held`."""
+        self._signal(self._find(which), signal.SIGKILL)
+
+    def pause(self, *which):
+        self._signal(self._find(which), signal.SIGSTOP)
+
+    def resume(self, *which):
+        self._signal(self._find(which), signal.SIGCONT)
+
+    @contextmanager
+    def paused(self, *which):
+        self._signal(processes := self._find(which), signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._signal(processes, signal.SIGCONT)
+
+    @contextmanager
+    def held(self, *which):
+        """Kills them, and keeps them down. A replicated catalogue node's Patroni goes with its PostgreSQL."""
+        programs = {row["program"] for each in which for row in self.processes(each)}
+        self.directory.holds.mkdir(exist_ok=True)
+        for program in programs:
+            (self.directory.holds / program).touch()
+        self._signal(processes := self._find([*programs, *which]), signal.SIGKILL)
+        roster.wait_until_gone(processes)
+        try:
+            yield
+        finally:
+            for program in programs:
+                (self.directory.holds / program).unlink()
+
+    @staticmethod
+    def node(name):
+        """All that runs on a replicated catalogue node's machine, as in `cluster.held(*cluster.node(name))`."""
+        return [f"{name}-patroni", name, f"{name}-etcd", f"{name}-watchdog"]
+
+    def log(self, program):
+        return self.directory.log(program).read_text(errors="replace")
+
+    def _find(self, which):
+        rows = self.processes()
+        pids = [row["pid"] for each in which for row in rows if each in (row["role"], row["name"])]
+        found = [running.find() for pid in dict.fromkeys(pids) if (running := roster.Running.of(pid))]
+        return [member for process in found if process for member in roster.family(process)]
+
+    @staticmethod
+    def _signal(processes, number):
+        for process in processes:
+            with suppress(psutil.Error):
+                process.send_signal(number)
