@@ -1,12 +1,14 @@
 """Types of argument that many commands take."""
 
-from collections.abc import Callable
-from typing import Any
+import sys
+from collections.abc import Callable, Iterable
+from typing import IO, Any
 
 import click
 
+from kestrel.client.crew import WORKERS
 from kestrel.model.errors import InvalidObject
-from kestrel.model.names import parse_did
+from kestrel.model.names import Did, parse_did
 from kestrel.model.units import parse_duration, parse_size
 
 
@@ -29,7 +31,45 @@ def parse_pair(text: str) -> tuple[str, str]:
     return key, value
 
 
+def checked_duration(text: str) -> str:
+    parse_duration(text)
+    return text
+
+
+def dids_given(arguments: Iterable[Did], file: IO[str] | None) -> list[Did]:
+    """Those on the command line and those in --from-file, each once."""
+    dids = list(arguments)
+    try:
+        for number, line in enumerate(file or (), start=1):
+            if line.strip() and not line.startswith("#"):
+                try:
+                    dids.append(parse_did(line.strip()))
+                except InvalidObject as error:
+                    raise InvalidObject(f"Line {number} of the list: {error.message}") from None
+    except UnicodeError:
+        raise InvalidObject("The list is not UTF-8 text. Save it as UTF-8.") from None
+    if not dids:
+        raise click.UsageError("Name at least one DID, or a list of them with --from-file.")
+    return list(dict.fromkeys(dids))
+
+
+def read_password(prompt: str, from_stdin: bool, *, twice: bool = False) -> str:
+    """Passwords are never arguments, which other users of the machine could see."""
+    if from_stdin:
+        return sys.stdin.readline().rstrip("\r\n")
+    return str(click.prompt(prompt, hide_input=True, confirmation_prompt=twice, err=True))
+
+
 DID = Parsed("SCOPE:NAME", parse_did)
 DURATION = Parsed("DURATION", parse_duration)
+DURATION_TEXT = Parsed("DURATION", checked_duration)  # For the API, which takes units too.
 SIZE = Parsed("SIZE", parse_size)
 PAIR = Parsed("KEY=VALUE", parse_pair)
+
+from_file_option = click.option(
+    "--from-file", type=click.File(encoding="utf-8-sig"), help="Read DIDs from this file, one a line, or from -."
+)
+parallel_option = click.option(
+    "--parallel", type=click.IntRange(1, 32), default=WORKERS, show_default=True, help="Files to move at once."
+)
+password_option = click.option("--password-stdin", is_flag=True, help="Read the password from standard input.")

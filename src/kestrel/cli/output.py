@@ -2,8 +2,10 @@
 
 import re
 import sys
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
+from email.utils import parsedate_to_datetime
 from itertools import islice
 from typing import TypeVar
 
@@ -116,13 +118,18 @@ def plural(count: int, noun: str, nouns: str | None = None) -> str:
     return f"1 {noun}" if count == 1 else f"{count:,} {nouns or noun + 's'}"
 
 
+def moved(files: int, total: int, started: float) -> str:
+    """Such as "40 files (2 GB in 8 s, 250 MB/s)". `started` is from the monotonic clock."""
+    seconds = time.monotonic() - started
+    took = format_duration(timedelta(seconds=seconds))
+    return f"{plural(files, 'file')} ({size(total)} in {took}, {size(total / seconds)}/s)" if files else "0 files"
+
+
 def when(moment: datetime | str | None) -> str | None:
     """Such as "3 h ago" or "in 180 d". Takes the API's dates in either spelling."""
     if moment is None:
         return None
     if isinstance(moment, str):
-        from email.utils import parsedate_to_datetime
-
         moment = datetime.fromisoformat(moment) if moment[0].isdigit() else parsedate_to_datetime(moment)
     ahead = moment - datetime.now(UTC)
     span = format_duration(abs(ahead)) if abs(ahead.total_seconds()) >= 60 else f"{abs(ahead.total_seconds()):.0f} s"

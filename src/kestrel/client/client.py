@@ -1,9 +1,28 @@
-"""The API's calls, with types."""
+"""The calls of daily work, with types. Any other route is within reach of `get`, `post`, `put` and `delete`."""
 
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
 from typing import Self
+from uuid import uuid4
 
+import msgspec
+
+from kestrel.client.crew import WORKERS, Crew, Watcher
+from kestrel.client.download import Download, Downloaded
+from kestrel.client.naming import name_files
 from kestrel.client.profile import Profile, find_profile
-from kestrel.client.transport import Transport
+from kestrel.client.records import File, FileReplicas, Placement, Rule, RuleProgress
+from kestrel.client.stores import Facts
+from kestrel.client.transport import Transport, error_named, route
+from kestrel.client.upload import Upload, Uploaded
+from kestrel.model.errors import DataIdentifierAlreadyExists, DuplicateRule, InvalidObject, RuleNotFound
+from kestrel.model.names import Did, parse_did
+
+Name = Did | str
+NAMES_A_CALL = 5000
 
 
 class Client(Transport):
@@ -29,3 +48,143 @@ class Client(Transport):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def whoami(self) -> str:
+        return str(self.get("/accounts/whoami")["account"])
+
+    def upload(
+        self,
+        paths: Iterable[Path | str],
+        *,
+        to: str,
+        dataset: Name,
+        prefix: str = "",
+        hidden: bool = False,
+        rule: bool = True,
+        workers: int = WORKERS,
+        patience: float = 60,
+        watcher: Watcher | None = None,
+    ) -> Uploaded:
+        """Puts files and folders into the dataset, which is made if need be and gets a one-copy rule at the store."""
+        dataset = _did(dataset)
+        files = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden)
+        if not files:
+            raise InvalidObject("There are no files to upload there.")
+        if dataset in files:
+            raise InvalidObject(f"Nothing was uploaded: {files[dataset]} would have the name of its own dataset.")
+        self.get(route("rses", to))  # A misspelt store must not leave an empty dataset behind.
+        rules = [{"copies": 1, "rse_expression": to, "grouping": "DATASET"}] if rule else []
+        try:
+            self.post(route("dids", *dataset), {"type": "DATASET", "rules": rules})
+        except DataIdentifierAlreadyExists:
+            if (kind := self.get(route("dids", *dataset))["type"]) != "DATASET":
+                raise InvalidObject(f"Nothing was uploaded: {dataset} is a {kind.lower()}, not a dataset.") from None
+            if rule:
+                with suppress(DuplicateRule):
+                    self.add_rule(dataset, where=to)
+        return Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
+
+    def download(
+        self,
+        *dids: Name,
+        to: Path | str,
+        where: str | None = None,
+        site: str | None = None,
+        overwrite: bool = False,
+        workers: int = WORKERS,
+        watcher: Watcher | None = None,
+    ) -> Downloaded:
+        """Fetches every file beneath the DIDs into the folder, only from the stores `where`, those near `site` first."""
+        files = {_did(file.did): Facts(file.bytes, int(file.adler32, 16)) for did in dids for file in self.files(did)}
+        Path(to).mkdir(parents=True, exist_ok=True)
+        crew = Crew(workers, watcher)
+        return Download(self, crew, files, Path(to), where=where, site=site, overwrite=overwrite).run()
+
+    def create_dataset(self, did: Name) -> None:
+        self.post(route("dids", *_did(did)), {"type": "DATASET"})
+
+    def close_dataset(self, did: Name) -> None:
+        self.put(route("dids", *_did(did), "status"), {"open": False})
+
+    def attach(self, parent: Name, children: Iterable[Name]) -> None:
+        """Children that are attached already are no error."""
+        for some in _in_calls(children):
+            attachment = _did(parent)._asdict() | {"dids": some}
+            self.post("/dids/attachments", {"attachments": [attachment], "ignore_duplicate": True})
+
+    def detach(self, parent: Name, children: Iterable[Name]) -> None:
+        for some in _in_calls(children):
+            self.delete(route("dids", *_did(parent), "dids"), {"dids": some})
+
+    def files(self, did: Name) -> Iterator[File]:
+        for file in self.stream("GET", route("dids", *_did(did), "files")):
+            yield File(f"{file['scope']}:{file['name']}", file["bytes"], file["adler32"])
+
+    def replicas(self, *dids: Name, where: str | None = None, all_states: bool = False) -> Iterator[FileReplicas]:
+        """Each file beneath the DIDs, with its available replicas or else with all of them."""
+        body = {"dids": [_did(did)._asdict() for did in dids], "all_states": all_states, "rse_expression": where}
+        for file in self.stream("POST", "/replicas/list", body):
+            states = file.get("states") or dict.fromkeys(file["rses"], "AVAILABLE")
+            yield FileReplicas(f"{file['scope']}:{file['name']}", file["bytes"], file["adler32"], states)
+
+    def add_rule(
+        self,
+        did: Name,
+        *,
+        where: str,
+        copies: int = 1,
+        lifetime: str | None = None,
+        dry_run: bool = False,
+        **options: object,
+    ) -> Placement:
+        """`lifetime` has a unit, as in "180d". The options are those of POST /v1/rules."""
+        request = {"did": str(did), "where": where, "copies": copies, "lifetime": lifetime, "id": uuid4().hex} | options
+        given = {key: value for key, value in request.items() if value is not None}
+        (answer,) = self.post("/v1/rules", {"rules": [given], "dry_run": dry_run})
+        if error := answer["error"]:
+            raise error_named(error["ExceptionClass"], error["ExceptionMessage"], error["details"])
+        return msgspec.convert(answer, Placement)
+
+    def rule_id(self, prefix: str) -> str:
+        """The whole id of the one rule whose id starts so."""
+        digits = prefix.replace("-", "").lower()
+        return digits if len(digits) == 32 else str(self.get("/v1/rule-id", prefix=digits)["id"])
+
+    def rule(self, rule_id: str) -> Rule:
+        return Rule.from_rucio(self.get(route("rules", rule_id)))
+
+    def rules(self, did: Name | None = None, *, account: str | None = None, state: str | None = None) -> Iterator[Rule]:
+        query = {"account": account, "state": state} | (_did(did)._asdict() if did else {})
+        return map(Rule.from_rucio, self.stream("GET", "/rules/", query=query))
+
+    def remove_rule(self, rule_id: str) -> None:
+        self.delete(route("rules", rule_id))
+
+    def progress(self, rule_id: str) -> RuleProgress:
+        for progress in self.post("/v1/rules/progress", {"ids": [rule_id]}).values():
+            return msgspec.convert(progress, RuleProgress)
+        raise RuleNotFound(f"Rule {rule_id} has ended, or never existed.")
+
+    def wait(
+        self, rule_id: str, *, timeout: float | None = None, watch: Callable[[RuleProgress], object] | None = None
+    ) -> RuleProgress:
+        """Returns when the rule is OK or `timeout` seconds have passed. A stuck rule may yet recover by itself."""
+        started = time.monotonic()
+        while True:
+            progress = self.progress(rule_id)
+            if watch:
+                watch(progress)
+            waited = time.monotonic() - started
+            if progress.state == "OK" or (timeout is not None and waited >= timeout):
+                return progress
+            time.sleep(min(0.05 + waited / 20, 2))
+
+
+def _did(name: Name) -> Did:
+    return parse_did(name) if isinstance(name, str) else name
+
+
+def _in_calls(names: Iterable[Name]) -> Iterator[list[dict[str, str]]]:
+    left = iter([_did(name)._asdict() for name in names])
+    while some := list(islice(left, NAMES_A_CALL)):
+        yield some

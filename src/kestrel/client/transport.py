@@ -123,15 +123,11 @@ class Transport:
     def _log_in(self) -> str:
         if self.profile.username is None or self.profile.password is None:
             raise CannotAuthenticate(f"Your login has expired or was revoked. Run: kestrel login {self.url}")
-        # HTTP libraries send headers as Latin-1, and the API reads them as UTF-8.
-        credentials = {"X-Rucio-Username": self.profile.username, "X-Rucio-Password": self.profile.password}
-        if not "".join(credentials.values()).isprintable():
-            raise InvalidObject("A user name or password cannot hold a line break or another control character.")
-        headers = {key: value.encode().decode("latin-1") for key, value in credentials.items()}
-        response = self._persist("GET", "/auth/userpass", None, headers, ANSWER_TIMEOUT, streaming=False)
-        if "X-Rucio-Auth-Token" not in response.headers:
+        credentials = {key: getattr(self.profile, key) for key in ("username", "password", "account")}
+        response = self._persist("POST", "/v1/login", msgspec.json.encode(credentials), {}, ANSWER_TIMEOUT, False)
+        if response.status != 200:
             raise _refusal(response)
-        return response.headers["X-Rucio-Auth-Token"]
+        return str(msgspec.json.decode(response.data)["token"])
 
     def _authorised(
         self, method: str, path: str, body: object, query: Mapping[str, object] | None, timeout: float, streaming: bool

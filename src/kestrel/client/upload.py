@@ -23,6 +23,7 @@ class Uploaded:
     skipped: list[Did] = field(default_factory=list)  # Already there.
     pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
     failed: dict[Did, str] = field(default_factory=dict)
+    size: int = 0  # Of the files sent.
 
 
 class Upload:
@@ -35,8 +36,9 @@ class Upload:
 
     def run(self, patience: float) -> Uploaded:
         """Waits up to `patience` seconds for the files that the store is slow to confirm."""
+        sizes = {did: path.stat().st_size for did, path in self._files.items()}
         with closing(self._stores):
-            self._crew.run({did: path.stat().st_size for did, path in self._files.items()}, self._upload)
+            self._crew.run(sizes, self._upload)
         give_up = time.monotonic() + patience
         while self._pending and time.monotonic() < give_up:
             time.sleep(0.3)
@@ -44,6 +46,7 @@ class Upload:
             for start in range(0, len(waiting), BATCH_FILES):
                 self._result.failed |= self._finish(dict(waiting[start : start + BATCH_FILES]))
         self._result.pending = list(self._pending.values())
+        self._result.size = sum(sizes[did] for did in self._result.sent)
         return self._result
 
     def _upload(self, batch: list[Did]) -> None:

@@ -1,11 +1,11 @@
 import os
-import sys
 from pathlib import Path
 
 import click
 import msgspec
 
 from kestrel.cli import cli, output
+from kestrel.cli.arguments import password_option, read_password
 from kestrel.client import Client, Profile
 from kestrel.client.profile import login_file, write_privately
 
@@ -14,7 +14,7 @@ from kestrel.client.profile import login_file, write_privately
 @click.argument("urls", metavar="URL...", nargs=-1, required=True)
 @click.option("--username", "-u", help="Asked for if not given.")
 @click.option("--account", help="A group account to act as.")
-@click.option("--password-stdin", is_flag=True, help="Read the password from standard input.")
+@password_option
 @click.option("--token-file", type=click.Path(dir_okay=False, path_type=Path), help="Use this OpenID Connect token.")
 @click.option("--ca-file", type=click.Path(dir_okay=False, resolve_path=True), help="A private certificate authority.")
 @click.option("--keep-password", is_flag=True, help="Save the password too, so that the login never expires.")
@@ -37,14 +37,10 @@ def login(
         )
     else:
         username = username or click.prompt("User name", err=True)
-        password = (
-            sys.stdin.readline().rstrip("\r\n")
-            if password_stdin
-            else click.prompt("Password", hide_input=True, err=True)
-        )
+        password = read_password("Password", password_stdin)
         profile = Profile(urls, username, password, account, ca_file=ca_file)
     with Client(profile) as client:
-        account = client.get("/accounts/whoami")["account"]
+        account = client.whoami()
         saved = msgspec.structs.replace(
             profile, token=client.token(), password=profile.password if keep_password else None
         )

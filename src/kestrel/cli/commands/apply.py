@@ -1,0 +1,34 @@
+import sys
+from pathlib import Path
+
+import click
+
+from kestrel.cli import cli, connect, output
+from kestrel.model.errors import InvalidObject
+
+
+@cli.command()
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--dry-run", is_flag=True, help="Only show the difference.")
+@click.option("--yes", "-y", is_flag=True, help="Do not ask. Nothing is asked when standard input is not a terminal.")
+def apply(file: Path, dry_run: bool, yes: bool) -> None:
+    """Make stores, accounts, quotas and settings match a grid file.
+
+    The difference is shown first. What the file leaves out stays as it is.
+    """
+    try:
+        grid = file.read_text(encoding="utf-8-sig")
+    except UnicodeError:
+        raise InvalidObject(f"{file} is not UTF-8 text. Save it as UTF-8.") from None
+    changes = connect().post("/v1/apply", {"grid": grid, "dry_run": True})
+    for change in changes:
+        (output.warn if output.wants_json() else output.say)(f"{change['kind']:<18} {change['detail']}")
+    if not changes:
+        output.show({"applied": False, "changes": []}, "The cluster already matches the file.")
+    elif dry_run:
+        output.show({"applied": False, "changes": changes}, "\nNothing was changed.")
+    else:
+        if sys.stdin.isatty() and not yes:
+            click.confirm(f"Make {output.plural(len(changes), 'change')}?", abort=True, err=True)
+        made = connect().call("POST", "/v1/apply", {"grid": grid}, timeout=300)
+        output.show({"applied": True, "changes": made}, f"\nMade {output.plural(len(made), 'change')}.")

@@ -1,0 +1,142 @@
+from typing import IO, Any
+
+import click
+
+from kestrel.cli import cli, connect, output
+from kestrel.cli.arguments import DID, dids_given, from_file_option
+from kestrel.client import route
+from kestrel.model.names import Did
+
+
+@cli.group()
+def dataset() -> None:
+    """Group files into datasets."""
+
+
+@dataset.command()
+@click.argument("did", type=DID, metavar="DID")
+@click.option("--container", is_flag=True, help="Make a container, which holds datasets and other containers.")
+@click.option("--monotonic", is_flag=True, help="Nothing can ever be detached from it.")
+def create(did: Did, container: bool, monotonic: bool) -> None:
+    """Make an empty, open dataset."""
+    kind = "container" if container else "dataset"
+    connect().post(route("dids", *did), {"type": kind.upper(), "statuses": {"monotonic": True} if monotonic else None})
+    output.show({"did": str(did), "type": kind.upper()}, f"Made the {kind} {did}.")
+
+
+@dataset.command("list")
+@click.argument("pattern", metavar="[SCOPE[:PATTERN]]", required=False)
+def list_datasets(pattern: str | None) -> None:
+    """List datasets and containers.
+
+    In a pattern, * stands for any text. Without a scope, your own scopes are listed.
+    """
+    client = connect()
+    scope, _, name = (pattern or "").partition(":")
+    scopes = [scope] if scope else client.get(route("accounts", client.whoami(), "scopes"))
+    query = {"type": "collection", "long": True, "filters": repr([{"name": name or "*"}])}
+    output.listing(
+        (
+            {
+                "did": f"{one['scope']}:{one['name']}",
+                "type": one["did_type"],
+                "files": one["length"],
+                "bytes": one["bytes"],
+            }
+            for scope in scopes
+            for one in client.stream("GET", route("dids", scope, "dids", "search"), query=query)
+        ),
+        ["did", "type", "files", "size"],
+        lambda one: [one["did"], one["type"].lower(), one["files"], output.size(one["bytes"])],
+        empty="No datasets.",
+    )
+
+
+@dataset.command()
+@click.argument("did", type=DID, metavar="DID")
+def show(did: Did) -> None:
+    """Show a dataset's size, its stores and its rules."""
+    client = connect()
+    found = client.get(route("dids", *did), dynamic_depth="FILE")
+    held = client.get(route("replicas", *did, "datasets")) if found["type"] == "DATASET" else []
+    result = {
+        "did": str(did),
+        "type": found["type"],
+        "owner": found.get("account"),
+        "open": found.get("open"),
+        "files": found["length"],
+        "bytes": found["bytes"],
+        "stores": {one["rse"]: one["available_length"] for one in held},
+        "rules": list(client.rules(did)),
+    }
+    output.show(result, _describe)
+
+
+def _describe(found: dict[str, Any]) -> None:
+    output.fields(
+        {
+            found["type"].title(): found["did"],
+            "Owner": found["owner"],
+            "Open": found["open"],
+            "Files": found["files"],
+            "Size": output.size(found["bytes"]),
+        }
+    )
+    if found["stores"]:
+        output.say()
+        rows = [[store, files, files == found["files"]] for store, files in sorted(found["stores"].items())]
+        output.table(["store", "files", "complete"], rows)
+    output.say()
+    output.table(
+        ["rule", "account", "copies", "where", "state", "expires"],
+        [
+            [one.id, one.account, one.copies, one.where, one.state, output.when(one.expires_at)]
+            for one in found["rules"]
+        ],
+        empty="It has no rule of its own.",
+    )
+
+
+@dataset.command()
+@click.argument("did", type=DID, metavar="DID")
+def files(did: Did) -> None:
+    """List the files of a dataset or container."""
+    output.listing(
+        connect().files(did),
+        ["file", "size", "adler32"],
+        lambda file: [file.did, output.size(file.bytes), file.adler32],
+        empty="No files.",
+    )
+
+
+@dataset.command()
+@click.argument("parent", type=DID, metavar="DATASET")
+@click.argument("children", type=DID, metavar="[DID...]", nargs=-1)
+@from_file_option
+def attach(parent: Did, children: tuple[Did, ...], from_file: IO[str] | None) -> None:
+    """Add files to a dataset, or datasets to a container."""
+    given = dids_given(children, from_file)
+    connect().attach(parent, given)
+    output.show({"did": str(parent), "attached": len(given)}, f"Attached {len(given):,} to {parent}.")
+
+
+@dataset.command()
+@click.argument("parent", type=DID, metavar="DATASET")
+@click.argument("children", type=DID, metavar="[DID...]", nargs=-1)
+@from_file_option
+def detach(parent: Did, children: tuple[Did, ...], from_file: IO[str] | None) -> None:
+    """Take files out of a dataset, or datasets out of a container.
+
+    The files stay in Kestrel, and keep at least one copy.
+    """
+    given = dids_given(children, from_file)
+    connect().detach(parent, given)
+    output.show({"did": str(parent), "detached": len(given)}, f"Detached {len(given):,} from {parent}.")
+
+
+@dataset.command()
+@click.argument("did", type=DID, metavar="DID")
+def close(did: Did) -> None:
+    """Close a dataset, so that no more files join it."""
+    connect().close_dataset(did)
+    output.show({"did": str(did), "open": False}, f"Closed {did}.")

@@ -1,0 +1,70 @@
+from typing import IO
+
+import click
+
+from kestrel.cli import cli, connect, output
+from kestrel.cli.arguments import DID, dids_given, from_file_option
+from kestrel.cli.root import Exit
+from kestrel.client.records import FileReplicas
+from kestrel.model.names import Did
+
+
+@cli.group()
+def replica() -> None:
+    """See where files are, and report bad copies."""
+
+
+@replica.command("list")
+@click.argument("dids", type=DID, metavar="DID...", nargs=-1, required=True)
+@click.option("--where", metavar="EXPRESSION", help="Only at these stores.")
+@click.option("--all-states", is_flag=True, help="Also those that are being copied, are bad or are being deleted.")
+def list_replicas(dids: tuple[Did, ...], where: str | None, all_states: bool) -> None:
+    """List the verified copies of each file."""
+    output.listing(
+        connect().replicas(*dids, where=where, all_states=all_states),
+        ["file", "size", "adler32", "stores"],
+        lambda file: [file.did, output.size(file.bytes), file.adler32, _stores(file)],
+        empty="No files.",
+    )
+
+
+def _stores(file: FileReplicas) -> str:
+    named = [store if state == "AVAILABLE" else f"{store} ({state.lower()})" for store, state in file.states.items()]
+    return ", ".join(sorted(named)) or "none"
+
+
+@replica.command()
+@click.argument("dids", type=DID, metavar="[FILE...]", nargs=-1)
+@click.option("--at", "store", metavar="STORE", required=True)
+@click.option("--reason", required=True, help="What is wrong, for the history.")
+@from_file_option
+def bad(dids: tuple[Did, ...], store: str, reason: str, from_file: IO[str] | None) -> None:
+    """Declare copies bad, so that they are made again from another store."""
+    replicas = [did._asdict() | {"rse": store} for did in dids_given(dids, from_file)]
+    answer = connect().post("/replicas/bad", {"replicas": replicas, "reason": reason})
+    _conclude("Declared {} bad", len(replicas), store, [str(one) for refused in answer.values() for one in refused])
+
+
+@replica.command()
+@click.argument("dids", type=DID, metavar="[FILE...]", nargs=-1)
+@click.option("--at", "store", metavar="STORE", required=True)
+@click.option("--reason", help="What you saw, for the history.")
+@from_file_option
+def suspect(dids: tuple[Did, ...], store: str, reason: str | None, from_file: IO[str] | None) -> None:
+    """Ask Kestrel to check copies at their store, and to repair those that fail."""
+    replicas = [{"did": str(did), "store": store} for did in dids_given(dids, from_file)]
+    answer = connect().post("/v1/suspects", {"replicas": replicas, "reason": reason})
+    refused = [f"{one['did']}: {one['error']['ExceptionMessage']}" for one in answer if one["error"]]
+    _conclude("Reported {}", len(replicas), store, refused)
+
+
+def _conclude(did_what: str, asked: int, store: str, refused: list[str]) -> None:
+    accepted = asked - len(refused)
+    output.show(
+        {"store": store, "accepted": accepted, "refused": refused},
+        f"{did_what.format(output.plural(accepted, 'replica'))} at {store}.",
+    )
+    for reason in refused:
+        output.warn(f"Refused: {reason}")
+    if refused:
+        click.get_current_context().exit(Exit.FAILED)

@@ -1,0 +1,140 @@
+import time
+from datetime import timedelta
+from itertools import islice
+
+import click
+import msgspec
+
+from kestrel.cli import cli, connect, output
+from kestrel.cli.arguments import DID, DURATION
+from kestrel.cli.progress import Progress
+from kestrel.cli.root import Exit
+from kestrel.client.records import Rule, RuleProgress
+from kestrel.model.names import Did
+from kestrel.model.units import format_duration
+
+SHORT_ID = 12  # Unique among ten million rules for all but a few.
+
+timeout_option = click.option("--timeout", type=DURATION, help="Give up waiting after this long, with exit code 75.")
+
+
+@cli.group()
+def rule() -> None:
+    """State how many copies you want, and where.
+
+    Wherever a rule's ID is asked for, its first four or more digits will do.
+    """
+
+
+@rule.command("list")
+@click.argument("did", type=DID, metavar="[DID]", required=False)
+@click.option("--account", help="Whose rules. Without a DID, the default is your own.")
+@click.option("--all", "everyone", is_flag=True, help="Everyone's rules.")
+@click.option("--state", type=click.Choice(["ok", "replicating", "stuck"], case_sensitive=False))
+@click.option("--limit", type=click.IntRange(min=1), help="Stop after this many.")
+def list_rules(did: Did | None, account: str | None, everyone: bool, state: str | None, limit: int | None) -> None:
+    """List your rules, or those on a DID."""
+    client = connect()
+    if not (did or account or everyone):
+        account = client.whoami()
+    rules = client.rules(did, account=account, state=state and state.upper())
+    output.listing(
+        islice(rules, limit),
+        ["id", "did", "account", "copies", "where", "state", "done", "size", "expires"],
+        lambda one: [
+            one.id[:SHORT_ID],
+            one.did,
+            one.account,
+            one.copies,
+            one.where,
+            one.state,
+            f"{one.ok:,}/{one.ok + one.replicating + one.stuck:,}",
+            output.size(one.bytes),
+            output.when(one.expires_at),
+        ],
+        empty="No rules.",
+    )
+    if next(rules, None):
+        output.warn(f"There are more than these {limit:,}.")
+
+
+@rule.command()
+@click.argument("rule_id", metavar="ID")
+def show(rule_id: str) -> None:
+    """Show a rule and how far it has got."""
+    output.show(connect().rule(connect().rule_id(rule_id)), _describe)
+
+
+def _describe(one: Rule) -> None:
+    output.fields(
+        {
+            "Rule": one.id,
+            "Wants": f"{output.plural(one.copies, 'copy', 'copies')} of {one.did} at {one.where}",
+            "State": one.state,
+            "Why": one.error,
+            "File copies": f"{one.ok:,} verified, {one.replicating:,} on their way, {one.stuck:,} stuck",
+            "Size": output.size(one.bytes),
+            "Account": one.account,
+            "Grouping": one.grouping,
+            "Activity": one.activity,
+            "Locked": one.locked or None,
+            "Comment": one.comment,
+            "Made": output.when(one.created_at),
+            "Expires": f"{output.when(one.expires_at)}, on {one.expires_at:%F %R} UTC" if one.expires_at else "never",
+        }
+    )
+    if one.state != "OK":
+        output.say(f"\nTo see what it waits for: kestrel rule explain {one.id[:SHORT_ID]}")
+
+
+@rule.command()
+@click.argument("rule_id", metavar="ID")
+@timeout_option
+def wait(rule_id: str, timeout: timedelta | None) -> None:
+    """Wait until a rule is OK.
+
+    A stuck rule is waited for too, since Kestrel keeps trying.
+    """
+    wait_and_show(connect().rule_id(rule_id), timeout, {})
+
+
+def wait_and_show(rule_id: str, timeout: timedelta | None, result: dict[str, object]) -> None:
+    """Shows progress, and then `result` with the rule's last state. Exits if the time runs out."""
+    started = time.monotonic()
+    with Progress(f"Rule {rule_id[:SHORT_ID]}", unit="copies") as line:
+
+        def watch(now: RuleProgress) -> None:
+            line.note = f"{now.state}: {now.error}" if now.error else ""
+            line.expect(now.ok + now.replicating + now.stuck, now.bytes)
+            line.reach(now.ok, now.bytes_ok)
+
+        last = connect().wait(rule_id, timeout=None if timeout is None else timeout.total_seconds(), watch=watch)
+    waited = format_duration(timedelta(seconds=time.monotonic() - started))
+    text = (
+        f"Rule {rule_id[:SHORT_ID]} is {last.state} after {waited}: {last.ok:,} of "
+        f"{output.plural(last.ok + last.replicating + last.stuck, 'file copy', 'file copies')} verified."
+    )
+    output.show(msgspec.structs.asdict(last) | result | {"id": rule_id}, f"{text} {last.error or ''}".rstrip())
+    if last.state != "OK":
+        output.warn(f"Kestrel carries on. To see what it waits for: kestrel rule explain {rule_id[:SHORT_ID]}")
+        click.get_current_context().exit(Exit.TRY_AGAIN)
+
+
+@rule.command()
+@click.argument("rule_id", metavar="ID")
+@click.option("--dry-run", is_flag=True, help="Only say what would be removed.")
+def remove(rule_id: str, dry_run: bool) -> None:
+    """End a rule.
+
+    Copies that no other rule wants are deleted, but never a file's last copy.
+    """
+    client = connect()
+    one = client.rule(client.rule_id(rule_id))
+    if not dry_run:
+        client.remove_rule(one.id)
+    output.show(
+        {"id": one.id, "removed": not dry_run},
+        f"{'Would remove' if dry_run else 'Removed'} rule {one.id[:SHORT_ID]}: "
+        f"{output.plural(one.copies, 'copy', 'copies')} of {one.did} at {one.where}, {output.size(one.bytes)}.\n"
+        "Copies that no other rule wants go. The last copy of each file stays.",
+    )

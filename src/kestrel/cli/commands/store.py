@@ -1,0 +1,112 @@
+from collections.abc import Mapping
+from typing import Any
+
+import click
+import msgspec
+
+from kestrel.cli import cli, connect, output
+from kestrel.cli.arguments import PAIR
+from kestrel.client import route
+from kestrel.model.errors import Duplicate
+
+STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
+GRID_KEYS = ("capacity", "cache", "settling", "max_inbound", "max_outbound")
+SWITCHES = ("read", "write", "delete")
+
+
+@cli.group()
+def store() -> None:
+    """List and manage disk and tape stores."""
+
+
+def store_row(one: dict[str, Any]) -> list[object]:
+    full = f"{one['bytes'] / one['capacity']:.0%}" if one["capacity"] else None
+    size = output.size(one["bytes"])
+    return [one["name"], one["type"], one["site"], one["files"], size, full, one["state"], one["reason"] or ""]
+
+
+@store.command("list")
+@click.option("--where", metavar="EXPRESSION", help="Only the stores that match.")
+def list_stores(where: str | None) -> None:
+    """List the stores with their fill and health."""
+    stores = connect().get("/v1/stores")
+    if where:
+        matching = {one["rse"] for one in connect().get("/rses/", expression=where)}
+        stores = [one for one in stores if one["name"] in matching]
+    output.listing(stores, STORE_HEADINGS, store_row, empty="No stores.")
+
+
+@store.command()
+@click.argument("name", metavar="STORE")
+def show(name: str) -> None:
+    """Show a store and its attributes."""
+    one = _named(name)
+    shown = {
+        "Store": one["name"],
+        "URL": one["url"],
+        "Type": one["type"],
+        "State": one["state"],
+        "Why": one["reason"],
+        "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
+        "Capacity": output.size(one["capacity"]) if one["capacity"] else "unlimited",
+        "Attributes": " ".join(f"{key}={value}" for key, value in sorted(one["attributes"].items())) or None,
+    }
+    output.show(one, lambda _: output.fields(shown))
+
+
+@store.command()
+@click.argument("name", metavar="STORE")
+@click.option("--url", required=True, help="The WebDAV folder that Kestrel may use.")
+@click.option("--type", type=click.Choice(["disk", "tape"]), default="disk", show_default=True)
+@click.option("--site")
+@click.option("--continent")
+@click.option("--capacity", metavar="SIZE")
+def add(name: str, **entry: str | None) -> None:
+    """Add a store. For many, use a grid file and `kestrel apply`."""
+    if any(one["name"] == name for one in connect().get("/v1/stores")):
+        raise Duplicate(f"There is a store {name} already. To change it: kestrel store set {name}")
+    _apply(name, entry)
+    output.show(_named(name), f"Added {name}. To try it: kestrel store test {name}")
+
+
+@store.command("set")
+@click.argument("name", metavar="STORE")
+@click.option("--capacity", metavar="SIZE", help="A size, or unlimited.")
+@click.option("--cache/--no-cache", default=None, help="Keep unlocked replicas until their room is needed.")
+@click.option("--settling", metavar="DURATION", help="How long after a write the store may still lose it.")
+@click.option("--max-inbound", type=int, help="Copies in flight to it.")
+@click.option("--max-outbound", type=int, help="Copies in flight from it.")
+@click.option("--read/--no-read", default=None)
+@click.option("--write/--no-write", default=None)
+@click.option("--delete/--no-delete", default=None)
+@click.option("--attribute", "attributes", type=PAIR, multiple=True, help="Set an attribute. No value removes it.")
+def change(name: str, attributes: tuple[tuple[str, str], ...], **options: object) -> None:
+    """Change a store's limits, switches or attributes."""
+    given = {key: value for key, value in options.items() if value is not None}
+    if not (given or attributes):
+        raise click.UsageError("Give something to change.")
+    one = _named(name)
+    entry = {key: given[key] for key in GRID_KEYS if key in given}
+    if attributes:
+        entry["attributes"] = {key: value for key, value in (one["attributes"] | dict(attributes)).items() if value}
+    if entry:
+        _apply(name, entry | {"url": one["url"]})
+    if switches := {f"availability_{key}": given[key] for key in SWITCHES if key in given}:
+        connect().put(route("rses", name), switches)
+    output.show(_named(name), f"Changed {name}.")
+
+
+def _named(name: str) -> dict[str, Any]:
+    connect().get(route("rses", name))  # Its refusal suggests a spelling.
+    return next(one for one in connect().get("/v1/stores") if one["name"] == name)
+
+
+def _apply(name: str, entry: Mapping[str, object]) -> None:
+    connect().post("/v1/apply", {"grid": f"stores = {_toml({name: entry})}"})
+
+
+def _toml(value: object) -> str:
+    """TOML spells strings, numbers and booleans as JSON does."""
+    if not isinstance(value, Mapping):
+        return msgspec.json.encode(value).decode()
+    return f"{{{', '.join(f'{_toml(key)} = {_toml(item)}' for key, item in value.items() if item is not None)}}}"

@@ -1,0 +1,69 @@
+import time
+from datetime import timedelta
+from pathlib import Path
+
+import click
+
+from kestrel.cli import cli, connect, failures, output
+from kestrel.cli.arguments import DID, DURATION, parallel_option
+from kestrel.cli.progress import Progress
+from kestrel.cli.root import Exit
+from kestrel.model.names import Did
+
+
+@cli.command()
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
+@click.option("--to", "store", metavar="STORE", required=True, help="The store that takes the files.")
+@click.option("--dataset", type=DID, required=True, help="The dataset that they join. It is made if need be.")
+@click.option("--prefix", default="", help="Put this before each file's name, such as run7/.")
+@click.option("--hidden", is_flag=True, help="In folders, also take what starts with a dot.")
+@click.option("--no-rule", is_flag=True, help="Do not give the dataset a rule at this store.")
+@parallel_option
+@click.option("--timeout", type=DURATION, default="60s", show_default=True, help="How long to wait for verification.")
+def upload(
+    paths: tuple[Path, ...],
+    store: str,
+    dataset: Did,
+    prefix: str,
+    hidden: bool,
+    no_rule: bool,
+    parallel: int,
+    timeout: timedelta,
+) -> None:
+    """Upload files and folders into a dataset.
+
+    The dataset gets a one-copy rule at the store. A file is named by its base name, and a folder's files by their
+    paths within it. Exit code 0 means that every file was verified at the store. Repeat the command to resume.
+    """
+    started = time.monotonic()
+    with Progress("Uploading") as progress:
+        done = connect().upload(
+            paths,
+            to=store,
+            dataset=dataset,
+            prefix=prefix,
+            hidden=hidden,
+            rule=not no_rule,
+            workers=parallel,
+            patience=timeout.total_seconds(),
+            watcher=progress,
+        )
+    result = {
+        "dataset": str(dataset),
+        "store": store,
+        "uploaded": len(done.sent),
+        "bytes": done.size,
+        "skipped": len(done.skipped),
+        "pending": sorted(map(str, done.pending)),
+        "failed": (failed := {str(did): reason for did, reason in done.failed.items()}),
+    }
+    text = f"Uploaded and verified {output.moved(len(done.sent), done.size, started)} at {store}, in {dataset}."
+    output.show(result, text + (f" {len(done.skipped):,} already there." if done.skipped else ""))
+    if done.pending:
+        output.warn(
+            f"{output.plural(len(done.pending), 'file')} written but not yet verified, or not yet on tape. Kestrel "
+            f"carries on by itself. Keep your own copies until they show in: kestrel replica list {dataset}"
+        )
+    failures.exit_if_any(failed, "Repeating the command sends only what is missing.")
+    if done.pending:
+        click.get_current_context().exit(Exit.TRY_AGAIN)

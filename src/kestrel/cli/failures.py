@@ -1,0 +1,23 @@
+"""Ends a command that worked on many files and failed on some."""
+
+from collections.abc import Mapping
+
+import click
+
+from kestrel.cli import output
+from kestrel.cli.root import Exit
+
+SHOWN = 10
+
+
+def exit_if_any(failures: Mapping[str, str], *advice: str) -> None:
+    if not failures:
+        return
+    output.warn(f"{output.plural(len(failures), 'file')} failed:")
+    for name, reason in sorted(failures.items())[:SHOWN]:
+        output.warn(f"  {name}: {reason}")
+    if len(failures) > SHOWN:
+        output.warn(f"  ... and {len(failures) - SHOWN:,} more, which --json lists.")
+    for line in advice:
+        output.warn(line)
+    click.get_current_context().exit(Exit.FAILED)
