@@ -94,7 +94,7 @@ class Client(Transport):
         workers: int = WORKERS,
         watcher: Watcher | None = None,
     ) -> Downloaded:
-        """Fetches every file beneath the DIDs into the folder, only from the stores `where`, those near `site` first."""
+        """Fetches every file beneath the DIDs, only from the stores `where`, and from those near `site` first."""
         files = {_did(file.did): Facts(file.bytes, int(file.adler32, 16)) for did in dids for file in self.files(did)}
         Path(to).mkdir(parents=True, exist_ok=True)
         crew = Crew(workers, watcher)

@@ -98,7 +98,8 @@ def change(name: str, attributes: tuple[tuple[str, str], ...], **options: object
 
 def _named(name: str) -> dict[str, Any]:
     connect().get(route("rses", name))  # Its refusal suggests a spelling.
-    return next(one for one in connect().get("/v1/stores") if one["name"] == name)
+    stores: list[dict[str, Any]] = connect().get("/v1/stores")
+    return next(one for one in stores if one["name"] == name)
 
 
 def _apply(name: str, entry: Mapping[str, object]) -> None:
