@@ -7,6 +7,7 @@ from urllib.parse import unquote
 import jwt
 import msgspec
 
+from kestrel.storage import es256
 from kestrel.storage.http import Http
 from kestrel.storage.issuer_keys import IssuerKeys
 
@@ -30,6 +31,10 @@ class Grant(NamedTuple):
     def require(self, path: str, *rights: str) -> None:
         if not self.allows(path, *rights):
             raise Denied(f"the token lacks storage.{rights[0]} for this path")
+
+
+class _Header(msgspec.Struct):
+    kid: str
 
 
 class _Claims(msgspec.Struct):
@@ -62,9 +67,9 @@ class Access:
         if not token:
             raise Denied("no token")
         try:
-            key = await self._keys.key_of(token)
-            claims = msgspec.json.decode(jwt.api_jws.decode(token, key, ["ES256"]), type=_Claims)
-        except (jwt.PyJWTError, msgspec.DecodeError) as error:
+            key = await self._keys.key(msgspec.json.decode(es256.unverified_header(token), type=_Header).kid)
+            claims = msgspec.json.decode(es256.verified_claims(token, key.key), type=_Claims)
+        except (jwt.PyJWTError, ValueError, msgspec.DecodeError) as error:
             raise Denied(f"the token is invalid: {error}") from None
         if claims.iss != self._issuer or time.time() < claims.nbf:
             raise Denied("the token is from another issuer, or not yet valid")

@@ -2,12 +2,12 @@
 
 import asyncio
 import errno
-
-from aiohttp import web
+from urllib.parse import parse_qs
 
 from kestrel.standin.access import Access, Denied, Grant
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import get_fault
+from kestrel.standin.http import Request, Response, text
 from kestrel.standin.library import Library
 from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX, StoreSpec
@@ -38,30 +38,26 @@ class Front:
         self._tape = TapeApi(library, self._disk, url) if library else None
         self._webdav = WebDav(self._disk, library, http)
 
-    async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def handle(self, request: Request) -> Response:
         try:
             await self._arrive(request)
             return await self._route(request)
         except Denied as error:
             if request.method in _CHANGES:
                 self._disk.log.record(request.method.lower(), request.path.removeprefix(PREFIX), "denied")
-            return web.Response(status=403, text=str(error))
+            return text(403, str(error))
         except IssuerUnreachable as error:
-            return web.Response(status=503, text=str(error))
+            return text(503, str(error))
         except FileNotFoundError:
-            if self._spec.dialect.closes_after_404 and request.transport:
-                asyncio.get_running_loop().call_later(0.001, request.transport.close)
-            return web.Response(status=404, text="not found")
+            return text(404, "not found")._replace(then_close=self._spec.dialect.closes_after_404)
         except ConnectionError:
-            if request.transport:
-                request.transport.abort()
-            return web.Response(status=503)
+            raise
         except OSError as error:
-            return web.Response(status=_STATUS_BY_ERRNO.get(error.errno or 0, 500), text=error.strerror)
+            return text(_STATUS_BY_ERRNO.get(error.errno or 0, 500), error.strerror or "")
 
-    async def _arrive(self, request: web.BaseRequest) -> None:
+    async def _arrive(self, request: Request) -> None:
         pause = 0.05
-        while (mode := get_fault(self._spec.state)) == "hang" and request.transport:
+        while (mode := get_fault(self._spec.state)) == "hang" and request.wire.open:
             await asyncio.sleep(pause)
             pause = min(pause * 1.2, 1)
         if mode in ("down", "hang"):
@@ -71,23 +67,23 @@ class Front:
         if delay := self._spec.delay + (SLOW_DELAY if mode == "slow" else 0):
             await asyncio.sleep(delay)
 
-    async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def _route(self, request: Request) -> Response:
         if request.path == DISCOVERY:
-            return self._tape.discovery() if self._tape else web.Response(status=404, text="this store has no tape")
+            return self._tape.discovery() if self._tape else text(404, "this store has no tape")
         if self._tape and request.path.startswith(API):
             return await self._tape.handle(request, await self._grant(request))
         path = inside_root(request.path)
         method = self._webdav.methods.get(request.method)
         if not method:
-            return web.Response(status=405, text=f"{request.method} is not supported")
+            return text(405, f"{request.method} is not supported")
         # The stock client repeats a redirected PUT with no body.
-        if self._spec.dialect.redirects and request.method != "PUT" and "server" not in request.query:
-            target = f"{request.raw_path}{'&' if request.query_string else '?'}server=1"
-            return web.Response(status=302 if request.method == "GET" else 307, headers={"Location": target})
+        if self._spec.dialect.redirects and request.method != "PUT" and "server" not in parse_qs(request.query):
+            target = f"{request.target}{'&' if request.query else '?'}server=1"
+            return Response(302 if request.method == "GET" else 307, headers={"Location": target})
         return await method(request, path, await self._grant(request))
 
-    async def _grant(self, request: web.BaseRequest) -> Grant:
-        token = request.headers.get("Authorization", "")
-        if "?" in request.raw_path:
-            token = request.query.get("authz", token)
+    async def _grant(self, request: Request) -> Grant:
+        token = request.header("authorization")
+        if request.query:
+            token = parse_qs(request.query).get("authz", [token])[0]
         return await self._access.check(token.removeprefix("Bearer "), self._url)

@@ -2,15 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Mapping
-from contextlib import suppress
-
-from aiohttp import web
+from collections.abc import AsyncGenerator, Mapping
 
 from kestrel.standin.disk import Disk
+from kestrel.standin.http import Request, Response, text
 from kestrel.standin.link import Link
 from kestrel.standin.writing import Write
-from kestrel.storage.http import Http, HttpError, Reply
+from kestrel.storage.http import Http, Reply
+from kestrel.storage.wire import HttpError
 
 _SOURCE_TIMEOUT = 60
 _FIRST_MARKER = 0.25  # A copy that is over sooner gets its whole answer in one packet.
@@ -21,52 +20,48 @@ class SourceFailed(Exception):
 
 
 class Pull:
-    def __init__(self, disk: Disk, link: Link, http: Http, request: web.BaseRequest, path: str) -> None:
+    def __init__(self, disk: Disk, link: Link, http: Http, request: Request, path: str) -> None:
         self._disk, self._link, self._http, self._request, self._path = disk, link, http, request, path
         self._dialect = disk.spec.dialect
         self._write: Write | None = None
-        self._refusal: web.Response | None = None
+        self._refusal: Response | None = None
         self._markers = 0
 
-    async def run(self, may_overwrite: bool) -> web.StreamResponse:
+    async def run(self, may_overwrite: bool) -> Response:
         if refusal := self._check():
             return refusal
         copying = asyncio.create_task(self._copy(may_overwrite and self._header("Overwrite") != "F"))
-        response = web.StreamResponse(status=self._dialect.copy_status)
-        pause = min(_FIRST_MARKER, self._dialect.marker_seconds)
+        while not (await asyncio.wait([copying], timeout=min(_FIRST_MARKER, self._dialect.marker_seconds)))[0]:
+            if self._write or not self._request.wire.open:
+                return Response(self._dialect.copy_status, self._report(copying))
+        verdict = copying.result().encode()
+        return self._refusal or Response(self._dialect.copy_status, self._marker() + verdict)
+
+    async def _report(self, copying: asyncio.Task[str]) -> AsyncGenerator[bytes]:
         try:
-            while not (await asyncio.wait([copying], timeout=pause))[0]:
-                if self._write:
-                    await response.prepare(self._request)
-                    await response.write(self._marker())
-                    pause = self._dialect.marker_seconds
-                elif not self._request.transport:
-                    raise ConnectionResetError
-        except ConnectionError:
+            while not copying.done():
+                yield self._marker()
+                await asyncio.wait([copying], timeout=self._dialect.marker_seconds)
+            yield self._marker() + copying.result().encode()
+        finally:
             if not self._dialect.outlives_hangup:
                 copying.cancel()
             await asyncio.wait([copying])
-            raise
-        verdict = copying.result().encode()
-        if not response.prepared:
-            return self._refusal or web.Response(status=response.status, body=self._marker() + verdict)
-        await response.write_eof(self._marker() + verdict)
-        return response
 
-    def _header(self, name: str) -> str | None:
-        if self._dialect.exact_header_case and name.encode() not in dict(self._request.raw_headers):
-            return None
-        return self._request.headers.get(name)
+    def _header(self, name: str) -> str:
+        if self._dialect.exact_header_case and name.encode() not in self._request.names_as_sent:
+            return ""
+        return self._request.header(name.lower())
 
-    def _check(self) -> web.Response | None:
+    def _check(self) -> Response | None:
         if self._dialect.ignores_copy:
-            return web.Response(text="OK")
-        if not (self._header("Source") or "").startswith("https://"):
-            return web.Response(status=400, text="COPY needs a Source header with an https URL")
-        if self._header("Credential") not in (None, "none"):
-            return web.Response(status=400, text="only Credential: none is supported")
+            return text(200, "OK")
+        if not self._header("Source").startswith("https://"):
+            return text(400, "COPY needs a Source header with an https URL")
+        if self._header("Credential") not in ("", "none"):
+            return text(400, "only Credential: none is supported")
         if self._dialect.no_parent_status and not self._disk.find(self._path.rpartition("/")[0]):
-            return web.Response(status=self._dialect.no_parent_status, text="no such folder")
+            return text(self._dialect.no_parent_status, "no such folder")
         return None
 
     async def _copy(self, overwrite: bool) -> str:
@@ -81,16 +76,15 @@ class Pull:
                 self._compare_digest(reply, self._write)
                 await self._write.finish()
         except FileExistsError:
-            self._refusal = web.Response(status=self._dialect.exists_status, text="file exists")
+            self._refusal = text(self._dialect.exists_status, "file exists")
             return "failure: file exists"
         except ConnectionAbortedError:
-            with suppress(AttributeError):
-                self._request.transport.abort()  # type: ignore[union-attr]
+            self._request.wire.abort()
             return "failure: the store went down"
         except (HttpError, SourceFailed, OSError) as error:
-            cause = error.strerror if isinstance(error, OSError) else str(error)
+            cause = (error.strerror if isinstance(error, OSError) else None) or str(error)
             if not self._write:
-                self._refusal = web.Response(status=500, text=cause)
+                self._refusal = text(500, cause)
             return f"failure: {cause}"
         return "success: Created"
 
@@ -100,7 +94,7 @@ class Pull:
         if self._dialect.needs_source_digest:
             headers = {**headers, "Want-Digest": "adler32"}
         try:
-            reply = await self._http.send(method, self._request.headers["Source"], headers, _SOURCE_TIMEOUT)
+            reply = await self._http.send(method, self._header("Source"), headers, _SOURCE_TIMEOUT)
         except HttpError as error:
             raise SourceFailed(f"cannot read the source: {error}") from None
         if reply.status != 200:

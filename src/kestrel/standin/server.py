@@ -4,12 +4,13 @@ import asyncio
 import resource
 import signal
 import ssl
+from functools import partial
 
 import uvloop
-from aiohttp import web
 
 from kestrel.standin.access import Access
 from kestrel.standin.front import Front
+from kestrel.standin.http import Connection
 from kestrel.standin.spec import StandinSpec
 from kestrel.storage.http import Http
 
@@ -32,8 +33,7 @@ async def _serve(spec: StandinSpec) -> None:
         loop.add_signal_handler(number, stop.set)
     listeners = [
         await loop.create_server(
-            # A body is stored as it was sent, whatever its Content-Encoding.
-            web.Server(Front(store, spec.url(store), access, http).handle, access_log=None, auto_decompress=False),
+            partial(Connection, Front(store, spec.url(store), access, http).handle),
             spec.bind or spec.host,
             store.port,
             ssl=tls,

@@ -6,15 +6,16 @@ from datetime import timedelta
 from typing import NamedTuple
 
 import msgspec
-from aiohttp import web
 
 from kestrel.standin.access import Grant
 from kestrel.standin.disk import Disk
+from kestrel.standin.http import Request, Response
 from kestrel.standin.library import Library, Recall
 from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX
 
 API = "/tape/v1"
+_LONGEST_REQUEST = 64 << 20
 _REMEMBERED = 100_000  # Requests that nobody ends are forgotten, oldest first.
 
 
@@ -43,11 +44,11 @@ class TapeApi:
         self._uri = store_url.removesuffix(PREFIX) + API
         self._requests: dict[str, _Request] = {}
 
-    def discovery(self) -> web.Response:
+    def discovery(self) -> Response:
         return _json({"sitename": self._disk.spec.name, "endpoints": [{"uri": self._uri, "version": "v1"}]})
 
-    async def handle(self, request: web.BaseRequest, grant: Grant) -> web.Response:
-        body = await request.content.read()
+    async def handle(self, request: Request, grant: Grant) -> Response:
+        body = await request.read(_LONGEST_REQUEST)
         try:
             match request.method, *request.path.removeprefix(API).strip("/").split("/"):
                 case "POST", "archiveinfo":
@@ -59,14 +60,14 @@ class TapeApi:
                 case "DELETE", "stage", request_id:
                     _require(list(self._find(request_id).recalls), grant)
                     self._forget(request_id)
-                    return web.Response()
+                    return Response()
                 case ("POST", "stage", request_id, "cancel") | ("POST", "release", request_id):
                     return self._release(self._find(request_id).recalls, _paths(body, grant))
         except msgspec.DecodeError as error:
             return _problem(str(error))
         raise FileNotFoundError
 
-    def _archiveinfo(self, paths: list[str]) -> web.Response:
+    def _archiveinfo(self, paths: list[str]) -> Response:
         return _json(
             [
                 {"path": PREFIX + path, "locality": self._library.locality(path, found)}
@@ -76,7 +77,7 @@ class TapeApi:
             ]
         )
 
-    def _stage(self, stage: _Stage, grant: Grant) -> web.Response:
+    def _stage(self, stage: _Stage, grant: Grant) -> Response:
         holds = {inside_root(file.path): file.disk_lifetime.total_seconds() for file in stage.files}
         _require(list(holds), grant)
         if len(self._requests) >= _REMEMBERED:
@@ -84,11 +85,9 @@ class TapeApi:
         request_id = str(uuid.uuid4())
         recalls = {path: self._library.recall(path, seconds) for path, seconds in holds.items()}
         self._requests[request_id] = _Request(int(time.time()), recalls)
-        response = _json({"requestId": request_id}, 201)
-        response.headers["Location"] = f"{self._uri}/stage/{request_id}"
-        return response
+        return _json({"requestId": request_id}, 201, Location=f"{self._uri}/stage/{request_id}")
 
-    def _progress(self, request_id: str, grant: Grant) -> web.Response:
+    def _progress(self, request_id: str, grant: Grant) -> Response:
         created_at, recalls = self._find(request_id)
         _require(list(recalls), grant)
         on_disk = self._disk.spec.dialect.reports_on_disk
@@ -100,12 +99,12 @@ class TapeApi:
         ]
         return _json({"id": request_id, "createdAt": created_at, "startedAt": created_at, "files": files})
 
-    def _release(self, recalls: dict[str, Recall], paths: list[str]) -> web.Response:
+    def _release(self, recalls: dict[str, Recall], paths: list[str]) -> Response:
         if strangers := set(paths) - recalls.keys():
             return _problem(f"{min(strangers)} is not part of this request")
         for path in paths:
             self._library.release(recalls[path])
-        return web.Response()
+        return Response()
 
     def _forget(self, request_id: str) -> None:
         for recall in self._requests.pop(request_id).recalls.values():
@@ -128,9 +127,9 @@ def _require(paths: list[str], grant: Grant) -> None:
         grant.require(path, "stage")
 
 
-def _json(value: object, status: int = 200) -> web.Response:
-    return web.Response(status=status, body=msgspec.json.encode(value), content_type="application/json")
+def _json(value: object, status: int = 200, **headers: str) -> Response:
+    return Response(status, msgspec.json.encode(value), {"Content-Type": "application/json", **headers})
 
 
-def _problem(detail: str) -> web.Response:
+def _problem(detail: str) -> Response:
     return _json({"status": 400, "title": "Bad request", "detail": detail}, 400)

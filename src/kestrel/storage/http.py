@@ -2,75 +2,119 @@
 
 import asyncio
 import ssl
+import time
+from collections import defaultdict
 from collections.abc import AsyncIterable, Callable, Mapping
-from urllib.parse import urljoin
+from urllib.parse import urljoin, urlsplit
 
-import aiohttp
-from yarl import URL
+import httptools
+
+from kestrel.storage.wire import Message, NoConnection, Unreachable, Wire, head
 
 Body = bytes | Callable[[], AsyncIterable[bytes]] | None  # A callable, because a redirect needs the bytes again.
 
 _REDIRECTS = (301, 302, 303, 307, 308)
 _MOST_REDIRECTS = 8
+_IDLE_LIFE = 60
+_CONNECT_TIMEOUT = 10
 
 
-class HttpError(Exception):
-    """No complete answer came."""
+class Reply(Message):
+    """Use it in a `with` block, which frees the connection."""
 
-
-class Unreachable(HttpError):
-    """The connection could not be made, or broke."""
-
-
-class Silent(HttpError):
-    """The peer has the request, and sent nothing for too long."""
-
-
-class Reply:
-    """An answer whose body is still arriving. Use it in a `with` block, which frees the connection."""
-
-    def __init__(self, response: aiohttp.ClientResponse, timeout: float) -> None:
-        self.status = response.status
-        self._response = response
-        self._timeout = timeout
+    wire: "_Connection"
+    status = 0
+    reusable = False
 
     def __enter__(self) -> "Reply":
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._response.release()
+        if self.complete and self.reusable and self.wire.open:
+            self.wire.idle_since = time.monotonic()
+            self.wire.pool.append(self.wire)
+        else:
+            self.wire.abort()
 
-    def header(self, name: str) -> str:
-        return self._response.headers.get(name, "")
 
-    async def chunk(self) -> bytes:
-        """The next piece of the body; empty at its end."""
+class _Connection(Wire):
+    message: Reply
+
+    def __init__(self, pool: list["_Connection"]) -> None:
+        super().__init__()
+        self.pool = pool
+        self.idle_since = 0.0
+        self._expect_answer("", 0).complete = True
+
+    async def exchange(self, method: str, request: bytes, body: Body, timeout: float) -> Reply:
+        reply = self._expect_answer(method, timeout)
         try:
-            async with asyncio.timeout(self._timeout):
-                return await self._response.content.readany()
-        except TimeoutError:
-            raise Silent(f"silent for {self._timeout:g} s") from None
-        except aiohttp.ClientError:
-            raise Unreachable("the connection broke") from None
+            await self.send(request + body if isinstance(body, bytes) else request, timeout)
+            sent_all = not callable(body) or await self._stream(body(), reply)
+            while not reply.status:
+                await self.wait(timeout)
+        except BaseException:
+            self.abort()
+            raise
+        reply.reusable &= sent_all
+        return reply
 
-    async def read(self, limit: int) -> bytes:
-        """The body, cut off once it passes `limit` bytes."""
-        body = bytearray()
-        while len(body) <= limit and (chunk := await self.chunk()):
-            body += chunk
-        return bytes(body)
+    def _expect_answer(self, method: str, timeout: float) -> Reply:
+        # A new parser each time, as it cannot be told that an answer to HEAD has no body.
+        self._parser = httptools.HttpResponseParser(self)
+        self.feed = self._parser.feed_data
+        self.in_head, self._bodiless = True, method == "HEAD"
+        self.message = Reply(self, timeout)
+        return self.message
+
+    async def _stream(self, chunks: AsyncIterable[bytes], reply: Reply) -> bool:
+        async for chunk in chunks:
+            if reply.status:
+                return False
+            await self.send(chunk, reply.timeout)
+        return True
+
+    def on_message_begin(self) -> None:
+        if self.message.complete:
+            raise ValueError("an answer that was not asked for")
+
+    def on_headers_complete(self) -> None:
+        if (status := self._parser.get_status_code()) >= 200:
+            self.in_head = False
+            self.message.status = status
+            self.message.complete = self._bodiless
+            self.message.reusable = self._parser.should_keep_alive()
+
+    def on_body(self, piece: bytes) -> None:
+        if self.message.complete:
+            raise ValueError("a body that was not asked for")
+        super().on_body(piece)
+
+    def on_message_complete(self) -> None:
+        self.message.complete = not self.in_head
+
+    def connection_lost(self, error: Exception | None) -> None:
+        headers = self.message.headers
+        if self.open and not (error or self.in_head or b"content-length" in headers or b"transfer-encoding" in headers):
+            self.message.complete = True  # Such a body ends with the connection.
+        super().connection_lost(error)
 
 
 class Http:
+    """Each origin has its own pool, with no limit, so that a hung server cannot hold up requests to another."""
+
     def __init__(self, ca_file: str | None) -> None:
         self._tls = ssl.create_default_context()
         if ca_file:
             self._tls.load_verify_locations(ca_file)
-        self._session: aiohttp.ClientSession | None = None
+        self._pools: defaultdict[str, list[_Connection]] = defaultdict(list)
+        self._sweeper: asyncio.TimerHandle | None = None
 
     async def close(self) -> None:
-        if self._session:
-            await self._session.close()
+        if self._sweeper:
+            self._sweeper.cancel()
+        self._close_idle(0)
+        await asyncio.sleep(0)  # Transports close their sockets in the loop's next turn.
 
     async def send(self, method: str, url: str, headers: Mapping[str, str], timeout: float, body: Body = None) -> Reply:
         """Redirects are followed with all headers, since data servers want the token again."""
@@ -79,36 +123,57 @@ class Http:
             if reply.status not in _REDIRECTS:
                 return reply
             with reply:
-                target = urljoin(url, reply.header("location"))
+                await reply.read(1 << 16)
+            target = urljoin(url, reply.header("location"))
             if url.startswith("https:") and not target.startswith("https:"):
                 raise Unreachable("redirected to a URL without TLS, which would expose the token")
             url = target
         raise Unreachable("too many redirects")
 
     async def _send_once(self, method: str, url: str, headers: Mapping[str, str], timeout: float, body: Body) -> Reply:
-        if not self._session:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._tls, limit=0, keepalive_timeout=30),
-                timeout=aiohttp.ClientTimeout(),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                auto_decompress=False,
-                skip_auto_headers=("Accept-Encoding",),
-            )
-        retried = False
-        while True:
+        scheme, _, rest = url.partition("://")
+        host, _, target = rest.partition("/")
+        if isinstance(body, bytes):
+            headers = {**headers, "Content-Length": str(len(body))}
+        request = head(f"{method} /{target} HTTP/1.1", {"Host": host, "User-Agent": "kestrel", **headers})
+        origin = f"{scheme}://{host}"
+        pool = self._pools[origin]
+        self._sweeper = self._sweeper or asyncio.get_running_loop().call_later(_IDLE_LIFE, self._sweep)
+        while pool and not pool[-1].open:
+            pool.pop()
+        if pool:
             try:
-                async with asyncio.timeout(None if callable(body) else timeout):
-                    response = await self._session.request(
-                        method,
-                        URL(url, encoded=True),
-                        headers=headers,
-                        data=body() if callable(body) else body,
-                        allow_redirects=False,
-                    )
-                return Reply(response, timeout)
-            except TimeoutError:
-                raise Silent(f"no answer in {timeout:g} s") from None
-            except aiohttp.ClientError as error:
-                if retried or isinstance(error, aiohttp.ClientConnectorError):
-                    raise Unreachable(str(error)) from None
-                retried = True
+                return await pool.pop().exchange(method, request, body, timeout)
+            except Unreachable:
+                pass  # The server closed it while it was idle. Every request that Kestrel sends is safe to repeat.
+        connection = await self._connect(origin, pool, min(timeout, _CONNECT_TIMEOUT))
+        return await connection.exchange(method, request, body, timeout)
+
+    async def _connect(self, origin: str, pool: list[_Connection], timeout: float) -> _Connection:
+        try:
+            parts = urlsplit(origin)
+            if parts.scheme not in ("http", "https") or not parts.hostname:
+                raise ValueError("it is not an http or https URL")
+            tls, port = (self._tls, 443) if parts.scheme == "https" else (None, 80)
+            async with asyncio.timeout(timeout):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: _Connection(pool), parts.hostname, parts.port or port, ssl=tls
+                )
+        except TimeoutError:
+            raise NoConnection(f"no connection to {origin} in {timeout:.3g} s") from None
+        except (OSError, ValueError) as error:
+            raise Unreachable(f"cannot connect to {origin}: {str(error) or type(error).__name__}") from None
+        return connection
+
+    def _sweep(self) -> None:
+        self._close_idle(_IDLE_LIFE)
+        if any(self._pools.values()):
+            self._sweeper = asyncio.get_running_loop().call_later(_IDLE_LIFE, self._sweep)
+
+    def _close_idle(self, age: float) -> None:
+        self._sweeper, before = None, time.monotonic() - age
+        for pool in self._pools.values():
+            for connection in pool:
+                if connection.idle_since <= before:
+                    connection.abort()
+            pool[:] = [connection for connection in pool if connection.open]

@@ -8,7 +8,8 @@ from typing import Any
 import jwt
 import msgspec
 
-from kestrel.storage.http import Http, HttpError
+from kestrel.storage.http import Http
+from kestrel.storage.wire import HttpError
 
 KEYS_LIFE = 600  # A withdrawn key is noticed this many seconds later, at worst.
 _REFETCH_AFTER = 0.25  # Unknown key ids must not flood the issuer.
@@ -31,7 +32,9 @@ class IssuerKeys:
 
     async def key_of(self, token: str) -> jwt.PyJWK:
         """The key that the token claims to be signed with. Raises a PyJWTError if the issuer has no such key."""
-        key_id = jwt.get_unverified_header(token).get("kid")
+        return await self.key(jwt.get_unverified_header(token).get("kid"))
+
+    async def key(self, key_id: str | None) -> jwt.PyJWK:
         now = time.monotonic()
         if key_id not in self._keys:
             await self._fetch(now)

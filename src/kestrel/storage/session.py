@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.http import Body, Http, HttpError, Reply, Silent
+from kestrel.storage.http import Body, Http, Reply
 from kestrel.storage.tokens import Operation, Signer
+from kestrel.storage.wire import HttpError, Silent
 
 TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300

@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.http import HttpError, Reply, Silent
+from kestrel.storage.http import Reply
 from kestrel.storage.session import TOKEN_LIFE, Answer, Session, answer_of, no_answer
 from kestrel.storage.tokens import url_of
+from kestrel.storage.wire import HttpError, NoConnection, Silent
 
 _MARKER = b"Stripe Bytes Transferred:"
 _LONGEST_LINE = 1 << 16
@@ -47,9 +48,10 @@ class Pull:
                     return await answer_of(reply)
                 await self._follow(reply)
                 return None
-        except Silent as error:  # XRootD says nothing until the source has answered it, so either may be hung.
-            raise self._error(str(error), None, Failure.TIMEOUT) from None
         except HttpError as error:
+            if isinstance(error, Silent) and not isinstance(error, NoConnection):
+                # XRootD says nothing until the source has answered it, so either may be hung.
+                raise self._error(str(error), None, Failure.TIMEOUT) from None
             raise no_answer(self.destination, "COPY", url, error) from None
 
     def refused(self, answer: Answer) -> StorageError:

@@ -8,13 +8,13 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 from urllib.parse import quote
 
-import jwt
 import msgspec
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from jwt.algorithms import ECAlgorithm
 
 from kestrel.model.stores import Store
+from kestrel.storage import es256
 
 Operation = Literal["read", "create", "delete", "stage"]
 
@@ -62,7 +62,8 @@ class Signer:
     def __init__(self, issuer: str, key: SigningKey) -> None:
         self.issuer = issuer
         self.key = key
-        self._private = jwt.PyJWK(ECAlgorithm.to_jwk(_load(key), as_dict=True), "ES256")
+        self._private = _load(key)
+        self._header = msgspec.json.encode({"alg": "ES256", "typ": "JWT", "kid": key.id})
 
     def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
         issued = int(time.time()) - _CLOCK_SKEW
@@ -77,7 +78,7 @@ class Signer:
             "jti": secrets.token_hex(8),
             "scope": " ".join(f"storage.{right}:/{_scope(path)}" for path in paths for right in _RIGHTS[operation]),
         }
-        return jwt.api_jws.encode(msgspec.json.encode(claims), self._private, "ES256", {"kid": self.key.id})
+        return es256.sign(self._header, msgspec.json.encode(claims), self._private)
 
     def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
         return f"{url_of(store, path)}?authz={self.token(store, operation, [path], expires)}"

@@ -1,0 +1,110 @@
+"""The HTTP client against scripted answers."""
+
+import asyncio
+import time
+from contextlib import asynccontextmanager
+
+import pytest
+
+from kestrel.storage.http import Http
+from kestrel.storage.wire import Silent, Unreachable
+
+OK = b"HTTP/1.1 200 OK\r\n"
+HELLO = OK + b"Content-Length: 5\r\n\r\nhello"
+
+
+@asynccontextmanager
+async def scripted(*connections):
+    """Each connection gives its listed answers, one for each request, and closes."""
+    scripts, http = list(connections), Http(None)
+
+    async def serve(reader, writer):
+        for answer in scripts.pop(0):
+            await reader.readuntil(b"\r\n\r\n")
+            await answer(writer) if callable(answer) else writer.write(answer)
+        writer.close()
+
+    async def fetch(method="GET", timeout=10, **headers):
+        with await http.send(method, f"http://127.0.0.1:{port}/a", headers, timeout) as reply:
+            return await reply.read(1 << 30)
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+        port = server.sockets[0].getsockname()[1]
+        yield fetch
+        await http.close()
+    assert not scripts
+
+
+async def dribble(writer):
+    for byte in HELLO:
+        writer.write(bytes([byte]))
+        await asyncio.sleep(0.001)
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        HELLO,
+        dribble,
+        b"HTTP/1.1 100 Continue\r\n\r\n" + HELLO,
+        OK + b"Transfer-Encoding: chunked\r\n\r\n2\r\nhe\r\n3\r\nllo\r\n0\r\n\r\n",
+        b"HTTP/1.0 200 OK\r\n\r\nhello",
+    ],
+)
+async def test_each_framing_gives_the_body(answer):
+    async with scripted([answer]) as fetch:
+        assert await fetch() == b"hello"
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        HELLO[:-1],
+        OK,
+        OK + b"Transfer-Encoding: chunked\r\n\r\n2\r\nhe\r\n",
+        b"SSH-2.0\r\n",
+        OK + b"A: " + b"a" * 3_000_000,
+    ],
+    ids=["short body", "short head", "no last chunk", "not HTTP", "endless header"],
+)
+async def test_a_broken_answer_is_never_taken_for_a_whole_one(answer):
+    async with scripted([answer]) as fetch:
+        with pytest.raises(Unreachable):
+            await fetch()
+
+
+async def test_a_connection_is_reused_after_head_and_replaced_once_dead():
+    async with scripted([HELLO[:-5], HELLO, b""], [HELLO]) as fetch:
+        assert [await fetch("HEAD"), await fetch(), await fetch()] == [b"", b"hello", b"hello"]
+
+
+async def test_an_answer_that_was_not_asked_for_never_reaches_the_next_request():
+    async with scripted([HELLO + HELLO.replace(b"hello", b"stale")], [HELLO]) as fetch:
+        assert [await fetch(), await fetch()] == [b"hello", b"hello"]
+
+
+async def test_a_late_answer_never_reaches_the_next_request():
+    async def late(writer):
+        await asyncio.sleep(0.4)
+        writer.write(HELLO.replace(b"hello", b"stale"))
+
+    async with scripted([late], [HELLO]) as fetch:
+        with pytest.raises(Silent):
+            await fetch(timeout=0.2)
+        assert await fetch() == b"hello"
+
+
+async def test_a_pause_of_our_own_is_not_blamed_on_the_peer():
+    async def after_a_pause(writer):
+        time.sleep(1.6)
+        await asyncio.sleep(0.01)
+        writer.write(HELLO)
+
+    async with scripted([after_a_pause]) as fetch:
+        assert await fetch(timeout=0.5) == b"hello"
+
+
+async def test_a_header_cannot_hold_a_line_break():
+    async with scripted() as fetch:
+        with pytest.raises(Unreachable, match="line break"):
+            await fetch(Source="a\r\nOverwrite: T")

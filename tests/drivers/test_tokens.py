@@ -1,0 +1,64 @@
+"""Kestrel writes its own compact tokens, so a general JWT library checks them."""
+
+import time
+
+import jwt
+import pytest
+
+from kestrel.model.stores import Store
+from kestrel.storage import es256
+from kestrel.storage.tokens import Signer, jwks, new_signing_key
+
+STORE = Store(1, "LYON_DISK", "https://lyon.example/data/")
+KEY = new_signing_key()
+SIGNER = Signer("https://kestrel.example", KEY)
+PUBLIC = jwt.PyJWKSet.from_dict(jwks([KEY]))[KEY.id]
+
+
+def claims(operation, paths, expires):
+    token = SIGNER.token(STORE, operation, paths, expires)
+    assert jwt.get_unverified_header(token)["kid"] == KEY.id
+    return jwt.decode(token, PUBLIC, ["ES256"], audience=STORE.url, issuer=SIGNER.issuer)
+
+
+def test_every_token_verifies_and_never_outlives_its_time():
+    expires = int(time.time()) + 60
+    for _ in range(1000):  # One signature in 128 has a leading zero byte.
+        assert claims("read", ["a"], expires + 0.9)["exp"] == expires
+
+
+@pytest.mark.parametrize(
+    ("operation", "paths", "scope"),
+    [
+        ("read", ["a/b", "c"], "storage.read:/a/b storage.read:/c"),
+        ("create", ["a/b"], "storage.create:/a/b storage.read:/a/b"),
+        ("delete", ["a/b"], "storage.modify:/a/b"),
+        ("stage", [""], "storage.stage:/"),
+        ("read", ["a/b storage.modify:/"], "storage.read:/a"),
+    ],
+)
+def test_scopes(operation, paths, scope):
+    assert claims(operation, paths, time.time() + 60)["scope"] == scope
+
+
+def test_only_the_keys_own_signature_passes():
+    genuine = jwt.encode({"a": 1}, jwt.PyJWK(jwt.algorithms.ECAlgorithm.to_jwk(SIGNER._private, True)), "ES256")
+    assert es256.verified_claims(genuine, PUBLIC.key) == b'{"a":1}'
+    header, body, signature = genuine.split(".")
+    other_body = SIGNER.token(STORE, "delete", [""], 0).split(".")[1]
+    stranger = Signer(SIGNER.issuer, new_signing_key()).token(STORE, "read", [""], 0)
+    for wrong in (
+        "",
+        "..",
+        f"{header}.{body}.",
+        f"{header}.{other_body}.{signature}",
+        stranger,
+        "\u00e9.\u00e9.\u00e9",
+    ):
+        with pytest.raises(ValueError):
+            es256.verified_claims(wrong, PUBLIC.key)
+
+
+def test_the_private_key_is_neither_published_nor_printed():
+    assert "d" not in jwks([KEY])["keys"][0]
+    assert "PRIVATE" not in repr(KEY)
