@@ -9,6 +9,7 @@ from kestrel.catalogue.database import Work
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.accounts import Caller
 from kestrel.model.grid import Grid
+from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher, batched_reads
 from kestrel.runner.context import Context
 
@@ -40,6 +41,9 @@ class Call:
     async def current_grid(self) -> Grid:
         """The grid with every change that was acknowledged before this call."""
         return await self.shared(_current_grids)(None)
+
+    async def store(self, name: str) -> Store:
+        return (await self.current_grid()).store_named(name)
 
     def shared(self, make: Callable[[Context], T]) -> T:
         """The process's one `make(context)`, such as a batcher."""

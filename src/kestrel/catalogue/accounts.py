@@ -72,6 +72,20 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> None:
     await tx.for_all(SQL.save, changed)
 
 
+async def labels(tx: Tx, account: int) -> dict[str, str]:
+    return {row["key"]: row["value"] for row in await tx.rows(SQL.labels, account)}
+
+
+async def set_label(tx: Tx, name: str, key: str, value: str | None) -> None:
+    """None removes it."""
+    account = await named(tx, name)
+    if value is None:
+        await tx.execute(SQL.remove_label, account.id, key)
+    else:
+        await tx.execute(SQL.set_label, account.id, key, value)
+    tx.events.append(Event("account.changed", detail=f"{name}: {key} -> {value}"))
+
+
 def _account(row: asyncpg.Record) -> Account:
     # The column has single precision, so 0.1 would otherwise never equal what was saved.
     return replace(Account(**dict(row.items())), share=float(f"{row['share']:.6g}"))

@@ -19,3 +19,12 @@ WHERE a.name = n.name;
 
 -- name: hold
 LOCK accounts IN SHARE ROW EXCLUSIVE MODE;
+
+-- name: labels
+SELECT key, value FROM account_labels WHERE account = $1;
+
+-- name: set_label
+INSERT INTO account_labels VALUES ($1, $2, $3) ON CONFLICT (account, key) DO UPDATE SET value = excluded.value;
+
+-- name: remove_label
+DELETE FROM account_labels WHERE account = $1 AND key = $2;

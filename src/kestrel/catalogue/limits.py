@@ -1,16 +1,41 @@
-"""Sets the limits that quotas are judged by."""
+"""Sets the limits that quotas are judged by, and reports how much of them is used."""
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
 from kestrel.catalogue import accounts
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Gate, Tx
 from kestrel.model.errors import NotFound
 from kestrel.model.events import Event
-from kestrel.model.expressions import StoreIndex
+from kestrel.model.expressions import StoreIds, StoreIndex
 from kestrel.model.units import format_size
 
 SQL = statements_beside(__file__)
+
+
+@dataclass
+class Standing:
+    """One account's limits, and by store what counts against them."""
+
+    limits: dict[str, int | None] = field(default_factory=dict)
+    files: Counter[int] = field(default_factory=Counter)
+    bytes: Counter[int] = field(default_factory=Counter)  # Of its locks and its reservations.
+    held: Counter[int] = field(default_factory=Counter)  # Bytes of last copies that no rule wants.
+
+
+def total(amounts: Mapping[int, int], stores: StoreIds) -> int:
+    return sum(amount for store, amount in amounts.items() if store in stores)
+
+
+async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
+    found = {account: Standing() for account in ids}
+    for account, expression, size in await tx.rows(SQL.limits, ids):
+        found[account].limits[expression] = size
+    for account, store, files, size, held in await tx.rows(SQL.usage, ids):
+        found[account].files[store], found[account].bytes[store], found[account].held[store] = files, size, held
+    return found
 
 
 async def set_limits(tx: Tx, wanted: Mapping[tuple[str, str], int | None], index: StoreIndex | None = None) -> None:

@@ -32,6 +32,18 @@ async def change(tx: Tx, name: str, **fields: Any) -> Store:
     return (await save(tx, {name: fields}))[name]
 
 
+async def change_attributes(tx: Tx, name: str, values: Mapping[str, str | None]) -> None:
+    """None removes an attribute."""
+    tx.grid.store_named(name)
+    merged = {**(await hold(tx))[name].attributes, **values}
+    await change(tx, name, attributes={key: value for key, value in merged.items() if value is not None})
+
+
+async def contents(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[int, int]]:
+    """The number and bytes of each store's replicas, in any state."""
+    return {store: (files, size) for store, files, size in await tx.rows(SQL.contents, list(ids))}
+
+
 async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, Store]:
     """Sets fields of `Store` on the named stores, adding those that are new. Returns all stores.
 
@@ -87,7 +99,7 @@ def _refuse_overlaps(stores: Iterable[Store]) -> None:
 
 
 async def _refuse_change_of_medium(tx: Tx, old: Store, new: Store) -> None:
-    if old.tape != new.tape and (replicas := await tx.value(SQL.replicas, old.id)):
+    if old.tape != new.tape and (replicas := (await contents(tx, [old.id]))[old.id][0]):
         raise UnsupportedOperation(
             f"{old.name} holds {replicas:,} replicas, so it cannot change between disk and tape."
         )

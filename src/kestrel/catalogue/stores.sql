@@ -18,5 +18,6 @@ FROM unnest($1::int[], $2::text[], $3::bool[], $4::text[], $5::bigint[], $6::boo
        can_read, can_write, can_delete, draining, down_from, down_until)
 WHERE s.id = n.id;
 
--- name: replicas
-SELECT coalesce(sum(files), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1;
+-- name: contents
+SELECT store, coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint
+FROM unnest($1::bigint[]) store LEFT JOIN counters ON kind = 'stored' AND subject = store GROUP BY store;

@@ -40,3 +40,11 @@ CREATE TRIGGER revoked AFTER UPDATE ON accounts EXECUTE FUNCTION change_access_v
 CREATE TRIGGER revoked AFTER DELETE ON memberships EXECUTE FUNCTION change_access_version();
 CREATE TRIGGER revoked AFTER DELETE ON tokens FOR EACH ROW WHEN (OLD.expires_at > now())
 EXECUTE FUNCTION change_access_version();
+
+-- Labels that Rucio's scripts keep on accounts.
+CREATE TABLE account_labels (
+    account integer NOT NULL REFERENCES accounts,
+    key     text NOT NULL,
+    value   text NOT NULL,
+    PRIMARY KEY (account, key)
+);
