@@ -15,6 +15,7 @@ from kestrel.client.download import Download, Downloaded
 from kestrel.client.naming import name_files
 from kestrel.client.profile import Profile, find_profile
 from kestrel.client.records import File, FileReplicas, Placement, Rule, RuleProgress
+from kestrel.client.session import session_beside
 from kestrel.client.stores import Facts
 from kestrel.client.transport import Transport, error_named, route
 from kestrel.client.upload import Upload, Uploaded
@@ -29,7 +30,8 @@ class Client(Transport):
     @classmethod
     def configured(cls) -> Self:
         """The cluster and the account that the `kestrel` command would use."""
-        return cls(find_profile(), remember=True)
+        profile, file = find_profile()
+        return cls(profile, session_file=session_beside(file))
 
     @classmethod
     def at(

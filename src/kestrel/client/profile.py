@@ -22,17 +22,17 @@ class Profile(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"Profile({self.urls}, username={self.username!r}, account={self.account!r})"
 
 
-def find_profile() -> Profile:
-    """The cluster in KESTREL_DIR, or else the saved login, or else the cluster in ./.kestrel."""
-    if folder := os.environ.get("KESTREL_DIR"):
-        return read_rucio_config(Path(folder) / "rucio.cfg")
-    if saved := saved_login():
-        return saved
-    if (local := Path(".kestrel/rucio.cfg")).exists():
-        return read_rucio_config(local)
-    raise CannotAuthenticate(
-        "No cluster is named. Run `kestrel login URL`, or set KESTREL_DIR to the folder that `kestrel up` made."
-    )
+def find_profile() -> tuple[Profile, Path]:
+    """The cluster in KESTREL_DIR, or else the saved login, or else the cluster in ./.kestrel; and the file read."""
+    folder = os.environ.get("KESTREL_DIR")
+    if not folder and (saved := saved_login()):
+        return saved, login_file()
+    config = Path(folder or ".kestrel") / "rucio.cfg"
+    if not folder and not config.exists():
+        raise CannotAuthenticate(
+            "No cluster is named. Run `kestrel login URL`, or set KESTREL_DIR to the folder that `kestrel up` made."
+        )
+    return read_rucio_config(config), config
 
 
 def read_rucio_config(path: Path) -> Profile:

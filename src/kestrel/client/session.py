@@ -1,7 +1,5 @@
 """What one command leaves for the next: its token, and the API that answered."""
 
-import hashlib
-import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,22 +9,24 @@ from kestrel.client.profile import Profile, write_privately
 
 
 class Session(msgspec.Struct):
-    token: str | None = None
-    url: str | None = None
+    profile: Profile  # Without the password. A session is of no use once the profile has changed.
+    token: str | None
+    url: str
 
 
-def load_session(profile: Profile) -> Session:
-    try:
-        return msgspec.json.decode(session_file(profile).read_bytes(), type=Session)
-    except (OSError, msgspec.DecodeError):
-        return Session(profile.token)
+def load_session(path: Path | None, profile: Profile) -> Session:
+    fresh = Session(msgspec.structs.replace(profile, password=None), profile.token, profile.urls[0])
+    with suppress(OSError, msgspec.DecodeError):
+        if path and (saved := msgspec.json.decode(path.read_bytes(), type=Session)).profile == fresh.profile:
+            return saved
+    return fresh
 
 
-def save_session(profile: Profile, session: Session) -> None:
-    with suppress(OSError):  # Batch jobs often have no home to write to, and then simply log in each time.
-        write_privately(session_file(profile), msgspec.json.encode(session))
+def save_session(path: Path | None, session: Session) -> None:
+    with suppress(OSError):  # Batch jobs often cannot write there, and then simply log in each time.
+        if path:
+            write_privately(path, msgspec.json.encode(session))
 
 
-def session_file(profile: Profile) -> Path:
-    name = hashlib.sha256(msgspec.json.encode(msgspec.structs.replace(profile, password=None))).hexdigest()[:16]
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "kestrel" / "sessions" / name
+def session_beside(profile_file: Path) -> Path:
+    return profile_file.with_name("session.json")

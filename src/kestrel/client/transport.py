@@ -15,7 +15,7 @@ from urllib3.exceptions import ConnectTimeoutError, HTTPError, NewConnectionErro
 
 from kestrel import __version__
 from kestrel.client.profile import Profile
-from kestrel.client.session import Session, load_session, save_session
+from kestrel.client.session import load_session, save_session
 from kestrel.model import errors
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, KestrelError, ServiceUnavailable
 
@@ -42,22 +42,22 @@ def trusting(ca_file: str | None) -> ssl.SSLContext:
 class Transport:
     """Safe to share between threads. Every call may be sent twice, which the API makes harmless."""
 
-    def __init__(self, profile: Profile, *, remember: bool = False, patience: float = PATIENCE) -> None:
-        """With `remember`, the token is kept in the user's cache folder, so that the next process need not log in."""
-        for url in profile.urls:
+    def __init__(self, profile: Profile, *, session_file: Path | None = None, patience: float = PATIENCE) -> None:
+        """The token is kept in `session_file`, so that the next process need not log in."""
+        for url in profile.urls or ("",):
             if not url.startswith(("https://", "http://")):
                 raise InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
         self.profile = profile
         self.patience = patience
-        self._remember = remember
-        self._session = load_session(profile) if remember else Session(profile.token)
+        self._session_file = session_file
+        self._session = load_session(session_file, profile)
         self._logging_in = threading.Lock()
         self._pool = urllib3.PoolManager(maxsize=CONNECTIONS, ssl_context=trusting(profile.ca_file), retries=False)
 
     @property
     def url(self) -> str:
         """The API that is tried first."""
-        return self._session.url or self.profile.urls[0]
+        return self._session.url
 
     def get(self, path: str, **query: object) -> Any:
         return self.call("GET", path, query=query)
@@ -114,7 +114,7 @@ class Transport:
         with self._logging_in:
             if not self._session.token or self._session.token == refused:
                 self._session.token = self._log_in()
-                self._save()
+                save_session(self._session_file, self._session)
             return self._session.token
 
     def close(self) -> None:
@@ -199,11 +199,7 @@ class Transport:
     def _prefer(self, url: str) -> None:
         if url != self.url:
             self._session.url = url
-            self._save()
-
-    def _save(self) -> None:
-        if self._remember:
-            save_session(self.profile, self._session)
+            save_session(self._session_file, self._session)
 
 
 def cause_of(error: Exception) -> str:

@@ -15,20 +15,26 @@ def quota() -> None:
 
 @quota.command("list")
 @click.argument("account", required=False)
-def list_quotas(account: str | None) -> None:
-    """List an account's limits and their use. The default is your own."""
+@click.option("--all", "everyone", is_flag=True, help="Of every account.")
+def list_quotas(account: str | None, everyone: bool) -> None:
+    """List an account's limits and their use. The default is your own.
+
+    HELD is the last copies that no rule wants. They count against further uploads.
+    """
     client = connect()
-    account = account or client.whoami()
+    account = None if everyone else account or client.whoami()
     output.listing(
-        client.get(route("v1", "accounts", account, "quotas")),
-        ["where", "used", "limit", "left"],
+        client.get("/v1/quotas", account=account),
+        ["account", "where", "used", "held", "limit", "left"],
         lambda one: [
-            one["where"],
+            one["account"],
+            one["expression"],
             output.size(one["used"]),
+            output.size(one["held"]),
             "unlimited" if one["limit"] is None else output.size(one["limit"]),
             None if one["limit"] is None else output.size(max(one["limit"] - one["used"], 0)),
         ],
-        empty=f"{account} has no quota. An administrator can give one: kestrel quota set {account} EXPRESSION SIZE",
+        empty=f"No quota. An administrator can give one: kestrel quota set {account or 'ACCOUNT'} EXPRESSION SIZE",
     )
 
 
