@@ -12,6 +12,7 @@ from kestrel.model.node import NodeConfig
 from kestrel.model.settings import TOKEN_ISSUER
 from kestrel.runner.wakeups import Wakeups, wait_for
 from kestrel.storage.driver import Driver
+from kestrel.storage.tape import Tape
 from kestrel.storage.tokens import Signer, SigningKey
 
 log = logging.getLogger(__name__)
@@ -25,6 +26,7 @@ class Context:
         self.db = Database(config.database_url, role)
         self.wakeups = Wakeups(self.db)
         self.driver = Driver(self.signer, config.ca_file)
+        self.tape = Tape(self.driver)
         self._signer: tuple[tuple[str, str], Signer] | None = None
 
     def signer(self) -> Signer:
@@ -36,13 +38,18 @@ class Context:
         return self._signer[1]
 
     async def repeat(
-        self, step: Callable[[], Awaitable[object]], *, every: float, woken_by: str | None = None, pace: float = 0.0
+        self,
+        step: Callable[[], Awaitable[object]],
+        *,
+        every: float,
+        woken_by: asyncio.Event | None = None,
+        pace: float = 0.0,
     ) -> None:
         """The one daemon loop. It runs `step` again at once while that returns something true, and survives errors.
 
-        Otherwise it rests for `pace` seconds, and then until the queue wakes it or `every` seconds have passed.
+        Otherwise it rests for `pace` seconds, and then until it is woken or `every` seconds have passed.
         """
-        wake = self.wakeups.listen(woken_by) if woken_by else asyncio.Event()
+        wake = woken_by or asyncio.Event()
         while True:
             wake.clear()
             try:

@@ -39,7 +39,11 @@ async def _serve(role: str, main: Main, config: NodeConfig) -> None:
     assert this
     for signum in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signum, this.cancel)
-    context = Context(role, config)
+    await attend(Context(role, config), main)
+
+
+async def attend(context: Context, main: Main) -> None:
+    """Runs `main` with a heartbeat and wake-ups, and closes the context afterwards."""
     try:
         await _await_catalogue(context)
         log.info("started")

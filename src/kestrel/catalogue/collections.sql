@@ -1,0 +1,23 @@
+-- name: create
+WITH new AS (
+    INSERT INTO dids (scope, name, kind, owner, state) VALUES ($1, $2, $3, $4, 'registered')
+    ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id)
+INSERT INTO collections (id, monotonic) SELECT id, $5 FROM new RETURNING id;
+
+-- name: set_status
+UPDATE collections SET open = coalesce($2, open), monotonic = monotonic OR $3 WHERE id = $1;
+
+-- name: ancestors
+SELECT ancestor FROM above(ARRAY[$1::bigint]);
+
+-- name: rules_above
+SELECT r.id FROM above(ARRAY[$1::bigint]) a JOIN rules r ON r.did = a.ancestor AND NOT r.ended;
+
+-- name: linked
+SELECT child FROM links WHERE parent = $1 AND child = ANY($2::bigint[]);
+
+-- name: link
+INSERT INTO links (parent, child) SELECT $1, unnest($2::bigint[]);
+
+-- name: unlink
+DELETE FROM links WHERE parent = $1 AND child = ANY($2::bigint[]) RETURNING child;

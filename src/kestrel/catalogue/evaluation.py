@@ -1,0 +1,133 @@
+"""Turns pending work into locks, from the membership and the rules as they are once the files are held."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+from kestrel.catalogue import files, pending, planning, quotas, rules
+from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.transaction import Tx
+from kestrel.decisions.locking import Purse, apply_rule, held_for, release
+from kestrel.decisions.placement import Placer, Unit
+from kestrel.model.errors import KestrelError
+from kestrel.model.files import LIVE, File
+from kestrel.model.rules import Grouping, Rule
+from kestrel.model.tasks import Urgency
+
+SQL = statements_beside(__file__)
+
+Stores = tuple[int, ...]
+
+
+async def evaluate(tx: Tx, *, bulk: bool) -> int:
+    """Does one transaction's worth of pending work, and returns the number of pieces."""
+    pieces = await pending.take(tx, bulk=bulk)
+    if not pieces:
+        return 0
+    for_every_rule = {id_ for piece in pieces if piece.rule is None for id_ in piece.files}
+    asked: dict[int, list[int]] = defaultdict(list)
+    for piece in pieces:
+        if piece.rule is not None:
+            tx.stirred.add(piece.rule)
+            for id_ in piece.files:
+                asked[id_].append(piece.rule)
+    async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
+        coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
+        for file in held.values():
+            coverage.apply(file, None if file.id in for_every_rule else asked[file.id])
+    await coverage.record(tx)
+    return len(pieces)
+
+
+class _Coverage:
+    """The live rules above a set of held files, and the means to pay for their locks."""
+
+    def __init__(
+        self, tx: Tx, found: dict[int, Rule], above: dict[int, dict[int, Stores | None]], purse: Purse
+    ) -> None:
+        self._grid = tx.grid
+        self._rules = found
+        self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
+        self._purse = purse
+        self._placers: dict[int, Placer] = {}
+        self._free: dict[int, int] = {}
+        self._placed: list[tuple[int, int, Stores]] = []
+        self._shortfalls: dict[int, str] = {}
+
+    @classmethod
+    async def read(cls, tx: Tx, pieces: list[pending.Piece], held: files.Held, for_every_rule: set[int]) -> "_Coverage":
+        everything = {piece.did for piece in pieces if piece.rule is None} | for_every_rule
+        everything.update(*(held[id_].datasets for id_ in for_every_rule if id_ in held))
+        named = {piece.rule for piece in pieces if piece.rule is not None}
+        seeds = everything.union(*{file.datasets for file in held.values()}, (piece.did for piece in pieces))
+        found: dict[int, Rule] = {}
+        above: dict[int, dict[int, Stores | None]] = defaultdict(dict)
+        for row in await tx.rows(SQL.covering, list(seeds), list(everything), list(named)):
+            rule = found[row["id"]] = rules.from_row(row)
+            for did, stores in row["covered"]:
+                above[did][rule.id] = rule.stores or (tuple(stores) if stores else None)
+        tx.stirred.update(found)
+        budgets = await quotas.budgets(tx, (rule.account for rule in found.values()))
+        coverage = cls(tx, found, above, Purse(budgets, await quotas.reserved(tx, found)))
+        if any(rule.stores is None for rule in found.values()):
+            await coverage._place_new_datasets(tx, set().union(*{file.datasets for file in held.values()}))
+        return coverage
+
+    async def _place_new_datasets(self, tx: Tx, datasets: Collection[int]) -> None:
+        self._free = await planning.free_space(tx)
+        unplaced = [
+            (self._rules[rule], dataset)
+            for dataset in datasets
+            for rule, stores in self._above[dataset].items()
+            if stores is None and self._rules[rule].terms.grouping is Grouping.DATASET
+        ]
+        units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
+        for rule, dataset in unplaced:
+            if stores := self._choose(rule, units[dataset][0]):
+                self._above[dataset][rule.id] = stores
+                self._placed.append((rule.id, dataset, stores))
+
+    def _choose(self, rule: Rule, unit: Unit) -> Stores:
+        try:
+            if rule.id not in self._placers:
+                self._placers[rule.id] = Placer(rule.terms, self._grid, planning.CHANCE, self._free)
+            credit = self._purse.reserved.get(rule.id) if rule.terms.grouping is Grouping.NONE else None
+            return self._placers[rule.id].place(unit, self._purse.budgets[rule.account], credit)
+        except KestrelError as refusal:
+            self._shortfalls[rule.id] = refusal.message
+            return ()
+
+    def apply(self, file: File, asked: Iterable[int] | None) -> None:
+        """Evaluates the file for the rules asked about, or for all that cover it or have locks on it."""
+        routes = [self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE]
+        if asked is None:
+            asked = {lock.rule for lock in file.locks}.union(*routes)
+        uncovered = set()
+        for id_ in asked:
+            if not (choices := [route[id_] for route in routes if id_ in route]):
+                uncovered.add(id_)
+                continue
+            rule = self._rules[id_]
+            if rule.stores:
+                apply_rule(file, rule, rule.stores, self._purse)
+            elif rule.terms.grouping is Grouping.NONE:
+                present = {
+                    replica.store: file.bytes
+                    for replica in file.replicas
+                    if replica in file.available or not file.available
+                }
+                alone = Unit(file.id, 1, file.bytes, present, held_for(file, rule))
+                apply_rule(file, rule, self._choose(rule, alone), self._purse)
+            else:
+                stores = {store for stores in choices for store in stores or ()}
+                apply_rule(file, rule, stores, self._purse, placed=all(choices))
+        release(file, uncovered)
+
+    async def record(self, tx: Tx) -> None:
+        purse = self._purse
+        for rule, (store, size) in purse.refused.items():
+            budget = purse.budgets[self._rules[rule].account]
+            self._shortfalls[rule] = budget.refusal(tx.grid.stores[store], size).message
+        await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
+        await rules.put_placements(tx, self._placed)
+        await quotas.draw(tx, purse.drawn)
+        await quotas.confirm(tx, purse.budgets, purse.charged)

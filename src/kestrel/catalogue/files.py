@@ -1,0 +1,130 @@
+"""The one entrance to a file's replicas, locks, membership and registration.
+
+    async with files.hold(tx, ids) as held:
+        ...  # Change the files in memory.
+
+On leaving, the differences are written, together with the counters and tasks that follow from them.
+"""
+
+import copy
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
+from datetime import timedelta
+
+import msgspec
+
+from kestrel.catalogue import tasks
+from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.transaction import Retry, Tx
+from kestrel.decisions.consequences import Need, needs, tallies, tidy
+from kestrel.model.counts import Counter, CounterKey
+from kestrel.model.events import Event
+from kestrel.model.files import DidState, File, ReplicaState
+from kestrel.model.tasks import Job, Queue, Urgency
+
+SQL = statements_beside(__file__)
+
+MOST_HELD = 2000  # Files that one transaction should hold.
+# Most uploads are verified when their client says so, and a file that was just lost is not back a moment later.
+FIRST_LOOK = {Job.UPLOAD: timedelta(seconds=5), Job.RESCUE: timedelta(seconds=2)}
+
+Rows = list[tuple[object, ...]]
+
+
+async def look(tx: Tx, ids: Iterable[int]) -> dict[int, File]:
+    """The files as they are now, without holding them. Ids that name no file are left out."""
+    rows = await tx.rows(SQL.look, ids) if (ids := sorted(set(ids))) else []
+    return {file.id: file for file in msgspec.convert(list(map(tuple, rows)), list[File])}
+
+
+class Held(dict[int, File]):
+    def __init__(self, found: dict[int, File]) -> None:
+        super().__init__(found)
+        self.before = {id_: copy.copy(file) for id_, file in found.items()}
+
+    def add_new(self, file: File) -> None:
+        """A file that this transaction inserted needs no hold, since nobody else can see it."""
+        self[file.id], self.before[file.id] = file, copy.copy(file)
+
+
+@asynccontextmanager
+async def hold(tx: Tx, ids: Iterable[int], urgency: Urgency = Urgency.ORDINARY) -> AsyncIterator[Held]:
+    """Hold, then look: one statement would see the world from before its wait. Call it once in a transaction."""
+    ids = sorted(set(ids))
+    if ids:
+        await tx.execute(SQL.hold, ids)
+    held = Held(await look(tx, ids))
+    if any(replica.store not in tx.grid.stores for file in held.values() for replica in file.replicas):
+        raise Retry("a store is newer than this transaction")
+    yield held
+    changes = _Changes(tx, urgency)
+    for file in held.values():
+        if file != (before := held.before[file.id]):
+            tidy(before, file, tx.grid)
+            changes.add(before, file)
+    await changes.write()
+
+
+class _Changes:
+    def __init__(self, tx: Tx, urgency: Urgency) -> None:
+        self._tx, self._urgency = tx, urgency
+        # In the order of writing: a changed lock is dropped and added again.
+        self._rows: dict[str, Rows] = {
+            name: []
+            for name in (
+                SQL.set_states, SQL.drop_replicas, SQL.put_replicas, SQL.drop_locks, SQL.add_locks,
+                SQL.drop_contents, SQL.add_contents, SQL.drop_files,
+            )
+        }  # fmt: skip
+        self._queued: dict[Queue, dict[int, int]] = defaultdict(dict)
+        self._moved: dict[tuple[tuple[CounterKey, ...], tuple[CounterKey, ...]], list[int]] = defaultdict(list)
+
+    def add(self, before: File, file: File) -> None:
+        self._add_rows(before, file)
+        self._moved[tuple(tallies(before)), tuple(tallies(file))].append(file.bytes)
+        if wanted := needs(file):
+            for need in wanted - needs(before):
+                self._queued[self._queue_for(need, before)][file.id] = file.bytes
+        if file.replicas != before.replicas and before.state is file.state and file.lost != before.lost:
+            self._tx.events.append(Event("file.lost" if file.lost else "file.recovered", file.id))
+
+    def _add_rows(self, before: File, file: File) -> None:
+        rows, id_ = self._rows, file.id
+        if file.state is not before.state:
+            rows[SQL.set_states].append((id_, file.state))
+        if file.replicas != before.replicas:
+            kept = {replica.incarnation for replica in file.replicas}
+            rows[SQL.drop_replicas] += [(id_, r.incarnation) for r in before.replicas if r.incarnation not in kept]
+            rows[SQL.put_replicas] += [
+                (id_, *msgspec.structs.astuple(r)) for r in file.replicas if r not in before.replicas
+            ]
+        if file.locks != before.locks:
+            rows[SQL.drop_locks] += [(id_, lock.rule, lock.store) for lock in before.locks - file.locks]
+            rows[SQL.add_locks] += [(id_, *msgspec.structs.astuple(lock)) for lock in file.locks - before.locks]
+        if file.datasets != before.datasets:
+            rows[SQL.drop_contents] += [(id_, dataset) for dataset in before.datasets - file.datasets]
+            rows[SQL.add_contents] += [(id_, dataset) for dataset in file.datasets - before.datasets]
+        if file.state is DidState.ABANDONED and not file.replicas:
+            rows[SQL.drop_files].append((id_,))
+
+    def _queue_for(self, need: Need, before: File) -> Queue:
+        due = need.due
+        if need.job in FIRST_LOOK:
+            due = before.seen_at + FIRST_LOOK[need.job]
+        repair = need.job is Job.COPY and (before.lost or before.at(need.store, ReplicaState.AVAILABLE))
+        return Queue(need.job, need.store, Urgency.REPAIR if repair else self._urgency, need.rule, need.account, due)
+
+    async def write(self) -> None:
+        tx = self._tx
+        for statement, rows in self._rows.items():
+            await tx.for_all(statement, rows)
+        await tasks.enqueue(tx, self._queued)
+        for (old, new), sizes in self._moved.items():
+            count, size = len(sizes), sum(sizes)
+            for keys, sign in ((old, -1), (new, 1)):
+                for key in keys:
+                    total = tx.counts[key]
+                    total[0] += sign * count
+                    total[1] += sign * size
+        tx.stirred.update(rule for (kind, rule, _), total in tx.counts.items() if kind is Counter.RULE and any(total))

@@ -1,0 +1,43 @@
+-- name: hold
+-- The ids come sorted. An advisory lock, unlike a row lock, writes nothing.
+SELECT count(pg_advisory_xact_lock(id)) FROM unnest($1::bigint[]) id;
+
+-- name: look
+SELECT f.id, f.scope, f.name, f.bytes, f.adler32, f.owner, f.state, statement_timestamp(),
+    ARRAY(SELECT (incarnation, store, state::text, verified_at, read_at, keep_until, cached_at, task, path)
+          FROM replicas WHERE file = f.id),
+    ARRAY(SELECT (rule, store, account, leaving) FROM locks WHERE file = f.id),
+    ARRAY(SELECT dataset FROM contents WHERE file = f.id)
+FROM dids f WHERE f.id = ANY($1::bigint[]) AND f.kind = 'file';
+
+-- name: set_states
+UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;
+
+-- name: put_replicas
+INSERT INTO replicas (file, incarnation, store, state, verified_at, read_at, keep_until, cached_at, task, path)
+SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::replica_state[], $5::timestamptz[], $6::timestamptz[],
+                     $7::timestamptz[], $8::timestamptz[], $9::bigint[], $10::text[])
+ON CONFLICT (file, incarnation) DO UPDATE SET state = excluded.state, verified_at = excluded.verified_at,
+    read_at = excluded.read_at, keep_until = excluded.keep_until, cached_at = excluded.cached_at, task = excluded.task;
+
+-- name: drop_replicas
+DELETE FROM replicas r USING unnest($1::bigint[], $2::bigint[]) old (file, incarnation)
+WHERE (r.file, r.incarnation) = (old.file, old.incarnation);
+
+-- name: add_locks
+INSERT INTO locks (file, rule, store, account, leaving)
+SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::int[], $5::boolean[]);
+
+-- name: drop_locks
+DELETE FROM locks l USING unnest($1::bigint[], $2::bigint[], $3::int[]) old (file, rule, store)
+WHERE (l.file, l.rule, l.store) = (old.file, old.rule, old.store);
+
+-- name: add_contents
+INSERT INTO contents (file, dataset) SELECT * FROM unnest($1::bigint[], $2::bigint[]);
+
+-- name: drop_contents
+DELETE FROM contents c USING unnest($1::bigint[], $2::bigint[]) old (file, dataset)
+WHERE (c.file, c.dataset) = (old.file, old.dataset);
+
+-- name: drop_files
+DELETE FROM dids WHERE id = ANY($1::bigint[]);

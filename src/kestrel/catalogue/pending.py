@@ -1,0 +1,105 @@
+"""Pending work: files whose locks may not match their rules yet.
+
+Every change to a rule or to membership commits a row here. The evaluator reads rules and membership only after that
+commit, so of two concurrent changes at least one evaluation sees both.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from kestrel.catalogue.files import MOST_HELD
+from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.transaction import Tx
+
+SQL = statements_beside(__file__)
+
+QUEUE = "pending"
+SMALL = 200  # Larger pieces go to the bulk lane, so that small ones never wait for them.
+SMALL_ROWS = 100
+SECONDS_A_FILE = 1e-5  # Spaces out the turns of one rule's pieces, so that another rule's fit between them.
+SPLIT_AT_ONCE = 100 * MOST_HELD
+
+
+class Walk(NamedTuple):
+    """Everything beneath a DID, for one rule or for all."""
+
+    did: int
+    rule: int | None = None
+    releasing: bool = False
+
+
+class Piece(NamedTuple):
+    did: int
+    rule: int | None
+    files: list[int]
+
+
+async def add_walks(tx: Tx, walks: Iterable[Walk]) -> None:
+    if rows := [(*walk, SMALL) for walk in walks]:
+        await tx.for_all(SQL.add_walks, rows)
+        tx.wakes.add(QUEUE)
+
+
+async def add_files(tx: Tx, by_dataset: Mapping[int, Collection[int]], *, releasing: bool = False) -> None:
+    rows = [
+        (dataset, file, releasing, len(ids) > SMALL, position // MOST_HELD)
+        for dataset, ids in by_dataset.items()
+        for position, file in enumerate(ids)
+    ]
+    if rows:
+        await tx.for_all(SQL.add_files, rows)
+        tx.wakes.add(QUEUE)
+
+
+async def take(tx: Tx, *, bulk: bool) -> list[Piece]:
+    """Removes about one transaction's worth from the queue. What is too large is put back in parts."""
+    rows = await tx.rows(SQL.take, bulk, 1 if bulk else SMALL_ROWS)
+    if bulk and rows and (more := min(MOST_HELD // max(rows[0]["size"], 1) - 1, 2 * SMALL_ROWS)):
+        rows += await tx.rows(SQL.take, bulk, max(more, 0))
+    pieces = []
+    room = MOST_HELD if bulk else SMALL_ROWS * SMALL
+    ranges = [row for row in rows if row["files"] is None and row["kind"] == "dataset"]
+    limits = [min(MOST_HELD, 2 * row["size"] + SMALL) if bulk else SMALL for row in ranges]
+    members = await tx.for_all(
+        SQL.members,
+        [
+            (row["did"], row["first_file"], row["last_file"], limit + 1)
+            for row, limit in zip(ranges, limits, strict=True)
+        ],
+    )
+    listed = {
+        row["id"]: found[0] for row, found, limit in zip(ranges, members, limits, strict=True) if len(found[0]) <= limit
+    }
+    for row in rows:
+        did, rule, releasing = row["did"], row["rule"], row["releasing"]
+        ids = [did] if row["kind"] == "file" else row["files"] or listed.get(row["id"])
+        if row["kind"] == "container":
+            await tx.execute(SQL.expand, did, rule, releasing, SMALL, SECONDS_A_FILE)
+        elif row["kind"] == "dataset" and (ids is None or (len(ids) > room and row["files"] is None)):
+            await tx.execute(
+                SQL.split,
+                did,
+                rule,
+                releasing,
+                row["first_file"],
+                row["last_file"],
+                MOST_HELD,
+                SPLIT_AT_ONCE,
+                SECONDS_A_FILE,
+            )
+            ids = None
+        if ids is None:
+            tx.wakes.add(QUEUE)
+        room -= len(ids or ())
+        pieces.append(Piece(did, rule, ids or []))
+    return pieces
+
+
+async def could_lock(tx: Tx, datasets_by_file: Mapping[int, Collection[int]]) -> set[int]:
+    """The files that pending work may yet lock. Ask while holding them."""
+    pairs = [(file, did) for file, datasets in datasets_by_file.items() for did in (file, *datasets)]
+    return {row[0] for row in await tx.for_all(SQL.could_lock, pairs)}
+
+
+async def has_bulk(tx: Tx) -> bool:
+    return bool(await tx.value(SQL.has_bulk))

@@ -1,0 +1,55 @@
+-- name: add_walks
+INSERT INTO pending (did, rule, releasing, size, bulk)
+SELECT did, rule, releasing, size, size > small
+FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::int[]) walk (did, rule, releasing, small),
+    LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = did) content;
+
+-- name: add_files
+INSERT INTO pending (did, files, size, releasing, bulk)
+SELECT dataset, array_agg(file), count(*), releasing, bulk
+FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::boolean[], $5::int[]) new (dataset, file, releasing, bulk, part)
+GROUP BY dataset, releasing, bulk, part;
+
+-- name: take
+DELETE FROM pending p WHERE id = ANY(ARRAY(
+    SELECT id FROM pending WHERE bulk = $1 ORDER BY turn LIMIT $2 FOR UPDATE SKIP LOCKED))
+RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
+
+-- name: members
+SELECT ARRAY(SELECT file FROM contents WHERE dataset = did AND file BETWEEN first_file AND last_file
+             ORDER BY file LIMIT most)
+FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::int[]) WITH ORDINALITY r (did, first_file, last_file, most, n)
+ORDER BY n;
+
+-- name: expand
+-- A container's children take its place.
+INSERT INTO pending (did, rule, releasing, size, bulk, turn)
+SELECT child, $2, $3, size, sum(size + 1) OVER () > $4,
+    now() + make_interval(secs => $5::float8 * sum(size + 1) OVER (ORDER BY child))
+FROM links, LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
+WHERE parent = $1;
+
+-- name: split
+-- Cuts a range of a dataset into ranges of $6 files, reading at most $7. Whatever is left stays one range.
+WITH starts AS (
+    SELECT min(file) AS file, count(*) AS size, n / $6::int AS part
+    FROM (SELECT file, row_number() OVER (ORDER BY file) - 1 AS n
+          FROM (SELECT file FROM contents WHERE dataset = $1 AND file BETWEEN $4 AND $5 ORDER BY file LIMIT $7::int + 1) c) c
+    GROUP BY part)
+INSERT INTO pending (did, rule, releasing, first_file, last_file, size, bulk, turn)
+SELECT $1, $2, $3, file, coalesce(lead(file) OVER (ORDER BY part) - 1, $5),
+    CASE WHEN part * $6 = $7 THEN $7 ELSE size END, true,
+    -- The rest is cut halfway through, so that the evaluators never run dry.
+    now() + make_interval(secs => $8::float8 * CASE WHEN part * $6 = $7 THEN $7 / 2 ELSE part * $6 END)
+FROM starts;
+
+-- name: could_lock
+WITH asked AS (SELECT * FROM unnest($1::bigint[], $2::bigint[]) pair (file, did)),
+open_work AS MATERIALIZED (
+    SELECT a.did, a.ancestor, p.files, p.first_file, p.last_file
+    FROM above(ARRAY(SELECT DISTINCT did FROM asked)) a JOIN pending p ON p.did = a.ancestor WHERE NOT p.releasing)
+SELECT DISTINCT file FROM open_work JOIN asked USING (did)
+WHERE CASE WHEN files IS NULL THEN file BETWEEN first_file AND last_file ELSE file = ANY(files) END;
+
+-- name: has_bulk
+SELECT EXISTS (SELECT FROM pending WHERE bulk);

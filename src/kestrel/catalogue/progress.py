@@ -1,0 +1,67 @@
+"""A rule's state, worked out whenever it is asked for, and announced when it changes."""
+
+from collections.abc import Collection
+
+import asyncpg
+
+from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.transaction import Gate, Tx
+from kestrel.model.counts import LockStatus
+from kestrel.model.events import Event
+from kestrel.model.rules import Progress, RuleState
+from kestrel.model.tasks import STUCK_AFTER
+
+SQL = statements_beside(__file__)
+
+QUEUE = "stirred"
+ANNOUNCER = 1  # Among the singletons.
+UNPLACED = "Some copies could not be placed within the quota."
+
+
+async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
+    """Invariant: a rule is OK only if, in one snapshot, nothing beneath it is pending and every lock is met."""
+    return {row["id"]: _progress(row) for row in await tx.rows(SQL.progress, list(rules), STUCK_AFTER)}
+
+
+def _progress(row: asyncpg.Record) -> Progress:
+    count, size = [0] * len(LockStatus), [0] * len(LockStatus)
+    for status, files, bytes_ in row["locks"]:
+        count[status], size[status] = files, bytes_
+    ok, replicating, lost, unplaced = count
+    failing = min(replicating, row["failing"] or 0)
+    error = None
+    if lost:
+        error = "Some files are lost: no good copy of them is left."
+    elif unplaced:
+        error = row["shortfall"] or UNPLACED
+    elif failing:
+        error = row["failure"]
+    stuck = lost + unplaced + failing
+    state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or row["pending"] else RuleState.OK
+    return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], row["pending"], error)
+
+
+async def announce(tx: Tx, limit: int) -> int:
+    """Looks at the stirred rules: tells the event feed of new states, refunds surplus quota and drops ended rules."""
+    if not await tx.try_lock(Gate.SINGLETON, ANNOUNCER):
+        return 0
+    stirred = await tx.column(SQL.take_stirred, limit)
+    if not (ids := list({rule for rules in stirred for rule in rules})):
+        return 0
+    changed, finished = [], []
+    for row in await tx.rows(SQL.progress, ids, STUCK_AFTER):
+        progress = _progress(row)
+        if row["ended"]:
+            if not row["walking"] and not any(files for _, files, _ in row["locks"]):
+                finished.append(row["id"])
+            continue
+        short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
+        if progress.state != row["announced"] or short != bool(row["shortfall"]):
+            changed.append((row["id"], progress.state, short, UNPLACED))
+        if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
+            tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
+    await tx.for_all(SQL.announce, sorted(changed))
+    await tx.execute(SQL.refund, ids)
+    if finished:
+        await tx.execute(SQL.drop_ended, finished)
+    return len(stirred)

@@ -1,0 +1,30 @@
+-- name: progress
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, failures.files AS failing, failures.error AS failure,
+    ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
+          WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
+    own.walking,
+    own.walking OR EXISTS (SELECT FROM beneath(r.did) b JOIN pending p ON p.did = b.did WHERE p.rule IS NULL) AS pending
+FROM rules r,
+    LATERAL (SELECT EXISTS (SELECT FROM pending WHERE rule = r.id) AS walking OFFSET 0) own,
+    LATERAL (SELECT sum(cardinality(files)) AS files, min(error) AS error FROM tasks
+             WHERE rule = r.id AND attempts > 0 AND attempts >= $2) failures
+WHERE r.id = ANY($1::bigint[]);
+
+-- name: take_stirred
+DELETE FROM stirred WHERE id = ANY(ARRAY(SELECT id FROM stirred ORDER BY id LIMIT $1)) RETURNING rules;
+
+-- name: announce
+-- The stuck clock runs until the rule is OK, so that retries do not reset it.
+UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(shortfall, reason) END,
+    stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, now()) ELSE stuck_since END
+FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[]) new (id, state, short, reason)
+WHERE r.id = new.id AND r.ended IS NOT TRUE;
+
+-- name: refund
+DELETE FROM reservations r WHERE rule = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule);
+
+-- name: drop_ended
+WITH placed AS (DELETE FROM placements WHERE rule = ANY($1::bigint[])),
+counted AS (
+    DELETE FROM counters WHERE kind = 'rule' AND subject = ANY($1::bigint[]))
+DELETE FROM rules WHERE id = ANY($1::bigint[]);

@@ -1,0 +1,44 @@
+-- name: earlier
+-- For each request, the rule that it repeats or duplicates.
+SELECT coalesce(
+    (SELECT uuid FROM rules WHERE uuid = new.uuid),
+    (SELECT uuid FROM rules WHERE NOT ended
+        AND (did, account, md5(clauses::text)) = (new.did, new.account, md5(new.clauses::jsonb::text))))
+FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[]) WITH ORDINALITY new (uuid, did, account, clauses, n)
+ORDER BY n;
+
+-- name: add
+INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
+                   comment, stores, subscription, expires_at)
+SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
+    comment, stores::int[], subscription, now() + lifetime
+FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
+            $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[])
+    new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
+         comment, stores, subscription, lifetime)
+ON CONFLICT DO NOTHING RETURNING id, uuid;
+
+-- name: place
+INSERT INTO placements (rule, dataset, stores)
+SELECT rule, dataset, stores::int[] FROM unnest($1::bigint[], $2::bigint[], $3::text[]) new (rule, dataset, stores)
+ON CONFLICT DO NOTHING RETURNING rule;
+
+-- name: get
+SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;
+
+-- name: take
+SELECT * FROM rules WHERE uuid = $1 AND ended IS NOT TRUE FOR NO KEY UPDATE;
+
+-- name: set_lifetime
+UPDATE rules SET expires_at = now() + $2::interval, updated_at = now() WHERE id = $1 RETURNING expires_at;
+
+-- name: due
+SELECT id FROM rules WHERE expires_at <= now() AND NOT locked AND NOT ended
+ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
+
+-- name: on_dids
+SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;
+
+-- name: end
+UPDATE rules SET ended = true, updated_at = now(), shortfall = NULL, stuck_since = NULL
+WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE RETURNING id, uuid, did;

@@ -1,0 +1,99 @@
+"""The reaper: deletes spare replicas and leftovers, each after another copy has just passed its check."""
+
+from kestrel.catalogue import deletion, replicas
+from kestrel.catalogue.deletion import Intent
+from kestrel.catalogue.replicas import Observation, Verdict
+from kestrel.catalogue.transaction import Tx
+from kestrel.decisions import sparing
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import DELETION_PAUSED, READ_DIRECTLY, WITNESS_FRESHNESS
+from kestrel.model.tasks import Job, Later, Task
+from kestrel.runner.batcher import batched_writes
+from kestrel.runner.context import Context
+from kestrel.runner.worker import Worker, looker
+from kestrel.storage.errors import StorageError
+from kestrel.verification.checks import fault_of
+from kestrel.verification.tape import Localities
+
+IN_FLIGHT = 500  # Files for each store.
+REASONS = {
+    ReplicaState.AVAILABLE: "no rule wants it",
+    ReplicaState.BAD: "it was bad",
+    ReplicaState.LEFTOVER: "it was left over",
+    ReplicaState.DELETING: "an earlier deletion was unfinished",
+}
+
+
+class Reaper:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._look = looker(context)
+        self._locality = Localities(context)
+        self._commit = batched_writes(context.db, deletion.commit, pace=0.05)
+        self._record = batched_writes(context.db, replicas.record, pace=0.05)
+        self._suspect = batched_writes(context.db, _suspect, pace=0.05)
+
+    async def reap(self, task: Task, id_: int) -> None:
+        if self._context.db.grid[DELETION_PAUSED]:
+            raise Later("Deletion is paused.", delay=5)
+        # A replica that must be kept for now has a task of its own, due when that time is over.
+        while (file := await self._look(id_)) and (replica := _next_spare(file, task.store)):
+            witnesses = await self._witnesses(file, replica) if sparing.needs_witness(file) else ()
+            if not (warrant := await self._commit(Intent(file, replica, witnesses))):
+                raise Later("It changed while its witness was checked.", delay=0.2)
+            stores = self._context.db.grid.stores
+            await self._context.driver.delete(stores[task.store], file.path(replica), warrant.expires.timestamp())
+            vouching = " and ".join(stores[witness.store].name for witness in witnesses)
+            detail = f"{REASONS[replica.state]}; checked at {vouching}" if vouching else f"the file was {file.state}"
+            await self._record(Observation(id_, warrant.replica, Verdict.GONE, detail))
+            if sum(other.store == task.store for other in file.replicas) == 1:
+                return
+
+    async def _witnesses(self, file: File, doomed: Replica) -> tuple[Replica, ...]:
+        """One copy that passes and whose bytes are known to be sound, or any two that pass."""
+        grid = self._context.db.grid
+        passed: list[Replica] = []
+        obstacle = Later("No other copy can be checked now.", delay=5)
+        for witness in sparing.witnesses(file, doomed, grid):
+            store = grid.stores[witness.store]
+            if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
+                obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
+                continue
+            fresh = witness.read_at is not None and file.seen_at - witness.read_at < grid[WITNESS_FRESHNESS]
+            read = not (fresh or store.tape) and file.bytes <= grid[READ_DIRECTLY]
+            try:
+                fault = await fault_of(self._context, file, witness, read=read)
+                if not fault and store.tape and file.bytes and not (await self._locality(file, witness)).on_tape:
+                    fault = "it is not on tape"
+            except StorageError as error:
+                obstacle = Later(f"Its witness cannot be checked: {error}", blamed=store.id)
+                continue
+            if fault:
+                await self._suspect((file.id, store.id))
+                obstacle = Later(f"Its witness at {store.name} failed: {fault}.", blamed=store.id)
+            elif fresh or read or store.tape:
+                return (witness,)
+            elif passed:
+                return passed[0], witness
+            else:
+                passed.append(witness)
+        if passed:
+            await self._suspect((file.id, passed[0].store))
+            raise Later("Its only witness must be read first.")
+        raise obstacle
+
+
+def _next_spare(file: File, store: int) -> Replica | None:
+    for replica in sparing.spare(file):
+        if replica.store == store and not (replica.keep_until and replica.keep_until > file.seen_at):
+            return replica
+    return None
+
+
+async def _suspect(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:
+    await replicas.suspect(tx, pairs)
+    return [None] * len(pairs)
+
+
+async def main(context: Context) -> None:
+    await Worker(context, Job.REAP, Reaper(context).reap, room=IN_FLIGHT, pace=0.1).run()

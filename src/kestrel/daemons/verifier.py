@@ -1,0 +1,119 @@
+"""The verifier: checks uploads, confirms arrival on tape, probes suspects, and looks for the bytes of lost files."""
+
+from datetime import timedelta
+
+from kestrel.catalogue import replicas
+from kestrel.catalogue.replicas import Observation, Verdict
+from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
+from kestrel.model.settings import READ_DIRECTLY
+from kestrel.model.tasks import Job, Later, Task
+from kestrel.runner.batcher import batched_writes
+from kestrel.runner.context import Context
+from kestrel.runner.process import together
+from kestrel.runner.worker import Worker, looker
+from kestrel.storage.errors import StorageError
+from kestrel.storage.tape import Locality
+from kestrel.verification.checks import MISSING, fault_of, require_sound
+from kestrel.verification.markers import mark_new_stores
+from kestrel.verification.tape import Localities
+from kestrel.verification.uploads import UploadChecker
+
+SCRATCH_TIME = timedelta(days=1)  # After which a copy made by a verifier that died is cleaned up.
+LONGEST_WAIT = 3600.0
+
+
+class Verifier:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._look = looker(context)
+        self._locality = Localities(context)
+        self._record = batched_writes(context.db, replicas.record, pace=0.02)
+
+    async def confirm_on_tape(self, task: Task, id_: int) -> None:
+        if not (file := await self._look(id_)):
+            return
+        for replica in file.at(task.store, ReplicaState.ARCHIVING):
+            locality = await self._locality(file, replica)
+            if locality is Locality.DISK:
+                raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
+            fault = await self._believed_fault(file, replica, locality)
+            if not fault and not locality.on_tape:
+                raise Later(f"The store reports it as {locality}.", blamed=task.store)
+            await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
+
+    async def probe(self, task: Task, id_: int) -> None:
+        if not (file := await self._look(id_)):
+            return
+        store = self._context.db.grid.stores[task.store]
+        if not store.readable(file.seen_at):
+            raise Later(f"{store.name} is not open for reading.", delay=30)
+        for replica in file.at(store.id, ReplicaState.AVAILABLE):
+            fault = await self._believed_fault(
+                file, replica, await self._locality(file, replica) if store.tape else None
+            )
+            if not fault and not store.tape:
+                fault = await self._fault_in_bytes(file, replica)
+            if fault or not store.tape:
+                await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+
+    async def rescue(self, task: Task, id_: int) -> None:
+        if not (file := await self._look(id_)) or not file.lost:
+            return
+        remains = [replica for replica in file.replicas if replica.store == task.store and replica.state in DISCARDED]
+        for replica in sorted(remains, key=lambda replica: replica.state is ReplicaState.DELETING):
+            if await fault_of(self._context, file, replica):
+                continue
+            # A late DELETE may still land on a path that was handed to deletion, so those bytes get a new one.
+            found = await self._copy_aside(file, replica) if replica.state is ReplicaState.DELETING else replica
+            if not await fault_of(self._context, file, found, read=True):
+                await self._record(Observation(id_, found, Verdict.READ, "its bytes were found and verified"))
+                return
+        if remains:
+            raise Later("No good bytes are left here.", delay=_patience(task, file))
+
+    async def _believed_fault(self, file: File, replica: Replica, locality: Locality | None) -> str | None:
+        fault = await fault_of(self._context, file, replica)
+        if fault == MISSING:
+            await require_sound(self._context, self._context.db.grid.stores[replica.store])
+        return fault or ("its tape is lost" if locality is Locality.LOST else None)
+
+    async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
+        """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""
+        grid = self._context.db.grid
+        if file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].writable(file.seen_at):
+            try:
+                scratch = await self._copy_aside(file, replica)
+                sound = not await fault_of(self._context, file, scratch)
+                await self._context.db.run(lambda tx: replicas.release_scratch(tx, file.id, scratch))
+            except StorageError:
+                sound = False
+            if sound:
+                return None
+        # A bad copy may be the fault of the write, so only the bytes themselves condemn a replica.
+        fault = await fault_of(self._context, file, replica, read=True)
+        if fault == MISSING:
+            raise Later("The store has it and does not serve it.", blamed=replica.store)
+        return fault
+
+    async def _copy_aside(self, file: File, replica: Replica) -> Replica:
+        db, store = self._context.db, self._context.db.grid.stores[replica.store]
+        scratch = await db.run(lambda tx: replicas.begin_scratch(tx, file.id, store.id, SCRATCH_TIME))
+        assert scratch
+        await self._context.driver.copy(store, file.path(replica), store, file.path(scratch))
+        return scratch
+
+
+def _patience(task: Task, file: File) -> float:
+    """What has taken long is looked at less often."""
+    return min(LONGEST_WAIT, max(0.2, (file.seen_at - task.since).total_seconds() / 4))
+
+
+async def main(context: Context) -> None:
+    verifier = Verifier(context)
+    await together(
+        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000, pace=0.4).run(),
+        Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000, pace=0.1).run(),
+        Worker(context, Job.PROBE, verifier.probe, room=100).run(),
+        Worker(context, Job.RESCUE, verifier.rescue, room=100, pace=0.4).run(),
+        context.repeat(lambda: mark_new_stores(context), every=1),
+    )

@@ -1,0 +1,91 @@
+"""What follows from a file's state: what it counts towards, and the work that it needs.
+
+The catalogue compares these before and after each change. So no code adjusts a counter or queues work by hand, and
+none can forget to.
+"""
+
+from datetime import datetime
+
+from msgspec import Struct
+
+from kestrel.decisions.sparing import spare
+from kestrel.model.counts import Counter, CounterKey, LockStatus, Occupancy
+from kestrel.model.files import DISCARDED, DidState, File, ReplicaState
+from kestrel.model.grid import Grid
+from kestrel.model.tasks import Job
+
+_OCCUPANCY = {state: Occupancy.LEAVING if state in DISCARDED else Occupancy.ARRIVING for state in ReplicaState} | {
+    ReplicaState.AVAILABLE: Occupancy.AVAILABLE
+}
+
+
+class Need(Struct, frozen=True, gc=False):
+    job: Job
+    store: int
+    incarnation: int | None = None
+    due: datetime | None = None
+    rule: int | None = None
+    account: int | None = None
+
+
+def tallies(file: File) -> list[CounterKey]:
+    """The totals to which the file adds itself and its bytes."""
+    present = [replica.store for replica in file.replicas if replica.state is ReplicaState.AVAILABLE]
+    lost = not present and file.state is DidState.REGISTERED
+    keys: list[CounterKey] = [(Counter.STORED, replica.store, _OCCUPANCY[replica.state]) for replica in file.replicas]
+    for dataset in file.datasets:
+        keys.append((Counter.CONTENT, dataset, 0))
+        keys += [(Counter.PRESENT, dataset, store) for store in present]
+    unmet = LockStatus.STUCK if lost else LockStatus.REPLICATING
+    placed = False
+    for lock in file.locks:
+        if lock.store < 0:
+            keys.append((Counter.RULE, lock.rule, LockStatus.UNPLACED))
+        else:
+            placed = True
+            keys.append((Counter.RULE, lock.rule, LockStatus.OK if lock.store in present else unmet))
+            keys.append((Counter.USAGE, lock.account, lock.store))
+    if lost:
+        keys.append((Counter.LOST, file.owner, 0))
+    elif len(present) == 1 and not placed:
+        keys.append((Counter.HELD, file.owner, present[0]))
+    return keys
+
+
+def needs(file: File) -> set[Need]:
+    found = {Need(Job.REAP, replica.store, replica.incarnation, replica.keep_until) for replica in spare(file)}
+    has_source = False
+    supplied = set()
+    for replica in file.replicas:
+        if replica.state is ReplicaState.AVAILABLE:
+            has_source = True
+            supplied.add(replica.store)
+        elif replica.state is ReplicaState.ARCHIVING:
+            supplied.add(replica.store)
+            found.add(Need(Job.ARCHIVE, replica.store, replica.incarnation))
+        elif replica.state is ReplicaState.UPLOADING:
+            found.add(Need(Job.UPLOAD, replica.store, replica.incarnation))
+    if has_source:
+        for lock in file.locks:
+            if lock.store > 0 and lock.store not in supplied:
+                found.add(Need(Job.COPY, lock.store, rule=lock.rule, account=lock.account))
+    elif file.state is DidState.REGISTERED:
+        found.update(Need(Job.RESCUE, replica.store) for replica in file.replicas if replica.state in DISCARDED)
+    return found
+
+
+def tidy(before: File, file: File, grid: Grid) -> None:
+    """Completes a change: drops the locks that have been replaced, and marks what has gained or lost its locks."""
+    if leaving := [lock for lock in file.locks if lock.leaving]:
+        present = {replica.store for replica in file.available}
+        waiting = {lock.rule for lock in file.locks if not lock.leaving and lock.store not in present}
+        file.locks -= {lock for lock in leaving if lock.rule not in waiting or lock.store not in present}
+    locked = {lock.store for lock in file.locks}
+    for replica in file.replicas:
+        if replica.state is not ReplicaState.AVAILABLE:
+            continue
+        if replica.store in locked:
+            if replica.keep_until or replica.cached_at:
+                file.change(replica, keep_until=None, cached_at=None)
+        elif grid.stores[replica.store].cache and any(lock.store == replica.store for lock in before.locks):
+            file.change(replica, cached_at=file.seen_at)

@@ -1,0 +1,60 @@
+"""Brings a held file's locks in line with a rule, within the quota."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+from kestrel.decisions.budget import Budget
+from kestrel.model.files import File, Lock
+from kestrel.model.rules import Rule
+
+
+class Purse:
+    """Pays for new locks: first from the rule's reservation at that store, then from what the account has left."""
+
+    def __init__(self, budgets: Mapping[int, Budget], reserved: dict[int, dict[int, int]]) -> None:
+        self.budgets = budgets
+        self.reserved = reserved  # By rule and store.
+        self.drawn: dict[tuple[int, int], int] = defaultdict(int)  # From reservations, by rule and store.
+        self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
+        self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
+
+    def pay(self, rule: Rule, store: int, size: int) -> bool:
+        reserved = self.reserved.get(rule.id, {})
+        draw = min(size, reserved.get(store, 0))
+        if draw < size:
+            budget = self.budgets[rule.account]
+            if budget.room(store) < size - draw:
+                self.refused[rule.id] = store, size
+                return False
+            budget.charge(store, size - draw)
+            self.charged.add((rule.account, store))
+        if draw:
+            reserved[store] -= draw
+            self.drawn[rule.id, store] += draw
+        return True
+
+
+def held_for(file: File, rule: Rule) -> set[int]:
+    """The stores at which the rule's account already pays for this file."""
+    return {lock.store for lock in file.locks if lock.rule == rule.id and lock.account == rule.account}
+
+
+def apply_rule(file: File, rule: Rule, stores: Collection[int], purse: Purse, *, placed: bool = True) -> None:
+    """Locks the file at `stores`. The rule's other locks stay until those copies are made.
+
+    `placed` is false if stores could not be chosen for some dataset through which the rule covers the file.
+    """
+    old = [lock for lock in file.locks if lock.rule == rule.id]
+    paid = held_for(file, rule) if old else ()
+    granted = [store for store in stores if store in paid or purse.pay(rule, store, file.bytes)]
+    missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
+    new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
+    new += [
+        Lock(rule.id, lock.store, lock.account, True) for lock in old if lock.store > 0 and lock.store not in granted
+    ]
+    file.locks = file.locks.difference(old).union(new)
+
+
+def release(file: File, rules: Collection[int]) -> None:
+    if rules:
+        file.locks = frozenset(lock for lock in file.locks if lock.rule not in rules)

@@ -1,0 +1,55 @@
+"""The steps in a replica's life. Each changes a held file."""
+
+import secrets
+from datetime import datetime, timedelta
+
+from kestrel.model.files import DidState, File, Replica, ReplicaState
+from kestrel.model.stores import Store
+
+# An abandoned copy goes on writing until the store notices, which takes XRootD one progress marker.
+STRAGGLING = timedelta(seconds=6)
+
+
+def begin(
+    file: File, store: int, state: ReplicaState, *, task: int | None = None, keep_until: datetime | None = None
+) -> Replica:
+    """Records an attempt to write the file, under a path that has never been used."""
+    replica = Replica(secrets.randbits(63), store, state, task=task, keep_until=keep_until)
+    file.replicas += (replica,)
+    return replica
+
+
+def admit(
+    file: File, replica: Replica, store: Store, *, on_tape: bool = False, keep_until: datetime | None = None
+) -> Replica:
+    """Records that the replica's size and checksum were verified at its store."""
+    assert replica.state is not ReplicaState.DELETING
+    if file.state in (DidState.ERASED, DidState.ABANDONED) or file.at(store.id, ReplicaState.AVAILABLE):
+        return discard(file, replica)
+    if store.tape and file.bytes and not on_tape:
+        return file.change(replica, state=ReplicaState.ARCHIVING, task=None, keep_until=keep_until)
+    file.state = DidState.REGISTERED
+    now = file.seen_at
+    return file.change(
+        replica, state=ReplicaState.AVAILABLE, verified_at=now, read_at=now, task=None, keep_until=keep_until
+    )
+
+
+def discard(file: File, replica: Replica) -> Replica:
+    """Gives up an attempt. Its path is cleaned up once nothing should be writing there."""
+    keep_until = replica.keep_until if replica.state is ReplicaState.UPLOADING else file.seen_at + STRAGGLING
+    return file.change(replica, state=ReplicaState.LEFTOVER, task=None, keep_until=keep_until)
+
+
+def condemn(file: File, replica: Replica) -> Replica:
+    return file.change(replica, state=ReplicaState.BAD, keep_until=None, cached_at=None)
+
+
+def unregister(file: File, state: DidState) -> None:
+    """Ends the file. Its replicas then need no witness to be deleted."""
+    file.state = state
+    file.datasets = frozenset()
+    file.locks = frozenset()
+    for replica in file.replicas:
+        if replica.state in (ReplicaState.AVAILABLE, ReplicaState.ARCHIVING):
+            file.change(replica, state=ReplicaState.LEFTOVER, keep_until=None, cached_at=None)

@@ -1,0 +1,105 @@
+"""A file with everything that changes under its hold: replicas, locks and membership."""
+
+from datetime import datetime
+from enum import StrEnum
+
+from msgspec import Struct, structs
+
+from kestrel.model.names import Did, replica_path
+
+
+class DidKind(StrEnum):
+    FILE = "file"
+    DATASET = "dataset"
+    CONTAINER = "container"
+
+
+class DidState(StrEnum):
+    PROVISIONAL = "provisional"  # No copy has been verified yet.
+    REGISTERED = "registered"
+    ERASED = "erased"  # Also a lost file that was written off. The name stays taken.
+    ABANDONED = "abandoned"  # An upload that was given up.
+
+
+class ReplicaState(StrEnum):
+    UPLOADING = "uploading"
+    COPYING = "copying"
+    ARCHIVING = "archiving"  # Verified in a tape store's buffer, but not yet on tape.
+    AVAILABLE = "available"
+    BAD = "bad"  # Was available, and was found missing or wrong.
+    LEFTOVER = "leftover"  # Of an attempt that failed or is not needed.
+    DELETING = "deleting"  # Handed to deletion, so never available again.
+
+
+DISCARDED = frozenset({ReplicaState.BAD, ReplicaState.LEFTOVER, ReplicaState.DELETING})
+LIVE = frozenset({DidState.PROVISIONAL, DidState.REGISTERED})
+
+
+class Replica(Struct, frozen=True, array_like=True, gc=False):
+    """The fields are the columns of the table `replicas`."""
+
+    incarnation: int
+    store: int
+    state: ReplicaState
+    verified_at: datetime | None = None
+    read_at: datetime | None = None
+    keep_until: datetime | None = None
+    cached_at: datetime | None = None
+    task: int | None = None
+    path: str | None = None
+
+
+class Lock(Struct, frozen=True, array_like=True, gc=False):
+    rule: int
+    store: int  # Negative for a copy that could not be placed.
+    account: int
+    leaving: bool = False
+
+
+class File(Struct, array_like=True, gc=False):
+    """Every field holds an immutable value, so a shallow copy remembers a whole state."""
+
+    id: int
+    scope: str
+    name: str
+    bytes: int
+    adler32: int
+    owner: int
+    state: DidState
+    seen_at: datetime  # The catalogue's clock when this was read.
+    replicas: tuple[Replica, ...] = ()
+    locks: frozenset[Lock] = frozenset()
+    datasets: frozenset[int] = frozenset()
+
+    @property
+    def did(self) -> Did:
+        return Did(self.scope, self.name)
+
+    @property
+    def available(self) -> list[Replica]:
+        return [replica for replica in self.replicas if replica.state is ReplicaState.AVAILABLE]
+
+    @property
+    def lost(self) -> bool:
+        return self.state is DidState.REGISTERED and not self.available
+
+    def path(self, replica: Replica) -> str:
+        return replica.path or replica_path(self.scope, self.name, self.id, replica.incarnation)
+
+    def at(self, store: int, state: ReplicaState) -> list[Replica]:
+        return [replica for replica in self.replicas if replica.store == store and replica.state is state]
+
+    def still(self, earlier: Replica) -> Replica | None:
+        """The replica as it is now, if it is still that incarnation in that state."""
+        for replica in self.replicas:
+            if replica.incarnation == earlier.incarnation and replica.state is earlier.state:
+                return replica
+        return None
+
+    def change(self, replica: Replica, **fields: object) -> Replica:
+        changed = structs.replace(replica, **fields)
+        self.replicas = tuple(changed if r.incarnation == replica.incarnation else r for r in self.replicas)
+        return changed
+
+    def forget(self, replica: Replica) -> None:
+        self.replicas = tuple(r for r in self.replicas if r.incarnation != replica.incarnation)

@@ -1,0 +1,56 @@
+"""Queued work on files at one store."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from enum import IntEnum, StrEnum
+from typing import NamedTuple
+
+STUCK_AFTER = 3  # Failed attempts at a copy before its rule is reported stuck.
+
+
+class Job(StrEnum):
+    COPY = "copy"
+    REAP = "reap"
+    UPLOAD = "upload"  # Verify or give up an open upload.
+    ARCHIVE = "archive"  # Confirm arrival on tape.
+    PROBE = "probe"  # Really read an available replica.
+    RESCUE = "rescue"  # Look for good bytes of a lost file.
+
+
+class Urgency(IntEnum):
+    REPAIR = 0
+    ORDINARY = 1
+    BULK = 2
+
+
+class Queue(NamedTuple):
+    """Files that agree in all of this share a task."""
+
+    job: Job
+    store: int
+    urgency: Urgency = Urgency.ORDINARY
+    rule: int | None = None
+    account: int | None = None
+    due: datetime | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Task:
+    id: int
+    job: Job
+    store: int
+    urgency: int
+    rule: int | None
+    account: int | None
+    files: list[int]
+    bytes: int
+    since: datetime
+    attempts: int
+
+
+class Later(Exception):
+    """A file's work cannot be finished now. Without a delay it counts as a failure, and backs off."""
+
+    def __init__(self, reason: str, *, delay: float | None = None, blamed: int | None = None) -> None:
+        super().__init__(reason)
+        self.reason, self.delay, self.blamed = reason, delay, blamed

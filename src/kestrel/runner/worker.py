@@ -1,0 +1,111 @@
+"""Works through one job's tasks, at every store side by side."""
+
+import asyncio
+import logging
+import random
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+
+from kestrel.catalogue import files, tasks, workers
+from kestrel.catalogue.tasks import Remainder
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.files import File
+from kestrel.model.tasks import Job, Later, Task
+from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.context import Context
+from kestrel.storage.errors import StorageError
+
+log = logging.getLogger(__name__)
+
+LONGEST_BACKOFF = 60.0
+Handler = Callable[[Task, int], Awaitable[None]]
+
+
+class Worker:
+    """Calls `handle` for each file of each task. It returns when that file needs no more, or raises to be retried."""
+
+    def __init__(self, context: Context, job: Job, handle: Handler, *, room: int, pace: float = 0.02) -> None:
+        self._context, self._job, self._handle, self._room, self._pace = context, job, handle, room, pace
+        self._running: dict[int, asyncio.Task[None]] = {}
+        self._in_flight: Counter[int] = Counter()  # Files, by store.
+        self._settle: Batcher[Remainder, None] = batched_writes(
+            context.db, lambda tx, done: tasks.settle(tx, context.worker, done), pace=0.05
+        )
+        self._next_sweep = 0.0
+        self._wake = context.wakeups.listen(job)
+
+    async def run(self) -> None:
+        try:
+            await self._context.repeat(self._claim, every=0.5, woken_by=self._wake, pace=self._pace)
+        finally:
+            for running in self._running.values():
+                running.cancel()
+
+    async def _claim(self) -> None:
+        for task in await self._context.db.peek(self._take):
+            if task.id not in self._running:
+                self._in_flight[task.store] += len(task.files)
+                self._running[task.id] = asyncio.create_task(self._work(task))
+
+    async def _take(self, tx: Tx) -> list[Task]:
+        if time.monotonic() > self._next_sweep:
+            self._next_sweep = time.monotonic() + 1
+            await workers.forget_silent(tx)
+            await tasks.free_orphans(tx, self._job, self._context.worker, self._running)
+        return await tasks.claim(tx, self._job, self._context.worker, self._room, +self._in_flight)
+
+    async def _work(self, task: Task) -> None:
+        try:
+            outcomes = await asyncio.gather(*(self._attempt(task, id_) for id_ in task.files))
+            await self._settle(remainder_of(task, dict(zip(task.files, outcomes, strict=True))))
+        except ServiceUnavailable as error:
+            log.warning("%s", error.message)
+        finally:
+            del self._running[task.id]
+
+    async def _attempt(self, task: Task, id_: int) -> Later | None:
+        try:
+            return await outcome_of(self._handle(task, id_))
+        finally:
+            self._in_flight[task.store] -= 1
+            if self._in_flight[task.store] == self._room // 2:
+                self._wake.set()
+
+
+async def outcome_of(work: Awaitable[None]) -> Later | None:
+    try:
+        await work
+    except Later as later:
+        return later
+    except StorageError as error:
+        return Later(str(error), blamed=error.store)
+    except ServiceUnavailable as error:
+        return Later(error.message, delay=1)
+    except Exception as error:
+        log.exception("a file's work failed and will be tried again")
+        return Later(f"Internal error: {type(error).__name__}.")
+    return None
+
+
+def remainder_of(task: Task, outcomes: dict[int, Later | None]) -> Remainder:
+    left = {id_: later for id_, later in outcomes.items() if later}
+    if not left:
+        return Remainder(task.id, [])
+    backoff = min(LONGEST_BACKOFF, 0.5 * 2 ** min(task.attempts, 20)) * random.uniform(0.75, 1)
+    delay = min(backoff if later.delay is None else later.delay for later in left.values())
+    telling = min(left.values(), key=lambda later: later.delay is not None)
+    return Remainder(task.id, list(left), delay, telling.delay is None, telling.reason, telling.blamed)
+
+
+def looker(context: Context) -> Batcher[int, File | None]:
+    """Reads single files in batches, with no hold and no fence: what is done about them is decided again under both."""
+
+    async def look(ids: list[int]) -> list[File | None]:
+        found = await context.db.peek(lambda tx: files.look(tx, ids))
+        if any(replica.store not in context.db.grid.stores for file in found.values() for replica in file.replicas):
+            await context.db.refresh_grid()
+        return [found.get(id_) for id_ in ids]
+
+    return Batcher(look, limit=1000)

@@ -1,0 +1,33 @@
+"""Asks a store whether a replica is what the catalogue says. An unreachable store raises; it never gives a verdict."""
+
+from kestrel.model.files import File, Replica
+from kestrel.model.stores import Store
+from kestrel.model.tasks import Later
+from kestrel.runner.context import Context
+from kestrel.storage.driver import Facts
+
+MISSING = "the store does not have it"
+
+
+async def fault_of(context: Context, file: File, replica: Replica, *, read: bool = False) -> str | None:
+    """What is wrong with the replica, or None. Stores cache checksums, so only `read` finds rot."""
+    store, path = context.db.grid.stores[replica.store], file.path(replica)
+    facts = await (context.driver.read_facts(store, path) if read else context.driver.stat(store, path, file.bytes))
+    return fault_in(file, facts)
+
+
+def fault_in(file: File, facts: Facts | None) -> str | None:
+    if facts is None:
+        return MISSING
+    if facts != (file.bytes, file.adler32):
+        return (
+            f"the store has {facts.bytes} bytes with adler32 {facts.adler32:08x}, "
+            f"not {file.bytes} bytes with {file.adler32:08x}"
+        )
+    return None
+
+
+async def require_sound(context: Context, store: Store) -> None:
+    """Call it before believing "not found": a store that has lost its mount says that of everything."""
+    if store.marker is None or not await context.driver.has_folder(store, store.marker):
+        raise Later(f"{store.name} lacks its marker folder, so it may have lost its mount.", blamed=store.id)

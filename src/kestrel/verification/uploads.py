@@ -1,0 +1,51 @@
+"""Verifies open uploads, when their client says that it is done or when it has said nothing for a while."""
+
+from kestrel.catalogue import uploads
+from kestrel.catalogue.uploads import Finding
+from kestrel.model.errors import FileConsistencyMismatch, ReplicaNotFound
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import UPLOAD_WINDOW
+from kestrel.model.tasks import Later, Task
+from kestrel.runner.batcher import batched_writes
+from kestrel.runner.context import Context
+from kestrel.runner.worker import looker
+from kestrel.verification.checks import MISSING, fault_of, require_sound
+
+
+class UploadChecker:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._conclude = batched_writes(context.db, uploads.conclude)
+        self._look = looker(context)
+
+    async def claimed(self, file: File, replica: Replica, person: str | None) -> File:
+        """The client says that it has written this open upload. Returns the file as it is afterwards.
+
+        Raises StorageError if the store cannot be asked; the verifier then finishes the job.
+        """
+        fault = await fault_of(self._context, file, replica)
+        store = self._context.db.grid.stores[replica.store]
+        if fault == MISSING:
+            raise ReplicaNotFound(f"{file.did} has not arrived at {store.name}: {fault}.")
+        after = await self._conclude(Finding(file.id, replica, fault, person))
+        if fault or after is None:
+            raise FileConsistencyMismatch(f"The upload of {file.did} to {store.name} failed: {fault or 'it expired'}.")
+        return after
+
+    async def unclaimed(self, task: Task, id_: int) -> None:
+        """An upload is given up only when its time is over and its store says missing or wrong."""
+        file = await self._look(id_)
+        waits = []
+        for replica in file.at(task.store, ReplicaState.UPLOADING) if file else ():
+            assert file
+            fault = await fault_of(self._context, file, replica)
+            left = uploads.deadline(file, replica) - file.seen_at
+            if fault and left.total_seconds() > 0:
+                age = min(file.seen_at - task.since, self._context.db.grid[UPLOAD_WINDOW])
+                waits.append(max(1, min(left, age / 2).total_seconds()))
+                continue
+            if fault == MISSING:
+                await require_sound(self._context, self._context.db.grid.stores[task.store])
+            await self._conclude(Finding(id_, replica, fault))
+        if waits:
+            raise Later("The upload is not finished.", delay=min(waits))

@@ -1,0 +1,191 @@
+"""A catalogue and stand-in stores, with the daemons' code in the test's own process, so that a test can step it."""
+
+import asyncio
+import time
+import zlib
+from contextlib import asynccontextmanager
+from datetime import timedelta
+from functools import partial
+
+from kestrel.catalogue import check, collections, dids, evaluation, files, limits, progress, rules, settings, uploads
+from kestrel.catalogue.dids import Author
+from kestrel.catalogue.migrate import migrate
+from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did
+from kestrel.model.node import NodeConfig
+from kestrel.model.rules import Clause, RuleRequest, Terms
+from kestrel.runner.context import Context
+from kestrel.runner.process import attend
+from kestrel.verification.markers import mark_new_stores
+from kestrel.verification.uploads import UploadChecker
+from tests.support.standins import Issuer, Standins
+
+DAEMONS = [evaluator, mover, verifier, expirer, reaper]
+STORES = {"A": {}, "B": {}, "C": {}}
+
+
+@asynccontextmanager
+async def running_rig(database_url, folder, stores=STORES):
+    await migrate(database_url)
+    with Issuer(folder) as issuer, Standins(folder, issuer, stores) as sites:
+        rig = Rig(NodeConfig(database_url, str(issuer.identity.ca_file)), sites)
+        try:
+            await rig.db.run(partial(_populate, issuer, sites))
+            await rig.set_quota("*", None)
+            await mark_new_stores(rig.context)
+            await rig.db.refresh_grid()
+            yield rig
+        finally:
+            await rig.context.close()
+
+
+async def _populate(issuer, sites, tx):
+    await tx.execute("INSERT INTO accounts (name) VALUES ('ada')")
+    await tx.execute("INSERT INTO scopes VALUES ('t', 1)")
+    await tx.execute("INSERT INTO signing_keys VALUES ($1, $2)", issuer.keys[0].id, issuer.keys[0].private_pem)
+    await settings.change(tx, {"tokens.issuer": issuer.url})
+    for name, site in sites.sites.items():
+        statement = "INSERT INTO stores (name, url, tape, settling) VALUES ($1, $2, $3, '0')"
+        await tx.execute(statement, name, site.store.url, site.store.tape)
+
+
+def did(name):
+    return Did("t", name)
+
+
+def only(outcomes):
+    [outcome] = outcomes
+    if isinstance(outcome, Exception):
+        raise outcome
+    return outcome
+
+
+async def eventually(condition, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not (result := await condition()):
+        assert time.monotonic() < deadline, "the condition never held"
+        await asyncio.sleep(0.05)
+    return result
+
+
+class Rig:
+    """Everything is done as the account `ada`, in the scope `t`."""
+
+    author = Author(1)
+
+    def __init__(self, config, sites):
+        self.config, self.sites = config, sites
+        self.context = Context("test", config)
+        self.db = self.context.db
+        self.checker = UploadChecker(self.context)
+
+    def store(self, name):
+        return self.db.grid.store_named(name)
+
+    async def set_quota(self, expression, size):
+        await self.db.run(lambda tx: limits.set_limits(tx, {("ada", expression): size}))
+
+    async def set(self, key, value):
+        await self.db.run(lambda tx: settings.change(tx, {key: value}))
+        await self.db.refresh_grid()
+
+    async def create(self, name, kind=DidKind.DATASET):
+        return await self.db.run(lambda tx: collections.create(tx, did(name), kind, self.author))
+
+    async def start_upload(self, name, store, data, dataset=None):
+        upload = uploads.Upload(did(name), len(data), zlib.adler32(data), store, self.author, dataset and did(dataset))
+        return only(await self.db.run(lambda tx: uploads.start(tx, [upload])))
+
+    async def upload(self, name, store, data=b"physics", dataset=None):
+        file, replica = await self.start_upload(name, store, data, dataset)
+        self.sites[store].plant(file.path(replica), data)
+        return await self.checker.claimed(file, replica, None)
+
+    def attaching(self, parent, *children):
+        request = collections.Attachment(did(parent), [did(child) for child in children], self.author)
+        return lambda tx: collections.attach(tx, [request])
+
+    async def attach(self, parent, *children):
+        only(await self.db.run(self.attaching(parent, *children)))
+
+    async def detach(self, parent, *children):
+        await self.db.run(lambda tx: collections.detach(tx, did(parent), [did(c) for c in children], self.author))
+
+    def request(self, name, expression, copies=1, lifetime=None, **terms):
+        lifetime = None if lifetime is None else timedelta(seconds=lifetime)
+        return RuleRequest(did(name), 1, Terms((Clause(copies, expression),), **terms), lifetime)
+
+    async def add_rule(self, *arguments, **options):
+        request = self.request(*arguments, **options)
+        return only(await self.db.run(lambda tx: rules.add(tx, [request]))).uuid
+
+    async def remove_rule(self, uuid):
+        await self.db.run(lambda tx: rules.remove(tx, uuid, self.author))
+
+    async def progress(self, uuid):
+        async def read(tx):
+            rule = (await rules.get(tx, [uuid]))[uuid]
+            return (await progress.of(tx, [rule.id]))[rule.id]
+
+        return await self.db.read(read)
+
+    async def until_state(self, uuid, state="OK"):
+        async def reached():
+            return (await self.progress(uuid)).state == state
+
+        await eventually(reached)
+
+    async def file(self, name):
+        async def read(tx):
+            id_ = (await dids.find(tx, [did(name)]))[did(name)].id
+            return (await files.look(tx, [id_]))[id_]
+
+        return await self.db.read(read)
+
+    def on_disk(self, name):
+        """The file's copies, as {store: path}, judged from the stores' folders."""
+        return {store: path for store, site in self.sites.sites.items() for path in site.root.rglob(f"{name}.*")}
+
+    async def until_on_disk(self, name, stores):
+        async def there():
+            return set(self.on_disk(name)) == set(stores)
+
+        await eventually(there)
+
+    async def evaluate(self):
+        for bulk in (False, True, False):
+            while await self.db.run(partial(evaluation.evaluate, bulk=bulk)):
+                pass
+        await self.db.run(partial(progress.announce, limit=10_000))
+
+    async def until_idle(self):
+        """Until nothing is pending, claimed or due."""
+
+        async def idle():
+            return await self.db.read(
+                lambda tx: tx.value(
+                    "SELECT NOT EXISTS (SELECT FROM pending UNION ALL SELECT FROM stirred UNION ALL "
+                    "SELECT FROM tasks WHERE job IN ('copy', 'reap', 'probe', 'archive') AND due < now() + '20s')"
+                )
+            )
+
+        await eventually(idle)
+
+    async def breaches(self):
+        return [outcome for outcome in await check.check(self.db) if outcome.breaches]
+
+    @asynccontextmanager
+    async def running(self, *daemons):
+        """Runs these daemon modules, or all, each with connections of its own."""
+        running = [
+            asyncio.create_task(attend(Context(daemon.__name__.rpartition(".")[2], self.config), daemon.main))
+            for daemon in daemons or DAEMONS
+        ]
+        try:
+            yield
+        finally:
+            for task in running:
+                task.cancel()
+            for outcome in await asyncio.gather(*running, return_exceptions=True):
+                assert isinstance(outcome, asyncio.CancelledError), outcome
