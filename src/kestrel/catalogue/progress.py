@@ -5,7 +5,7 @@ from collections.abc import Collection
 import asyncpg
 
 from kestrel.catalogue.statements import statements_beside
-from kestrel.catalogue.transaction import Gate, Tx
+from kestrel.catalogue.transaction import Gate, Retry, Tx
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
 from kestrel.model.rules import Progress, RuleState
@@ -62,6 +62,6 @@ async def announce(tx: Tx, limit: int) -> int:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     await tx.for_all(SQL.announce, sorted(changed))
     await tx.execute(SQL.refund, ids)
-    if finished:
-        await tx.execute(SQL.drop_ended, finished)
+    if finished and await tx.rows(SQL.drop_ended, finished):
+        raise Retry("an ended rule gained a late lock")
     return len(stirred)

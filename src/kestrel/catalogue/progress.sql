@@ -24,7 +24,8 @@ WHERE r.id = new.id AND r.ended IS NOT TRUE;
 DELETE FROM reservations r WHERE rule = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule);
 
 -- name: drop_ended
+-- Returns the rules whose counters were not at zero after all.
 WITH placed AS (DELETE FROM placements WHERE rule = ANY($1::bigint[])),
-counted AS (
-    DELETE FROM counters WHERE kind = 'rule' AND subject = ANY($1::bigint[]))
-DELETE FROM rules WHERE id = ANY($1::bigint[]);
+dropped AS (DELETE FROM rules WHERE id = ANY($1::bigint[])),
+counted AS (DELETE FROM counters WHERE kind = 'rule' AND subject = ANY($1::bigint[]) RETURNING subject, part, files)
+SELECT subject FROM counted GROUP BY subject, part HAVING sum(files) <> 0;

@@ -60,7 +60,7 @@ class Reaper:
                 obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
                 continue
             fresh = witness.read_at is not None and file.seen_at - witness.read_at < grid[WITNESS_FRESHNESS]
-            read = not (fresh or store.tape) and file.bytes <= grid[READ_DIRECTLY]
+            read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             try:
                 fault = await fault_of(self._context, file, witness, read=read)
                 if not fault and store.tape and file.bytes and not (await self._locality(file, witness)).on_tape:

@@ -1,0 +1,218 @@
+"""Races that break simpler protocols. Each test forces the interleaving."""
+
+import asyncio
+import os
+from contextlib import asynccontextmanager
+from functools import partial
+
+import aiohttp
+import pytest
+
+from kestrel.catalogue import database, deletion, evaluation, files, quotas, rules
+from kestrel.catalogue.deletion import Intent, Warrant
+from kestrel.catalogue.transaction import Retry
+from kestrel.daemons import mover, reaper, verifier
+from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.files import DidKind
+from tests.support.rig import eventually, only
+
+
+@asynccontextmanager
+async def uncommitted(rig, work):
+    """Runs `work`, and keeps its transaction open until the block ends."""
+    done, may_commit = asyncio.Event(), asyncio.Event()
+
+    async def linger(tx):
+        result = await work(tx)
+        await tx.flush()
+        done.set()
+        await tx.execute("SET LOCAL idle_in_transaction_session_timeout = 0")
+        await may_commit.wait()
+        return result
+
+    transaction = asyncio.create_task(rig.db.run(linger))
+    await done.wait()
+    try:
+        yield transaction
+    finally:
+        may_commit.set()
+        await transaction
+
+
+async def blocked_or_done(rig, work):
+    """Starts `work`, and returns once it waits for a lock or has ended."""
+    task = asyncio.create_task(rig.db.run(work))
+    waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database()"
+
+    async def settled():
+        return task.done() or await rig.db.peek(lambda tx: tx.value(waiting))
+
+    await eventually(settled)
+    return task
+
+
+async def unlocked_copies(rig, stores):
+    await rig.set("upload.keep", "0s")
+    for store in stores:
+        file = await rig.upload("f", store)
+    return file, sorted(file.available, key=lambda replica: replica.store)
+
+
+async def test_a_rule_is_not_ok_without_a_file_whose_attach_it_missed(rig):
+    await rig.create("set")
+    await rig.upload("f", "A")
+    async with uncommitted(rig, rig.attaching("set", "f")):
+        rule = await rig.add_rule("set", "B")
+        await rig.evaluate()
+    assert (await rig.progress(rule)).state == "REPLICATING"
+    await rig.evaluate()
+    assert [lock.store for lock in (await rig.file("f")).locks] == [rig.store("B").id]
+
+
+@pytest.mark.parametrize("slow", ["attach", "link"])
+async def test_a_container_rule_is_not_ok_without_a_file_attached_during_the_link(rig, slow):
+    await rig.create("set")
+    await rig.create("top", DidKind.CONTAINER)
+    await rig.upload("f", "A")
+    rule = await rig.add_rule("top", "B")
+    steps = {"attach": rig.attaching("set", "f"), "link": rig.attaching("top", "set")}
+    async with uncommitted(rig, steps.pop(slow)):
+        only(await rig.db.run(*steps.values()))
+        await rig.evaluate()
+    assert (await rig.progress(rule)).state == "REPLICATING"
+    await rig.evaluate()
+    assert [lock.store for lock in (await rig.file("f")).locks] == [rig.store("B").id]
+
+
+async def two_reapers(rig):
+    file, (a, b) = await unlocked_copies(rig, "AB")
+    async with uncommitted(rig, partial(deletion.commit, intents=[Intent(file, a, (b,))])) as first:
+        second = await blocked_or_done(rig, partial(deletion.commit, intents=[Intent(file, b, (a,))]))
+    return [isinstance(outcome, Warrant) for outcome in (*first.result(), *await second)]
+
+
+async def test_two_reapers_do_not_each_rely_on_the_others_copy(rig):
+    assert await two_reapers(rig) == [True, False]
+
+
+async def test_without_the_hold_two_reapers_doom_the_last_copy(rig, monkeypatch):
+    monkeypatch.setattr(files.SQL, "hold", "SELECT $1::bigint[]")
+    assert await two_reapers(rig) == [True, True]
+    assert "no last copy was deleted" in [outcome.invariant for outcome in await rig.breaches()]
+    await rig.db.run(lambda tx: tx.execute("TRUNCATE dids, replicas, counters"))  # The fixture checks again.
+
+
+async def test_one_batch_never_dooms_a_witness(rig):
+    file, (a, b, c) = await unlocked_copies(rig, "ABC")
+    intents = [Intent(file, a, (b,)), Intent(file, b, (c,)), Intent(file, c, (a,))]
+    outcomes = await rig.db.run(partial(deletion.commit, intents=intents))
+    assert [isinstance(outcome, Warrant) for outcome in outcomes] == [True, False, False]
+
+
+@pytest.mark.parametrize("change", ["rule", "attach", "link"])
+async def test_the_reaper_spares_what_pending_work_could_lock(rig, change):
+    file, (a, b) = await unlocked_copies(rig, "AB")
+    await rig.create("set")
+    await rig.create("top", DidKind.CONTAINER)
+    steps = {
+        "rule": lambda: rig.add_rule("top", "A"),
+        "attach": lambda: rig.attach("set", "f"),
+        "link": lambda: rig.attach("top", "set"),
+    }
+    last = steps.pop(change)
+    for step in steps.values():
+        await step()
+    await rig.evaluate()
+    await last()
+    [outcome] = await rig.db.run(partial(deletion.commit, intents=[Intent(file, a, (b,))]))
+    assert outcome.reason == "Pending work may lock it."
+
+
+@pytest.mark.parametrize("first", ["rule", "evaluator"])
+async def test_two_charges_that_each_fit_do_not_pass_the_limit_together(rig, first):
+    await rig.set_quota("B", 100)
+    await rig.create("set")
+    await rig.upload("f", "A", bytes(60))
+    await rig.upload("g", "A", bytes(60))
+    if first == "rule":
+        charge = partial(rules.add, requests=[rig.request("f", "B")])
+    else:
+        await rig.add_rule("set", "B")
+        await rig.evaluate()
+        await rig.attach("set", "f")
+        charge = partial(evaluation.evaluate, bulk=False)
+    async with uncommitted(rig, charge):
+        second = await blocked_or_done(rig, partial(rules.add, requests=[rig.request("g", "B")]))
+    assert isinstance((await second)[0], InsufficientAccountLimit)
+    assert (await rig.db.read(partial(quotas.budgets, accounts=[1])))[1].room(rig.store("B").id) == 40
+
+
+async def test_a_rule_on_a_file_waits_for_the_file_before_it_takes_the_account(rig, monkeypatch):
+    monkeypatch.setattr(database, "CONFLICTS", (Retry,))  # A deadlock must fail the test, not be retried.
+    await rig.set_quota("B", 100)
+    file = await rig.upload("f", "A")
+    rival = None
+
+    async def file_then_account(tx):
+        nonlocal rival
+        async with files.hold(tx, [file.id]):
+            rival = await blocked_or_done(rig, partial(rules.add, requests=[rig.request("f", "B")]))
+        await quotas.confirm(tx, await quotas.budgets(tx, [1]), [(1, rig.store("B").id)])
+
+    await rig.db.run(file_then_account)
+    assert only(await rival).plan.bytes == file.bytes
+
+
+async def test_a_second_client_cannot_truncate_a_verified_upload(rig):
+    file, first = await rig.start_upload("f", "A", b"physics")
+    file, second = await rig.start_upload("f", "A", b"physics")
+    assert file.path(first) != file.path(second)
+    url = rig.context.signer().signed_url(rig.store("A"), "create", file.path(first), first.keep_until.timestamp())
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=False)) as client:
+        assert (await client.put(url, data=b"physics")).status == 201
+        await rig.checker.claimed(file, first, None)
+        assert (await client.put(url, data=b"phy")).status >= 400
+    assert rig.on_disk("f")["A"].read_bytes() == b"physics"
+
+
+@pytest.mark.parametrize("read_directly", ["1MiB", "0B"])
+async def test_a_rotten_witness_with_a_cached_checksum_does_not_cost_the_good_copy(rig, read_directly):
+    await rig.set("verify.read_directly", read_directly)
+    await rig.set("deletion.witness_freshness", "1h")
+    await rig.upload("f", "A")
+    rule = await rig.add_rule("f", "A")
+    await rig.evaluate()
+    await unlocked_copies(rig, "B")
+    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET read_at = read_at - interval '2 hours'"))
+    rotten = rig.on_disk("f")["A"]
+    before = rotten.stat()
+    rotten.write_bytes(b"biology")
+    os.utime(rotten, ns=(before.st_atime_ns, before.st_mtime_ns))
+    file = await rig.file("f")
+    witness = next(replica for replica in file.available if replica.store == rig.store("A").id)
+    assert await rig.context.driver.stat(rig.store("A"), file.path(witness)) == (file.bytes, file.adler32)
+
+    async def replaced():
+        return not rotten.exists() and "B" not in rig.on_disk("f")
+
+    async with rig.running(reaper, verifier, mover):
+        await eventually(replaced)
+        await rig.until_state(rule)
+    file = await rig.file("f")
+    assert [(rig.sites["A"].root / file.path(replica)).read_bytes() for replica in file.available] == [b"physics"]
+
+
+async def test_bytes_that_were_to_be_deleted_get_a_new_path_if_the_witness_is_lost(rig):
+    file, (a, b) = await unlocked_copies(rig, "AB")
+    only(await rig.db.run(partial(deletion.commit, intents=[Intent(file, a, (b,))])))
+    doomed = rig.on_disk("f")["A"]
+    rig.on_disk("f")["B"].unlink()
+
+    async def rescued():
+        return not doomed.exists()
+
+    async with rig.running(reaper, verifier):
+        await eventually(rescued)
+    [survivor] = (await rig.file("f")).available
+    assert survivor.incarnation != a.incarnation
+    assert (rig.sites["A"].root / file.path(survivor)).read_bytes() == b"physics"
