@@ -48,5 +48,5 @@ $(BIN)/python:
 
 .venv/%.done: requirements/%.txt pyproject.toml | $(BIN)/python
 	@echo "Installing Kestrel and its dependencies into .venv ..."
-	@$(PIP) --requirement $< --editable .
+	@$(PIP) --requirement $< --editable '.[server,$*]'
 	@touch $@

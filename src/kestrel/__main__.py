@@ -3,6 +3,10 @@
 from kestrel.cli import cli
 
 cli.borrow("kestrel.launcher.commands.cluster", "up", "down", "ps", "fault", "run")
+cli.borrow(
+    "kestrel.launcher.commands.upkeep", "deploy", "binaries", "restart", "stop", "start", "migrate", "backup", "restore"
+)
+cli.borrow("kestrel.launcher.commands.rotation", "rotate")
 
 
 def main() -> None:

@@ -9,10 +9,9 @@ import asyncpg
 import msgspec
 from asyncpg.connect_utils import SessionAttribute
 
-from kestrel.catalogue.migrate import check_schema
-from kestrel.catalogue.primary import Lookout, servers_in
+from kestrel.catalogue.migrate import UnknownSchema, check_schema
+from kestrel.catalogue.primary import CONNECT_TIMEOUT, Lookout, servers_in
 
-CONNECT_TIMEOUT = 5.0
 SESSION = {
     # A frozen process must not keep what it holds.
     "transaction_timeout": "20s",
@@ -35,6 +34,7 @@ CONNECTION_ERRORS = (
     asyncpg.InsufficientResourcesError,
     asyncpg.InvalidTransactionStateError,
     asyncpg.InvalidCatalogNameError,  # For the moment in which a restore swaps databases.
+    asyncpg.InvalidCachedStatementError,  # A migration has changed a table under a prepared statement.
     asyncpg.TargetServerAttributeNotMatched,
 )
 
@@ -54,8 +54,7 @@ class Pool:
         connection = await self._reach_primary()
         self._open.add(connection)
         async with _dropped_on_doubt(connection, CONNECT_TIMEOUT):
-            await self._check_same_catalogue(connection)
-            await check_schema(connection)
+            await self.recognise(connection)
             await connection.set_type_codec(
                 "jsonb",
                 schema="pg_catalog",
@@ -64,6 +63,17 @@ class Pool:
             )
         connection.add_log_listener(_drop_if_unreplicated)
         return connection
+
+    async def recognise(self, connection: asyncpg.Connection) -> None:
+        """Refuses a schema that this version does not know. A process whose catalogue is no longer the same ends."""
+        try:
+            await check_schema(connection)
+        except UnknownSchema as error:
+            raise error if self._database is None else SystemExit(error.message) from None
+        database = await connection.fetchval("SELECT oid FROM pg_database WHERE datname = current_database()")
+        if self._database not in (None, database):  # The ids that it remembers may come to mean other things.
+            raise SystemExit("The catalogue has been restored from a backup, so this process must start afresh.")
+        self._database = database
 
     @asynccontextmanager
     async def borrow(self, deadline: float) -> AsyncIterator[asyncpg.Connection]:
@@ -112,13 +122,6 @@ class Pool:
                 deadline.reschedule(0)
         for connection in list(self._open):
             connection.terminate()
-
-    async def _check_same_catalogue(self, connection: asyncpg.Connection) -> None:
-        """After a restore, the ids that this process remembers may come to mean other things."""
-        database = await connection.fetchval("SELECT oid FROM pg_database WHERE datname = current_database()")
-        if self._database not in (None, database):
-            raise SystemExit("The catalogue has been restored from a backup, so this process must start afresh.")
-        self._database = database
 
 
 @asynccontextmanager

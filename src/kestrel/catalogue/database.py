@@ -152,6 +152,7 @@ class Database:
     async def _load_grid(self, connection: asyncpg.Connection, stale: Grid) -> None:
         async with self._loading_grid:
             if self.grid is stale or not await self._is_current(connection, "", self.grid):
+                await self.pool.recognise(connection)
                 self.grid = await load_grid(connection)
 
 

@@ -7,12 +7,14 @@ that keeps a wrong choice from giving a wrong answer.
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import asyncpg
+from asyncpg.connect_utils import SessionAttribute
 
+CONNECT_TIMEOUT = 5.0
 _EVERY = 0.3
 _PATIENCE = 2.0
 _TIMELINE = "SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
@@ -26,6 +28,16 @@ class Server(NamedTuple):
 def servers_in(url: str) -> list[Server]:
     addresses = (urlsplit(f"//{address}") for address in urlsplit(url).netloc.rpartition("@")[2].split(","))
     return [Server(address.hostname, address.port or 5432) for address in addresses if address.hostname]
+
+
+async def connect_to_primary(url: str) -> asyncpg.Connection:
+    """For a single piece of work. A frozen server among several does not hold it up."""
+    if len(servers_in(url)) < 2:
+        return await asyncpg.connect(url, timeout=CONNECT_TIMEOUT, target_session_attrs=SessionAttribute.primary)
+    with closing(Lookout(url, lambda: None)) as lookout:
+        async with asyncio.timeout(CONNECT_TIMEOUT):
+            host, port = await lookout.primary()
+            return await asyncpg.connect(url, host=host, port=port, target_session_attrs=SessionAttribute.primary)
 
 
 class Lookout:

@@ -1,10 +1,13 @@
 """Changes to the cluster's settings."""
 
 from collections.abc import Mapping
+from datetime import timedelta
 
 from kestrel.catalogue.transaction import Tx
+from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.settings import check_setting
+from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER, check_setting
+from kestrel.model.units import format_duration
 
 
 async def change(tx: Tx, values: Mapping[str, str]) -> None:
@@ -12,8 +15,18 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
         check_setting(key, text)
         if tx.grid.settings[key] != text:
             tx.events.append(Event("setting.changed", detail=f"{key} = {text}"))
+    if DELETION_PAUSED.key in values and not DELETION_PAUSED.parse(values[DELETION_PAUSED.key]):
+        await _check_old_tokens_expired(tx)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
         values.items(),
     )
+
+
+async def _check_old_tokens_expired(tx: Tx) -> None:
+    safe = tx.grid[RESUME_AFTER]
+    if safe and (left := safe - await tx.value("SELECT clock_timestamp()")) > timedelta():
+        raise UnsupportedOperation(
+            f"Deletions decided before the restore may still land. Try again in {format_duration(left)}."
+        )

@@ -1,7 +1,7 @@
 """Brings a catalogue from an empty server to one that Kestrel's processes can use."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
 import asyncpg
@@ -9,11 +9,12 @@ import asyncpg
 from kestrel.catalogue import settings
 from kestrel.catalogue.apply import apply
 from kestrel.catalogue.bootstrap import bootstrap
+from kestrel.catalogue.connections import CONNECTION_ERRORS
 from kestrel.catalogue.database import Database
 from kestrel.catalogue.migrate import migrate
 from kestrel.catalogue.transaction import Gate, Tx
 from kestrel.launcher.plan import Contents, Founding
-from kestrel.launcher.postgres import OWNER, connect_when_accepting
+from kestrel.launcher.postgres import OWNER, connect_when_accepting, connected
 from kestrel.storage.tokens import new_signing_key
 
 _FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
@@ -48,21 +49,15 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
         await settings.change(tx, contents.settings)
 
     await migrate(url)
-    database = Database(url, "launcher", size=1)
-    try:
+    with closing(Database(url, "launcher", size=1)) as database:
         await database.run(work, long=True)
-    finally:
-        database.close()
 
 
 async def wait_until_founded(url: str) -> None:
     """For the machines that leave founding to the catalogue's."""
     while True:
-        with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, OSError):
-            connection = await connect_when_accepting(url)
-            try:
+        with suppress(asyncpg.PostgresError, asyncpg.InterfaceError, *CONNECTION_ERRORS):
+            async with connected(url) as connection:
                 if await connection.fetchval(_FOUNDED, timeout=5):
                     return
-            finally:
-                connection.terminate()
-        await asyncio.sleep(1)
+        await asyncio.sleep(0.5)

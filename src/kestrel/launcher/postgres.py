@@ -3,12 +3,15 @@
 import asyncio
 import shutil
 import subprocess
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import asyncpg
-from asyncpg.connect_utils import SessionAttribute
 
+from kestrel.catalogue.connections import CONNECTION_ERRORS
+from kestrel.catalogue.primary import connect_to_primary
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.files import write_private
@@ -101,11 +104,16 @@ async def connect_when_accepting(url: str) -> asyncpg.Connection:
     """Waits without limit while no server in `url` is up as a primary."""
     while True:
         try:
-            return await asyncpg.connect(url, timeout=2, target_session_attrs=SessionAttribute.primary)
-        except (
-            OSError,
-            asyncpg.OperatorInterventionError,
-            asyncpg.PostgresConnectionError,
-            asyncpg.TargetServerAttributeNotMatched,
-        ):
+            return await connect_to_primary(url)
+        except CONNECTION_ERRORS:
             await asyncio.sleep(0.05)
+
+
+@asynccontextmanager
+async def connected(url: str) -> AsyncIterator[asyncpg.Connection]:
+    """A connection to the primary, for work that is not the catalogue's own."""
+    connection = await connect_to_primary(url)
+    try:
+        yield connection
+    finally:
+        connection.terminate()

@@ -8,10 +8,11 @@ from contextlib import suppress
 import asyncpg
 import psutil
 
+from kestrel.catalogue.connections import CONNECTION_ERRORS
 from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.postgres import connect_when_accepting
+from kestrel.launcher.postgres import connected
 from kestrel.launcher.roles import ROLES
 from kestrel.launcher.roster import Roster
 
@@ -34,13 +35,10 @@ async def wait_until_serving(plan: Plan, directory: Directory, names: Collection
 
 async def _working(plan: Plan, directory: Directory) -> set[int]:
     """The processes of this machine that have reported to the catalogue."""
-    with suppress(OSError, asyncpg.PostgresConnectionError, asyncpg.OperatorInterventionError, asyncpg.InterfaceError):
-        connection = await connect_when_accepting(plan.database_url(directory))
-        try:
+    with suppress(asyncpg.InterfaceError, *CONNECTION_ERRORS):
+        async with connected(plan.database_url(directory)) as connection:
             rows = await connection.fetch("SELECT pid FROM workers WHERE host = $1", socket.gethostname(), timeout=5)
             return {row["pid"] for row in rows}
-        finally:
-            connection.terminate()
     return set()
 
 

@@ -1,5 +1,6 @@
 """The supervisor's record of its processes, which other commands read."""
 
+import math
 import os
 import signal
 import time
@@ -41,11 +42,21 @@ def _born(process: psutil.Process) -> float:
 class Entry(msgspec.Struct):
     role: str
     name: str
+    stop_signal: int
+    patience: float
     running: Running | None = None
     restarts: int = 0
 
     def find(self) -> psutil.Process | None:
         return self.running.find() if self.running else None
+
+    def stop(self) -> None:
+        """Asks it to stop, and kills it if it does not. Returns when it is gone."""
+        if process := self.find():
+            ask_to_stop(process, signal.Signals(self.stop_signal))
+            if not wait_until_gone([process], self.patience):
+                kill(process)
+                wait_until_gone([process])
 
 
 class Roster(msgspec.Struct):
@@ -95,12 +106,16 @@ def kill(process: psutil.Process) -> None:
             member.kill()
 
 
-def wait_until_gone(processes: list[psutil.Process]) -> None:
+def wait_until_gone(processes: list[psutil.Process], seconds: float = math.inf) -> bool:
     """A zombie counts as gone: its parent may never come for it."""
+    deadline = time.monotonic() + seconds
     for process in processes:
         with suppress(psutil.Error):
             while process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                if time.monotonic() > deadline:
+                    return False
                 time.sleep(0.02)
+    return True
 
 
 def family(process: psutil.Process) -> list[psutil.Process]:

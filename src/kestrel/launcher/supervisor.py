@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.roster import Entry, Roster, Running
@@ -81,7 +80,9 @@ class Supervisor:
             await asyncio.sleep(0.01)
 
     async def _keep_running(self, program: Program) -> None:
-        entry = self._roster.entries[program.name] = Entry(program.role, program.name)
+        entry = self._roster.entries[program.name] = Entry(
+            program.role, program.name, program.stop_signal, program.patience
+        )
         failures = 0
         while True:
             while (self._directory.holds / program.name).exists():
@@ -115,13 +116,9 @@ class Supervisor:
         try:
             return await child.wait()
         finally:
-            if process := entry.find():
-                roster.ask_to_stop(process, program.stop_signal)
-                try:
-                    await asyncio.wait_for(child.wait(), program.patience)
-                except TimeoutError:
-                    roster.kill(process)
-                    await child.wait()
+            if child.returncode is None:
+                await asyncio.to_thread(entry.stop)
+                await child.wait()
             entry.running = None
             self._changed.set()
 

@@ -2,8 +2,9 @@
 
 import difflib
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Any, Generic, TypeVar
 
 from kestrel.model.errors import InvalidObject
@@ -44,6 +45,15 @@ def parse_period(text: str) -> timedelta | None:
     return None if text.lower() == "never" else parse_duration(text)
 
 
+def parse_moment(text: str) -> datetime | None:
+    if text.lower() == "never":
+        return None
+    with suppress(ValueError):
+        if (moment := datetime.fromisoformat(text)).tzinfo:
+            return moment
+    raise InvalidObject(f"{text!r} is not a time with a zone, such as 2027-01-05T12:00:00Z.")
+
+
 def suggestion(word: str, known: Iterable[str]) -> str:
     """A sentence to follow an error about an unknown word, or nothing."""
     spellings = {name.lower(): name for name in known}
@@ -75,6 +85,12 @@ UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a clien
 UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")
 
 DELETION_PAUSED = _define("deletion.paused", "false", parse_flag, "Stops all expiry, erasure and deletion.")
+RESTORED_AT = _define(
+    "deletion.restored_at", "never", parse_moment, "The last restore or import. Older dark files wait for an operator."
+)
+RESUME_AFTER = _define(
+    "deletion.resume_after", "never", parse_moment, "When the delete tokens from before that restore have expired."
+)
 DELETE_TOKEN_LIFE = _define(
     "deletion.token_life", "60s", parse_duration, "How long a decided deletion may take to land."
 )

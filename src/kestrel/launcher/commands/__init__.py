@@ -1,14 +1,24 @@
 """The launcher's commands. They import the server's code only when run, so that the client alone can list them."""
 
+import asyncio
+import os
+from collections.abc import Coroutine
 from importlib.util import find_spec
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import click
 
 from kestrel.cli.root import Command
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.node import NodeConfig
+
+T = TypeVar("T")
+
+FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 
 
 class ServerCommand(Command):
@@ -24,9 +34,29 @@ class ServerCommand(Command):
 directory_option = click.option(
     "--dir",
     "directory",
-    type=click.Path(file_okay=False, path_type=Path, resolve_path=True),
+    type=FOLDER,
     envvar="KESTREL_DIR",
     default=".kestrel",
     callback=lambda _context, _option, path: Directory(path),
     help="The cluster's folder. Default: KESTREL_DIR, or else ./.kestrel.",
 )
+
+
+def node_config(directory: Directory) -> NodeConfig:
+    if "KESTREL_DATABASE_URL" in os.environ or not directory.plan.exists():
+        return NodeConfig.from_environment(os.environ)
+    from kestrel.launcher.plan import Plan
+
+    return NodeConfig.from_environment(Plan.load(directory).environment(directory) | dict(os.environ))
+
+
+def in_catalogue(work: Coroutine[None, None, T]) -> T:
+    """Runs work that talks to PostgreSQL itself, and not through the API."""
+    import asyncpg
+
+    try:
+        return asyncio.run(work)
+    except (ConnectionError, TimeoutError, asyncpg.TargetServerAttributeNotMatched) as error:
+        raise ServiceUnavailable(f"The catalogue is not answering. Is the cluster up? {error}") from None
+    except (asyncpg.PostgresError, asyncpg.InterfaceError) as error:
+        raise LaunchError(f"The catalogue refused: {error}") from None

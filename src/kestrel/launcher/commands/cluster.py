@@ -2,7 +2,6 @@
 
 import asyncio
 import importlib
-import os
 import shlex
 from pathlib import Path
 
@@ -11,19 +10,16 @@ import msgspec
 
 from kestrel.cli import output
 from kestrel.cli.arguments import PAIR
-from kestrel.launcher.commands import ServerCommand, directory_option
+from kestrel.launcher.commands import FILE, ServerCommand, directory_option, node_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.roles import ROLES
-from kestrel.model.node import NodeConfig
 from kestrel.model.settings import suggestion
-
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.command(cls=ServerCommand)
 @directory_option
-@click.option("--grid", type=_FILE, help="A TOML file of stores, accounts and quotas. A new cluster gets a demo grid.")
+@click.option("--grid", type=FILE, help="A TOML file of stores, accounts and quotas. A new cluster gets a demo grid.")
 @click.option("--ha", is_flag=True, help="Run three catalogue nodes, which survive the loss of one.")
 @click.option("--database-url", metavar="URL", help="Use this PostgreSQL database, and start none.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="Change a setting. It stays changed.")
@@ -116,7 +112,7 @@ def fault(directory: Directory, store: str, mode: str) -> None:
 @click.command(cls=ServerCommand)
 @directory_option
 @click.argument("role", type=click.Choice([*ROLES, "store", "watchdog"]))
-@click.option("--spec", type=_FILE, help="For a stand-in store: the JSON file that describes it.")
+@click.option("--spec", type=FILE, help="For a stand-in store: the JSON file that describes it.")
 @click.option("--node", help="For a watchdog: its catalogue node.")
 def run(directory: Directory, role: str, spec: Path | None, node: str | None) -> None:
     """Run one part in the foreground, for systemd or a container.
@@ -131,15 +127,7 @@ def run(directory: Directory, role: str, spec: Path | None, node: str | None) ->
     else:
         from kestrel.runner import process
 
-        process.run(role, importlib.import_module(ROLES[role]).main, _node_config(directory))
-
-
-def _node_config(directory: Directory) -> NodeConfig:
-    if "KESTREL_DATABASE_URL" in os.environ or not directory.plan.exists():
-        return NodeConfig.from_environment(os.environ)
-    from kestrel.launcher.plan import Plan
-
-    return NodeConfig.from_environment(Plan.load(directory).environment(directory) | dict(os.environ))
+        process.run(role, importlib.import_module(ROLES[role]).main, node_config(directory))
 
 
 def _run_store(spec: Path | None) -> None:

@@ -1,13 +1,14 @@
 """Whether the catalogue could lose a node now and carry on."""
 
 import asyncio
+from collections.abc import Collection
 from contextlib import suppress
 
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Node, ask_patroni
 
 
-async def wait_until_redundant(node: Node, among: list[str]) -> None:
+async def wait_until_redundant(node: Node, among: Collection[str]) -> None:
     """Waits for a primary and a synchronous standby, and for each of the named nodes to be in step, etcd included."""
     addresses = [address for address in node.group if address.name in among]
     async with node.session() as session:

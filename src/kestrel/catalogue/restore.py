@@ -1,0 +1,20 @@
+"""What must hold once the catalogue may be behind the stores, as after a restore or an import."""
+
+from datetime import timedelta
+
+from kestrel.catalogue import settings
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESTORED_AT, RESUME_AFTER
+
+
+async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> None:
+    """Stops all expiry, erasure and deletion, at least until no DELETE that this catalogue does not know can land.
+
+    Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
+    """
+    now = await tx.value("SELECT clock_timestamp()")
+    safe = now + max(old_token_life, tx.grid[DELETE_TOKEN_LIFE])
+    safe = max(safe, tx.grid[RESUME_AFTER] or safe)
+    await settings.change(
+        tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat(), RESUME_AFTER.key: safe.isoformat()}
+    )

@@ -1,0 +1,128 @@
+"""Backups of the catalogue, and restoring one under a cluster that may be running."""
+
+import asyncio
+import os
+import shutil
+from contextlib import closing, suppress
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from urllib.parse import quote, unquote, urlsplit
+
+import asyncpg
+
+from kestrel.catalogue import access, passwords, settings, stores
+from kestrel.catalogue.database import Database
+from kestrel.catalogue.migrate import migrate
+from kestrel.catalogue.restore import pause_deletion
+from kestrel.catalogue.transaction import Tx
+from kestrel.launcher import binaries
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.postgres import ADMIN, connected
+from kestrel.model.accounts import ROOT
+from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
+
+_JOBS = "--jobs=4"
+
+
+async def back_up(url: str, folder: Path) -> None:
+    """One consistent view, taken while the cluster works. The folder appears only when it is complete."""
+    if folder.exists():
+        raise LaunchError(f"{folder} exists, and a backup is never overwritten. Name a new folder.")
+    draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
+    try:
+        await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
+        draft.rename(folder)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+
+
+async def restore(plan: Plan, directory: Directory, folder: Path) -> str:
+    """Loads the backup beside the catalogue, and swaps the two in one step. Returns the old database's new name."""
+    if not (folder / "toc.dat").is_file():
+        raise LaunchError(f"{folder} is not a folder that `kestrel backup` made.")
+    if not plan.catalogue or not plan.founding:
+        raise LaunchError("Restore on a machine that has a catalogue node.")
+    url = plan.catalogue.url(directory)
+    live, stamp = unquote(urlsplit(url).path[1:]), f"{datetime.now(UTC):%Y%m%d_%H%M%S}"
+    staged, replaced = f"{live}_restoring_{stamp}", f"{live}_until_{stamp}"
+    admin_url = plan.catalogue.admin_url(directory) or _with_database(url, ADMIN)
+    async with connected(admin_url) as admin:
+        owner = await admin.fetchval("SELECT datdba::regrole::text FROM pg_database WHERE datname = $1", live)
+        await admin.execute(f"CREATE DATABASE {_quoted(staged)} OWNER {owner} TEMPLATE template0")
+        try:
+            await _load(folder, _with_database(url, staged), plan)
+            token_life = await _delete_token_life(url)
+            await _pause(_with_database(url, staged), token_life)
+            await _swap(admin, admin_url, live, staged, replaced)
+        finally:
+            with suppress(asyncpg.InterfaceError):
+                await admin.execute(f"DROP DATABASE IF EXISTS {_quoted(staged)} WITH (FORCE)")
+    await _pause(url, token_life)  # Again, since the old catalogue went on deciding deletions until the swap.
+    return replaced
+
+
+async def _load(folder: Path, url: str, plan: Plan) -> None:
+    async def adapt(tx: Tx) -> None:
+        """The backup may come from another cluster."""
+        assert plan.founding
+        await access.set_password(tx, ROOT, await passwords.hashed(plan.founding.root_password))
+        await settings.change(tx, {TOKEN_ISSUER.key: plan.founding.contents.settings[TOKEN_ISSUER.key]})
+        known = plan.standins.keys() & (await stores.hold(tx)).keys()
+        await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
+
+    await _run("pg_restore", url, "--exit-on-error", "--no-owner", "--no-acl", _JOBS, str(folder))
+    await migrate(url)
+    with closing(Database(url, "restore", size=1)) as database:
+        await database.run(adapt, long=True)
+        await database.run(lambda tx: tx.execute("ANALYZE"), long=True)
+
+
+async def _delete_token_life(url: str) -> timedelta:
+    """That of the catalogue that is being replaced, unless it is too damaged to say."""
+    with suppress(asyncpg.PostgresError):
+        async with connected(url) as connection:
+            text = await connection.fetchval("SELECT value FROM settings WHERE key = $1", DELETE_TOKEN_LIFE.key)
+            return DELETE_TOKEN_LIFE.parse(text or DELETE_TOKEN_LIFE.default)
+    return timedelta()
+
+
+async def _pause(url: str, old_token_life: timedelta) -> None:
+    with closing(Database(url, "restore", size=1)) as database:
+        await database.run(lambda tx: pause_deletion(tx, old_token_life))
+
+
+async def _swap(admin: asyncpg.Connection, admin_url: str, live: str, staged: str, replaced: str) -> None:
+    """Renaming keeps new sessions out, and waits for the old ones to end, so those are ended meanwhile."""
+    renames = [
+        f"ALTER DATABASE {_quoted(old)} RENAME TO {_quoted(new)}" for old, new in ((live, replaced), (staged, live))
+    ]
+    async with connected(admin_url) as second:
+        old = await second.fetchval("SELECT oid FROM pg_database WHERE datname = $1", live)
+        renaming = asyncio.ensure_future(admin.execute("; ".join(renames)))
+        while not (await asyncio.wait([renaming], timeout=0.05))[0]:
+            await second.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datid = $1", old)
+        renaming.result()
+
+
+async def _run(program: str, url: str, *options: str) -> None:
+    parts = urlsplit(url)
+    environment = os.environ | {"PGTARGETSESSIONATTRS": "primary", "PGCONNECT_TIMEOUT": "5"}
+    if parts.password:  # Other users can read a command line.
+        environment["PGPASSWORD"] = unquote(parts.password)
+        url = url.replace(f":{parts.password}@", "@", 1)
+    child = await asyncio.create_subprocess_exec(
+        binaries.program(program), f"--dbname={url}", *options, env=environment, stderr=asyncio.subprocess.PIPE
+    )
+    _, errors = await child.communicate()
+    if child.returncode:
+        raise LaunchError(f"{program} failed, and nothing was changed:\n{errors.decode(errors='replace').strip()}")
+
+
+def _with_database(url: str, name: str) -> str:
+    return urlsplit(url)._replace(path=f"/{quote(name)}").geturl()
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'

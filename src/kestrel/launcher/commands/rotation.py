@@ -1,0 +1,73 @@
+"""Replacing certificates and signing keys while the cluster works."""
+
+from contextlib import closing
+from datetime import timedelta
+
+import click
+
+from kestrel.cli import output
+from kestrel.cli.arguments import DURATION
+from kestrel.launcher.commands import ServerCommand, directory_option, in_catalogue, node_config
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.model.units import format_duration
+
+_STEPS = {
+    1: "Step 1 of 3: a new authority is trusted beside the old one. Give clients the new ca.pem before step 2.",
+    2: "Step 2 of 3: the new authority signs every certificate.",
+    3: "Step 3 of 3: the old authority is no longer trusted.",
+}
+
+
+@click.group()
+def rotate() -> None:
+    """Replace certificates or signing keys."""
+
+
+@rotate.command(cls=ServerCommand)
+@directory_option
+@click.option("--authority", is_flag=True, help="Take the next of the three steps that replace the authority too.")
+def certificates(directory: Directory, authority: bool) -> None:
+    """Issue new certificates, in a local cluster's folder or in the one that `kestrel deploy` wrote."""
+    from kestrel.launcher.credentials import authorities, issue_certificates
+
+    if not directory.authority(directory.identity).exists():
+        raise LaunchError(f"{directory.root} holds no authority. Use the folder that `kestrel deploy` wrote.")
+    step = max(each.advance() for each in authorities(directory)) if authority else None
+    issue_certificates(directory, renew=True)
+    then = (
+        "Run" if directory.plan.exists() else "Copy each machine's tls folder to it, and run on one machine at a time"
+    )
+    output.show({"step": step}, f"{_STEPS[step] if step else 'New certificates are written.'}\n{then}: kestrel restart")
+
+
+@rotate.command(cls=ServerCommand)
+@directory_option
+@click.option("--after", "notice", type=DURATION, default="1d", help="Time for stores to learn the key. Default: 1d.")
+@click.option(
+    "--leaked", is_flag=True, help="Sign with it at once, and withdraw all others. Work in flight is retried."
+)
+def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
+    """Add a key for storage tokens, and retire those that no token needs any more."""
+    from kestrel.catalogue import signing_keys
+    from kestrel.catalogue.database import Database
+    from kestrel.catalogue.transaction import Tx
+    from kestrel.storage.tokens import new_signing_key
+
+    key = new_signing_key()
+
+    async def work(tx: Tx) -> list[str]:
+        if leaked:
+            return await signing_keys.replace_all(tx, key.id, key.private_pem)
+        return await signing_keys.rotate(tx, key.id, key.private_pem, notice)
+
+    async def run() -> list[str]:
+        with closing(Database(node_config(directory).database_url, "rotate", size=1)) as database:
+            return await database.run(work)
+
+    retired = in_catalogue(run())
+    when = "now" if leaked else f"in {format_duration(notice)}"
+    output.show(
+        {"key": key.id, "retired": retired},
+        f"Key {key.id} is published, and starts to sign {when}. Retired {output.plural(len(retired), 'old key')}.",
+    )

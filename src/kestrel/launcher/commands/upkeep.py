@@ -1,0 +1,111 @@
+"""Deploying, restarting, upgrading and backing up a cluster."""
+
+import asyncio
+from pathlib import Path
+
+import click
+
+from kestrel.cli import output
+from kestrel.launcher import binaries as programs
+from kestrel.launcher.commands import FILE, FOLDER, ServerCommand, directory_option, in_catalogue, node_config
+from kestrel.launcher.directory import Directory
+
+
+@click.command(cls=ServerCommand)
+@click.argument("cluster_file", type=FILE)
+@click.option("--to", "home", type=FOLDER, required=True, help="Keep this folder safe: it holds the cluster's secrets.")
+def deploy(cluster_file: Path, home: Path) -> None:
+    """Write a folder for each machine of a cluster file."""
+    from kestrel.launcher.deployment import deploy
+
+    machines = deploy(cluster_file, Directory(home))
+    output.show(
+        {machine.root.name: str(machine.root) for machine in machines},
+        f"Wrote {output.plural(len(machines), 'folder')} under {home / 'machines'}.\n"
+        "Copy each to its machine, and run there: kestrel up --dir FOLDER\n"
+        f"To use the cluster from here: export KESTREL_DIR={home}",
+    )
+
+
+@click.command(cls=ServerCommand)
+@click.argument("folder", type=FOLDER)
+def binaries(folder: Path) -> None:
+    """Install PostgreSQL and etcd into a folder, for hosts with no network."""
+    installed = programs.install(programs.POSTGRESQL, programs.ETCD, prefix=folder)
+    output.show(
+        {"bin": str(installed)}, f"Copy {folder} to the same path on each host, and set KESTREL_BINARIES={installed}"
+    )
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("which", nargs=-1)
+def restart(directory: Directory, which: tuple[str, ...]) -> None:
+    """Restart this machine's processes one at a time: all, or those of the given roles or names."""
+    from kestrel.launcher import restarts
+
+    entries = asyncio.run(restarts.choose(directory, which))
+    asyncio.run(restarts.roll(directory, entries, lambda name: output.warn(f"Restarting {name} ...")))
+    output.show([entry.name for entry in entries], "Done.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("which", nargs=-1, required=True)
+def stop(directory: Directory, which: tuple[str, ...]) -> None:
+    """Stop the processes of the given roles or names, until `kestrel start`."""
+    from kestrel.launcher import restarts
+
+    restarts.hold(directory, entries := asyncio.run(restarts.choose(directory, which)))
+    output.show(names := [entry.name for entry in entries], f"Stopped {', '.join(names)}.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("which", nargs=-1, required=True)
+def start(directory: Directory, which: tuple[str, ...]) -> None:
+    """Start processes again after `kestrel stop`."""
+    from kestrel.launcher import restarts
+
+    restarts.release(directory, entries := asyncio.run(restarts.choose(directory, which)))
+    output.show(names := [entry.name for entry in entries], f"Starting {', '.join(names)}.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+def migrate(directory: Directory) -> None:
+    """Bring the catalogue's schema up to this version of Kestrel. `kestrel up` does so too."""
+    from kestrel.catalogue.migrate import migrate
+
+    applied = in_catalogue(migrate(node_config(directory).database_url))
+    output.show(applied, f"Applied {', '.join(applied)}." if applied else "The schema is up to date.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("folder", type=FOLDER)
+def backup(directory: Directory, folder: Path) -> None:
+    """Save the running catalogue in a new folder. It holds signing keys and password hashes."""
+    from kestrel.launcher.backup import back_up
+
+    in_catalogue(back_up(node_config(directory).database_url, folder))
+    size = sum(file.stat().st_size for file in folder.iterdir())
+    output.show({"folder": str(folder), "bytes": size}, f"Saved {output.size(size)} in {folder}.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("folder", type=FOLDER)
+@click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
+def restore(directory: Directory, folder: Path) -> None:
+    """Replace the running cluster's catalogue with a backup, and pause all deletion."""
+    from kestrel.launcher.backup import restore
+    from kestrel.launcher.plan import Plan
+
+    replaced = in_catalogue(restore(Plan.load(directory), directory, folder))
+    output.show(
+        {"replaced": replaced},
+        f"Restored. The catalogue that it replaced is kept as the database {replaced}.\n"
+        "Expiry, erasure and deletion are paused, because the stores are now ahead of the catalogue.\n"
+        "The page docs/backup.md says how to find the newer files again, and how to resume.",
+    )

@@ -1,0 +1,62 @@
+"""Stopping, starting and restarting single programs of a running machine."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from kestrel.launcher.catalogues import Replicated
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.founding import wait_until_founded
+from kestrel.launcher.ha.health import wait_until_redundant
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.listing import list_processes
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.readiness import wait_until_serving
+from kestrel.launcher.roster import Entry, Roster
+from kestrel.model.settings import suggestion
+
+
+async def choose(directory: Directory, words: Sequence[str]) -> list[Entry]:
+    """The programs that these roles or names mean, or all. The catalogue's primary comes after its standbys."""
+    rows = await list_processes(directory)
+    running = Roster.load(directory)
+    if not running.find_supervisor():
+        raise LaunchError(f"The cluster in {directory.root} is not running. Start it with: kestrel up")
+    known = {row[key] for row in rows for key in ("role", "name")}
+    if unknown := [word for word in words if word not in known]:
+        raise LaunchError(f"There is no role or process {unknown[0]!r} here.{suggestion(unknown[0], known)}")
+    primary = {row["program"] for row in rows if row.get("primary")}
+    names = dict.fromkeys(row["program"] for row in rows if not words or {row["role"], row["name"]} & set(words))
+    return [running.entries[name] for name in sorted(names, key=lambda name: name in primary)]
+
+
+def hold(directory: Directory, entries: Sequence[Entry]) -> None:
+    """Stops them, and keeps them stopped until they are released or the next `kestrel up`."""
+    directory.holds.mkdir(exist_ok=True)
+    for entry in entries:
+        (directory.holds / entry.name).touch()
+        entry.stop()
+
+
+def release(directory: Directory, entries: Sequence[Entry]) -> None:
+    for entry in entries:
+        (directory.holds / entry.name).unlink(missing_ok=True)
+
+
+async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[[str], None]) -> None:
+    """Restarts one program at a time, and a catalogue node's only while the other two can stand in for it."""
+    plan = Plan.load(directory)
+    for name in (entry.name for entry in entries if not (directory.holds / entry.name).exists()):
+        entry = Roster.load(directory).entries[name]
+        report(name)
+        await _wait_for_catalogue(plan, directory, entry)
+        await asyncio.to_thread(entry.stop)
+        await wait_until_serving(plan, directory, [name])
+        await _wait_for_catalogue(plan, directory, entry)
+
+
+async def _wait_for_catalogue(plan: Plan, directory: Directory, entry: Entry) -> None:
+    if isinstance(plan.catalogue, Replicated) and entry.role in ("etcd", "patroni"):
+        await wait_until_redundant(plan.catalogue.node(directory, plan.catalogue.hosted[0]), NODE_NAMES)
+    elif entry.role == "catalogue":
+        await wait_until_founded(plan.database_url(directory))

@@ -1,0 +1,139 @@
+"""No acknowledged write is lost and no read is stale, whatever happens to one catalogue node."""
+
+import socket
+import ssl
+import time
+
+import psycopg
+import pytest
+
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.plan import Plan
+from tests.support.nodes import Nodes
+from tests.support.probe import Probe
+
+pytestmark = pytest.mark.slow
+CLUSTER = {"ha": True, "grid": "[stores.ONE]"}
+MARKED = 3  # Seconds in which Patroni is sure to have recorded how far each disk has come.
+
+
+@pytest.fixture
+def nodes(cluster):
+    return Nodes(cluster)
+
+
+@pytest.fixture
+def probe(cluster, nodes):
+    nodes.settle()
+    services = {row["pid"] for row in cluster.processes() if row["role"] in ("api", "mover")}
+    with Probe(cluster.database_url) as probe:
+        yield probe
+        probe.wait_for_writes()
+        nodes.settle()
+    assert not probe.lost() and not probe.stale_reads
+    fresh = "SELECT pid FROM workers WHERE seen_at > now() - interval '2s'"
+    cluster.wait_until(
+        lambda: services <= {row["pid"] for row in cluster.sql(fresh)}, what="the same processes carry on"
+    )
+
+
+def test_the_standby_takes_over_from_a_killed_server(cluster, nodes, probe):
+    primary, _, _ = nodes.settle()
+    cluster.kill(primary)
+    probe.wait_for_writes()
+    assert [row["primary"] for row in cluster.json("ps") if row["role"] == "catalogue"].count(True) == 1
+
+
+@pytest.mark.parametrize("fault", ["down", "frozen"])
+def test_the_standby_takes_over_from_a_lost_machine(cluster, nodes, probe, fault):
+    primary, standby, _ = nodes.settle()
+    with getattr(nodes, fault)(primary):
+        cluster.wait_until(lambda: cluster.primary() == standby)
+        probe.wait_for_writes()
+    assert f"{primary} has been silent" in cluster.log(f"{standby}-watchdog")
+
+
+def test_a_primary_that_outlives_its_patroni_gives_no_answer(cluster, nodes, probe):
+    primary, standby, _ = nodes.settle()
+    [address] = [each for each in Plan.load(cluster.directory).catalogue.group if each.name == primary]
+    with cluster.paused(f"{primary}-patroni"):
+        cluster.wait_until(lambda: cluster.primary() == standby)
+        probe.wait_for_writes()
+        with psycopg.connect(cluster.database_url, host=address.host, port=address.postgres) as deposed:
+            assert deposed.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
+
+
+def test_a_killed_patroni_is_back_before_its_lease_ends(cluster, nodes, probe):
+    primary, _, _ = nodes.settle()
+    server = cluster.processes(primary)[0]["pid"]
+    cluster.kill(f"{primary}-patroni")
+    assert nodes.settle()[0] == primary and cluster.processes(primary)[0]["pid"] == server
+
+
+@pytest.mark.parametrize("which", [0, 1], ids=["primary", "synchronous standby"])
+def test_a_node_with_an_empty_disk_is_filled_again(cluster, nodes, probe, which):
+    name = nodes.settle()[which]
+    with nodes.down(name):
+        nodes.wipe_disk(name)
+    nodes.settle()
+    assert f"The etcd member of {name} has no usable disk" in cluster.log("supervisor")
+
+
+def test_an_old_primary_that_returns_first_does_not_lead(cluster, nodes, probe):
+    primary, *standbys = nodes.settle()
+    nodes.copy_disk(primary)
+    probe.wait_for_writes()
+    time.sleep(MARKED)
+    primary, *standbys = nodes.settle()
+    with cluster.held(*standbys):  # Their etcd members stay, so the old primary finds its own lease.
+        with nodes.down(primary):
+            nodes.put_back_old_disk(primary)
+        cluster.wait_until((cluster.dir / primary / "postgres.old").exists)
+    assert nodes.settle()[0] != primary
+
+
+def test_an_old_standby_does_not_take_over_from_a_dead_primary(cluster, nodes, probe):
+    primary, standby, spare = nodes.settle()
+    nodes.copy_disk(standby)
+    probe.wait_for_writes()
+    time.sleep(MARKED)
+    assert nodes.settle() == (primary, standby, spare)
+    with cluster.held(primary):
+        with cluster.held(standby), cluster.held(f"{standby}-etcd"):
+            nodes.put_back_old_disk(standby)
+        cluster.wait_until((cluster.dir / standby / "postgres.old").exists)
+    assert nodes.settle()[0] == primary
+
+
+def test_sound_disks_are_kept_when_all_machines_fail_at_once(cluster, nodes, probe):
+    before = cluster.log("supervisor").count("lacks writes")
+    with nodes.down(*NODE_NAMES):
+        pass
+    nodes.settle()
+    assert cluster.log("supervisor").count("lacks writes") == before
+
+
+def test_a_stranger_can_talk_to_no_part_of_a_node(cluster):
+    address = Plan.load(cluster.directory).catalogue.group[0]
+    where = {"host": address.host, "port": address.postgres}
+    with pytest.raises(psycopg.OperationalError, match="no encryption"):
+        psycopg.connect(cluster.database_url, sslmode="disable", **where)
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(cluster.database_url, password="wrong", **where)
+
+    def answer(port, identity):
+        tls = ssl.create_default_context(cafile=cluster.directory.consensus_identity.ca_file)
+        if identity:
+            tls.load_cert_chain(identity.cert_file, identity.key_file)
+        try:
+            with tls.wrap_socket(
+                socket.create_connection((address.host, port), 10), server_hostname=address.host
+            ) as peer:
+                peer.sendall(b"GET /health HTTP/1.0\r\n\r\n")
+                return peer.recv(5)
+        except (ssl.SSLError, ConnectionError):
+            return b""
+
+    for port in (address.patroni, address.etcd, address.etcd_peer):
+        assert answer(port, cluster.directory.consensus_identity) == b"HTTP/"
+        assert answer(port, None) == answer(port, cluster.directory.identity) == b""

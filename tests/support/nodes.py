@@ -1,0 +1,49 @@
+"""Faults of the machines of a replicated catalogue, on one machine."""
+
+import asyncio
+import shutil
+
+from kestrel.launcher.ha.consensus import Consensus
+from kestrel.launcher.ha.health import wait_until_redundant
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.plan import Plan
+
+
+class Nodes:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._node = Plan.load(cluster.directory).catalogue.node(cluster.directory, NODE_NAMES[0])
+
+    def settle(self, timeout=120):
+        """Waits until all three are in step, and returns the primary, the synchronous standby and the other."""
+
+        async def settled():
+            await asyncio.wait_for(wait_until_redundant(self._node, NODE_NAMES), timeout)
+            async with self._node.session() as session:
+                return await Consensus(session, self._node.group).view()
+
+        view = asyncio.run(settled())
+        [spare] = set(NODE_NAMES) - {view.leader, view.synchronous}
+        return view.leader, view.synchronous, spare
+
+    def down(self, *names):
+        return self._cluster.held(*(part for name in names for part in self._cluster.node(name)))
+
+    def frozen(self, name):
+        return self._cluster.paused(*self._cluster.node(name))
+
+    def copy_disk(self, name):
+        """As a snapshot of the machine would."""
+        shutil.rmtree(self._copy(name), ignore_errors=True)
+        with self.frozen(name):
+            shutil.copytree(self._cluster.dir / name, self._copy(name), ignore=shutil.ignore_patterns("postgres.old"))
+
+    def wipe_disk(self, name):
+        shutil.rmtree(self._cluster.dir / name)
+
+    def put_back_old_disk(self, name):
+        self.wipe_disk(name)
+        self._copy(name).rename(self._cluster.dir / name)
+
+    def _copy(self, name):
+        return self._cluster.dir / f"{name}.snapshot"
