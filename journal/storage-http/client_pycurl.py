@@ -20,7 +20,7 @@ class Reply:
 
     def __exit__(self, *_):
         if self.done.done():
-            self.http.spare.append(self.curl)
+            asyncio.get_running_loop().call_soon(self.http.spare.append, self.curl)  # After the multi has let go.
         else:
             self.done.cancel()
 

@@ -5,9 +5,11 @@ import os
 import secrets
 import time
 import zlib
+from urllib.parse import urlsplit
 
 import pytest
 import requests
+from rucio.rse.protocols.webdav import NoRename
 
 from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts
@@ -160,6 +162,32 @@ async def test_the_self_test_passes_and_leaves_no_file(driver, site, other):
     assert len(checks) == 10
     assert [check for check in checks if check.problem] == []
     assert [*site.root.glob(".kestrel-test/*"), *other.root.glob(".kestrel-test/*")] == []
+
+
+@pytest.mark.filterwarnings("ignore:Unverified HTTPS")
+def test_the_stock_clients_webdav_code_works_with_signed_urls(issuer, site, path, tmp_path):
+    url = urlsplit(site.store.url)
+    protocol = {"scheme": "https", "hostname": url.hostname, "port": url.port, "prefix": url.path, "auth_token": None}
+    webdav = NoRename(protocol, {"deterministic": False, "sign_url": "kestrel"})
+    create, read = (issuer.signer.signed_url(site.store, right, path, soon()) for right in ("create", "read"))
+    (tmp_path / "up").write_bytes(DATA)
+    webdav.connect()
+    assert not webdav.exists(read)
+    webdav.put("up", create, str(tmp_path))
+    assert int(webdav.stat(create)["filesize"]) == len(DATA)
+    assert webdav.exists(read)
+    webdav.get(read, str(tmp_path / "down"))
+    webdav.close()
+    assert (tmp_path / "down").read_bytes() == (site.root / path).read_bytes() == DATA
+
+
+@pytest.mark.slow
+async def test_two_real_servers_copy_to_each_other(driver, issuer, tmp_path):
+    with (
+        running_xrootd(tmp_path / "one", issuer.url, issuer.identity, "ONE") as one,
+        running_xrootd(tmp_path / "two", issuer.url, issuer.identity, "TWO") as two,
+    ):
+        assert dict(await check_store(driver, one.store, two.store))["copy"] is None
 
 
 def test_a_signed_url_opens_one_path_for_one_purpose(issuer, site, other, path):

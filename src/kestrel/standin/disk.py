@@ -35,6 +35,7 @@ class Disk:
         self.spec = spec
         self.log = Log(spec.state)
         self._syncs = Syncs()
+        self._durable_folders: set[str] = set()
         self._used = 0
         self._counted_at = -1e9
 
@@ -90,6 +91,7 @@ class Disk:
         changed = self.locate(path)
         if found.folder:
             os.rmdir(changed)
+            self._durable_folders.discard(changed)
         else:
             # Logged first, so that not even a kill can hide a deletion.
             self.log.record("delete", path, "ok", found.size, self.cached_adler32(path, found))
@@ -103,13 +105,13 @@ class Disk:
         return True
 
     async def durable(self, file: str, top: str) -> None:
-        """Syncs the file, the folders from it up to `top`, and the log."""
+        """Syncs the file, its folder and the log, and the folders up to `top` when they are first used."""
         if self.spec.sync:
-            paths = [self.log.file, file]
-            while len(file) > len(top):
-                file = os.path.dirname(file)
-                paths.append(file)
-            await self._syncs.durable(paths)
+            folders = [os.path.dirname(file)]
+            while len(folders[-1]) > len(top) and folders[-1] not in self._durable_folders:
+                folders.append(os.path.dirname(folders[-1]))
+            await self._syncs.durable([self.log.file, file, *folders])
+            self._durable_folders.update(folders)
 
     def claim(self, size: int) -> None:
         """Counts bytes that are about to be written. The folder is recounted before a refusal, as others change it."""
