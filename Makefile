@@ -8,7 +8,7 @@ PIP := $(BIN)/python -m pip install --quiet --disable-pip-version-check
 JOBS ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores < 32 ? cores / 4 : 8)))
 PYTEST = $(BIN)/pytest -q -n $(JOBS) --dist loadfile
 
-.PHONY: help install demo test faults lint check bench requirements
+.PHONY: help install demo test faults lint check bench docs requirements
 
 help:  ## List these targets
 	@awk -F':.*## ' '/^[a-z]+:.*## / {printf "make %-14s%s\n", $$1, $$2}' Makefile
@@ -34,6 +34,9 @@ check: lint test  ## Both lint and test
 
 bench: .venv/dev.done  ## Run the daily mix; try ARGS=--help
 	$(BIN)/python -m benchmarks.mix $(ARGS)
+
+docs: .venv/server.done  ## Write docs/cli.md and docs/settings.md again from the code
+	$(BIN)/python docs/references.py
 
 requirements: $(BIN)/python  ## Pin the dependencies again, after a change in pyproject.toml; ARGS=--upgrade for the newest
 	$(PIP) uv

@@ -157,7 +157,7 @@ def farewell(command: str) -> None:
         f"{command} up --detach",
         f"{command} upload PATH... --to GENEVA_DISK --dataset demo:mine",
         f"{command} rule add demo:mine --copies 2 --where 'continent=asia' --wait",
-        f"{command} dashboard",
+        f"{command} dashboard --link",
         f"{command} down",
     ):
         click.secho(f"  {line}", fg="cyan")

@@ -1,7 +1,6 @@
 """The names that local files get in Kestrel, and the paths that Kestrel's files get in a local folder."""
 
 import os
-import stat
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path, PurePosixPath
@@ -22,7 +21,7 @@ def name_files(paths: Iterable[Path], scope: str, prefix: str = "", *, hidden: b
     for given in paths:
         for path in _files_in(given, hidden):
             name = prefix + (path.name if path is given else path.relative_to(given).as_posix())
-            if not stat.S_ISREG(path.stat().st_mode):
+            if not path.is_file():
                 problems.append(f"{path} is not an ordinary file.")
                 continue
             try:

@@ -139,6 +139,7 @@ class Transport:
             token = self.token(refused=token)
             headers = {"X-Rucio-Auth-Token": token}
             if isinstance(body, Path):
+                headers["Content-Length"] = str(body.stat().st_size)
                 with body.open("rb") as file:
                     response = self._persist(method, path, file, headers, timeout, streaming)
             else:

@@ -29,13 +29,9 @@ async function send(path, options) {
   throw new Refusal(response.status, body.ExceptionMessage ?? `The server answered ${response.status}.`);
 }
 
-// Headers carry bytes, one to a character.
-const asBytes = (text) => String.fromCharCode(...new TextEncoder().encode(text));
-
 export async function signIn(username, password, account) {
-  const headers = { "X-Rucio-Username": asBytes(username), "X-Rucio-Password": asBytes(password) };
-  if (account) headers["X-Rucio-Account"] = asBytes(account);
-  useToken((await send("/auth/userpass", { headers })).headers.get("X-Rucio-Auth-Token"));
+  const body = JSON.stringify({ username, password, account: account || null });
+  useToken((await (await send("/v1/login", { method: "POST", body })).json()).token);
 }
 
 async function call(method, path, body) {
@@ -48,3 +44,13 @@ async function call(method, path, body) {
 export const route = (...parts) => parts.map((part) => `/${encodeURIComponent(part)}`).join("");
 export const get = (path, query = {}) => call("GET", path + queryString(query));
 export const post = (path, body) => call("POST", path, body);
+
+const remembered = new Map();
+
+// For an answer that is costly and changes slowly.
+export async function getSeldom(path) {
+  if (!(Date.now() < remembered.get(path)?.until)) {
+    remembered.set(path, { answer: await get(path), until: Date.now() + 30000 });
+  }
+  return remembered.get(path).answer;
+}

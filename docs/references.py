@@ -1,0 +1,73 @@
+"""Writes cli.md and settings.md from the code. Run it after changing a command or a setting: `make docs`."""
+
+import inspect
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from kestrel.__main__ import cli
+from kestrel.model.settings import SETTINGS
+
+NOTICE = "<!-- Written by `make docs`. Edit the code, not this page. -->"
+
+
+def cell(text: str) -> str:
+    return " ".join(text.split()).replace("|", r"\|")
+
+
+def prose(command: click.Command) -> Iterator[str]:
+    """Click keeps the lines of a paragraph that starts with a backspace."""
+    for paragraph in inspect.cleandoc(command.help or "").split("\n\n"):
+        yield f"```{paragraph[1:]}\n```" if paragraph.startswith("\b") else paragraph
+
+
+def sections(context: click.Context) -> Iterator[str]:
+    group = context.command
+    assert isinstance(group, click.Group)
+    for name in group.list_commands(context):
+        command = group.get_command(context, name)
+        if command.hidden:
+            continue
+        inner = click.Context(command, context, name)
+        yield f"{'###' if context.parent else '##'} {inner.command_path}"
+        if isinstance(command, click.Group):
+            yield from prose(command)
+            yield from sections(inner)
+            continue
+        yield f"`{' '.join([inner.command_path, *command.collect_usage_pieces(inner)[1:]])}`"
+        yield from prose(command)
+        options = [one for one in command.params if isinstance(one, click.Option) and "--json" not in one.opts]
+        if records := [record for option in options if (record := option.get_help_record(inner))]:
+            rows = (f"| `{cell(usage)}` | {cell(meaning)} |" for usage, meaning in records)
+            yield "\n".join(["| Option | Meaning |", "|---|---|", *rows])
+
+
+def cli_page() -> str:
+    context = click.Context(cli, info_name="kestrel")
+    general = (
+        "Every command takes `--help` and `--json`. Results go to standard output; progress and errors go to standard "
+        "error. With `--json`, a refusal is also printed as `{error, message, details}`."
+    )
+    return "\n\n".join(["# Commands", NOTICE, *prose(cli), general, *sections(context)]) + "\n"
+
+
+def settings_page() -> str:
+    general = (
+        "Settings are kept in the catalogue, and every process follows a change without a restart. Change them with "
+        "`kestrel settings set KEY=VALUE`, in a grid file's `[settings]`, or with `kestrel up --set KEY=VALUE`. "
+        "Durations and sizes carry units, as in `10min`, `180d` and `50TB`."
+    )
+    rows = (
+        f"| `{key}` | {f'`{one.default}`' if one.default else 'none'} | {cell(one.meaning)} |"
+        for key, one in sorted(SETTINGS.items())
+    )
+    table = "\n".join(["| Setting | Default | Meaning |", "|---|---|---|", *rows])
+    return "\n\n".join(["# Settings", NOTICE, general, table]) + "\n"
+
+
+PAGES = {Path(__file__).with_name("cli.md"): cli_page, Path(__file__).with_name("settings.md"): settings_page}
+
+if __name__ == "__main__":
+    for path, page in PAGES.items():
+        path.write_text(page())

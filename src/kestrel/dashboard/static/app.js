@@ -1,0 +1,123 @@
+// Shows the view that the address names, and keeps it fresh.
+//
+// A view is an async function from the address's parameters to {title, command, body}. `still: true` stops the
+// refreshing, for a form.
+
+import { get, post, signedIn, signOut, useToken } from "./api.js";
+import { go, present } from "./dom.js";
+import { duration } from "./format.js";
+import { banner } from "./parts.js";
+import { dataset, datasets } from "./views/datasets.js";
+import { newRule } from "./views/new-rule.js";
+import { overview } from "./views/overview.js";
+import { quotas } from "./views/quotas.js";
+import { rule, rules } from "./views/rules.js";
+import { signInForm } from "./views/sign-in.js";
+import { store, stores } from "./views/stores.js";
+import { transfers } from "./views/transfers.js";
+
+const VIEWS = new Map(Object.entries({
+  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, "new-rule": newRule,
+}));
+const REFRESH_MS = 4000;
+
+const main = document.querySelector("main");
+const trouble = document.querySelector("#trouble");
+const search = document.querySelector("#search");
+let turn = 0; // An answer to an earlier turn is dropped.
+let timer;
+let shownAt = null;
+
+function place() {
+  const [path, parameters] = location.hash.replace(/^#\/?/, "").split("?");
+  return [path, Object.fromEntries(new URLSearchParams(parameters))];
+}
+
+function show({ title, command = "", body, still }) {
+  const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
+  main.replaceChildren(...present(body));
+  if (focused) main.querySelector(`a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
+  main.querySelector("[autofocus]")?.focus();
+  document.title = `${title} · Kestrel`;
+  document.querySelector("#command").textContent = command;
+  shownAt = still ? null : Date.now();
+}
+
+function warn(text) {
+  trouble.textContent = text;
+  trouble.hidden = !text;
+  main.classList.toggle("stale", Boolean(text));
+}
+
+// Redrawing would take away what someone is typing or selecting.
+const inUse = () => main.querySelector("input:focus") || getSelection().toString();
+
+async function draw(again = false) {
+  const mine = ++turn;
+  const [path, query] = place();
+  clearTimeout(timer);
+  document.body.classList.toggle("signed-out", !signedIn());
+  for (const tab of document.querySelectorAll("nav a")) {
+    tab.ariaCurrent = [`#/${path}`, `#/${path}s`].includes(tab.hash) ? "page" : null;
+  }
+  let page;
+  try {
+    const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw());
+    if (!(again && document.hidden)) page = await view(query);
+    if (mine !== turn) return;
+    if (page && !(again && inUse())) show(page);
+    warn("");
+  } catch (error) {
+    if (mine !== turn) return;
+    if (error.status === 401) return leave();
+    if (again && !(error.status < 429)) warn(`${error.message} The figures below are old. Trying again.`);
+    else show({ title: "Error", body: banner("bad", error.message), still: true });
+  }
+  if (!page?.still) timer = setTimeout(draw, REFRESH_MS, true);
+}
+
+function leave() {
+  signOut();
+  draw();
+}
+
+async function find(text) {
+  const found = (path, query) => get(path, query).catch(() => null);
+  const [ruleFound, storeFound] = await Promise.all([
+    /^[0-9a-f-]{4,36}$/i.test(text) && found("/v1/rule-id", { prefix: text.toLowerCase().replaceAll("-", "") }),
+    found("/v1/stores").then((all) => all?.find(({ name }) => name.toLowerCase() === text.toLowerCase())),
+  ]);
+  if (storeFound) go("store", { name: storeFound.name });
+  else if (ruleFound) go("rule", { id: ruleFound.id });
+  else go("datasets", { q: text });
+}
+
+search.addEventListener("submit", (event) => {
+  event.preventDefault();
+  find(search.q.value.trim());
+  search.reset();
+  search.q.blur();
+});
+addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.target.matches("input, select")) return;
+  event.preventDefault();
+  search.q.focus();
+});
+document.querySelector("#sign-out").addEventListener("click", () => post("/v1/logout").catch(() => {}).then(leave));
+setInterval(() => {
+  document.querySelector("#age").textContent = shownAt ? `Updated ${duration((Date.now() - shownAt) / 1000)} ago` : "";
+}, 500);
+
+function arrive() {
+  // `kestrel dashboard --link` hands over its token in the fragment, which browsers never send to a server.
+  const [, { token }] = place();
+  if (token) {
+    useToken(token);
+    history.replaceState(null, "", "#/");
+  }
+  scrollTo(0, 0);
+  draw();
+}
+
+addEventListener("hashchange", arrive);
+arrive();

@@ -1,0 +1,28 @@
+import { get, getSeldom } from "../api.js";
+import { h } from "../dom.js";
+import { percent, quoted, size } from "../format.js";
+import { card, descending, fill, filters, fullness, link, shortened, table, title } from "../parts.js";
+
+const MOST = 200;
+
+export const quotaTable = (list) =>
+  table(list, "No quotas.",
+    ["Account", (one) => link(one.account, "rules", { state: "all", account: one.account })],
+    ["Where", (one) => link(h("code", one.expression), "stores", { where: one.expression }), "name"],
+    ["Use", (one) => fill(one.used, one.limit), "wide"],
+    ["", (one) => one.limit !== null && percent(one.used, one.limit), "figure"],
+    ["Used", (one) => size(one.used), "figure"],
+    ["Limit", (one) => one.limit !== null && size(one.limit), "figure"],
+    ["Held", (one) => one.held > 0 && size(one.held), "figure"]);
+
+export async function quotas(query) {
+  const { account } = query;
+  const found = await (account ? get("/v1/quotas", { account }) : getSeldom("/v1/quotas"));
+  const list = found.toSorted(descending((one) => fullness(one.used, one.limit)));
+  const body = [
+    title("Quotas", h(".end", filters("quotas", query, ["account", "Account"]))),
+    card(null, null, quotaTable(list.slice(0, MOST)), shortened(MOST, list.length, "The fullest come first."),
+      h("p.note", "Held bytes are last copies that no rule wants. They count against the account's uploads.")),
+  ];
+  return { title: "Quotas", command: `kestrel quota list ${account ? quoted(account) : "--all"}`, body };
+}

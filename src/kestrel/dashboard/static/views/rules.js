@@ -1,0 +1,98 @@
+import { get, route } from "../api.js";
+import { h } from "../dom.js";
+import { count, duration, percent, plural, quoted, secondsSince, size, when } from "../format.js";
+import { badge, banner, bar, card, columns, didLink, facts, filters, key, link, ruleLink, storeLink, table, tabs, title } from "../parts.js";
+import { causeName } from "./problems.js";
+
+const PAGE = 50;
+const RATE_SPAN_MS = 60000;
+const samples = new Map(); // For each rule in progress, [time, bytes verified] over the last minute.
+
+// From the rate that this page has seen, or until it has seen one, from the rate since the rule was made.
+function timeLeft(one) {
+  if (one.state !== "REPLICATING") {
+    samples.delete(one.id);
+    return null;
+  }
+  const now = Date.now();
+  const seen = (samples.get(one.id) ?? []).filter(([at]) => now - at < RATE_SPAN_MS);
+  samples.set(one.id, [...seen, [now, one.bytes_ok]]);
+  if (one.pending) return "planning";
+  const [[then, before] = []] = seen;
+  const rate = now - then > 3000 ? (1000 * (one.bytes_ok - before)) / (now - then) : one.bytes_ok / secondsSince(one.created_at);
+  return rate > 0 ? duration(Math.max(1, (one.bytes - one.bytes_ok) / rate)) : "waiting";
+}
+
+const total = (one) => one.ok + one.replicating + one.stuck;
+
+const progress = (one) =>
+  bar(`${count(one.ok)} verified, ${count(one.replicating)} on their way, ${count(one.stuck)} stuck`, total(one),
+    ["ok", one.ok], ["owed", one.replicating], ["bad", one.stuck]);
+
+export const progressKeys = () => [key("ok", "verified"), key("owed", "to come"), key("bad", "stuck")];
+
+export function ruleTable(list, empty, brief = false) {
+  const dataset = (one) => (brief ? h("a", { href: ruleLink(one.id).getAttribute("href"), title: one.did }, one.did) : didLink(one.did));
+  return table(list, empty, ...[
+    !brief && ["Rule", (one) => ruleLink(one.id)],
+    ["Dataset", dataset, "name"],
+    ["Account", (one) => link(one.account, "rules", { state: "all", account: one.account })],
+    !brief && ["Wants", (one) => [`${one.copies} × `, h("code", { title: one.where }, one.where)], "name"],
+    !brief && ["State", (one) => badge(one.state)],
+    ["Progress", progress, "wide"],
+    ["", (one) => percent(one.ok, total(one)), "figure"],
+    ["Size", (one) => size(one.bytes), "figure"],
+    ["Time left", (one) => timeLeft(one) ?? (brief && badge(one.state)), "figure"],
+    !brief && ["Expires", (one) => one.expires_at && when(one.expires_at), "figure"],
+  ].filter(Boolean));
+}
+
+export async function rules(query) {
+  const { state = "active", account, cause, store, before } = query;
+  const [found, causes] = await Promise.all([
+    get("/v1/overview/rules", { state, account, cause, store, before, limit: PAGE }),
+    state === "stuck" && !cause && get("/v1/overview/problems").then(({ stuck }) => stuck),
+  ]);
+  const states = { active: "In progress", stuck: "Stuck", all: "All" };
+  const body = [
+    title(cause ? `Stuck rules: ${causeName(query)}` : "Rules", tabs("rules", { account }, "state", state, states),
+      h(".end", filters("rules", query, ["account", "Account"]))),
+    causes.length > 0 && card("By cause", null, table(causes, "",
+      ["Cause", (one) => link(causeName(one), "rules", { state, cause: one.cause, store: one.store })],
+      ["Rules", (one) => count(one.rules), "figure"], ["Since", (one) => when(one.since), "figure"],
+      ["For example", (one) => one.example, "prose"])),
+    card(null, null, ruleTable(found.rules, "No such rules."),
+      found.next && h("p.note", link("Older rules", "rules", { ...query, before: found.next }))),
+  ];
+  const whose = account ? `--account ${quoted(account)}` : "--all";
+  const which = { active: " --state replicating", stuck: " --state stuck" }[state] ?? "";
+  return { title: "Rules", command: `kestrel rule list ${whose}${which}`, body };
+}
+
+export async function rule({ id = "" }) {
+  const [terms, { rules: [one] }] = await Promise.all([get(route("rules", id)), get("/v1/overview/rules", { id })]);
+  const left = timeLeft(one);
+  const body = [
+    title(["Rule ", h("code", one.id)], badge(one.state)),
+    one.error && banner("bad", one.error),
+    columns(
+      card("What it wants", null, facts({
+        Dataset: didLink(one.did),
+        Copies: [`${one.copies} among `, link(h("code", one.where), "stores", { where: one.where })],
+        Account: link(one.account, "quotas", { account: one.account }),
+        Grouping: terms.grouping.toLowerCase(),
+        Activity: terms.activity,
+        Locked: terms.locked && "yes",
+        Comment: terms.comments,
+        Made: when(one.created_at),
+        Expires: one.expires_at ? when(one.expires_at) : "never",
+      })),
+      card("How far it is", progressKeys(), h(".stack", progress(one), facts({
+        Verified: `${plural(one.ok, "file copy", "file copies")} of ${count(total(one))}, ${size(one.bytes_ok)} of ${size(one.bytes)}`,
+        "On their way": count(one.replicating),
+        Stuck: count(one.stuck),
+        "Time left": left,
+      })))),
+  ];
+  return { title: `Rule ${id.slice(0, 8)}`, command: `kestrel rule ${one.state === "OK" ? "show" : "explain"} ${one.id}`, body };
+}

@@ -1,0 +1,135 @@
+"""The transport against small servers that misbehave on cue."""
+
+import json
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from kestrel.client import Client, Profile, read_rucio_config, route, transport
+from kestrel.launcher.ports import free_ports
+from kestrel.model.errors import (
+    CannotAuthenticate,
+    InsufficientAccountLimit,
+    InvalidObject,
+    KestrelError,
+    ServiceUnavailable,
+)
+
+
+class Scripted(BaseHTTPRequestHandler):
+    """Answers from the server's `script`, and after that with the token that it was given."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.seen.append((self.path, body))
+        if self.path == "/v1/login":
+            self.answer(200, {"token": f"token-{len(self.server.seen)}"})
+        elif not self.server.script:
+            self.answer(200, self.headers["X-Rucio-Auth-Token"])
+        elif isinstance(step := self.server.script.pop(0), bytes):
+            self.wfile.write(step)
+            self.close_connection = True
+        else:
+            self.answer(*step)
+
+    def answer(self, status, value):
+        content = json.dumps(value).encode()
+        head = f"HTTP/1.1 {status} X\r\nContent-Type: application/json\r\nContent-Length: {len(content)}\r\n\r\n"
+        self.wfile.write(head.encode() + content)
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def server():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as running:
+        running.script, running.seen, running.url = [], [], f"http://127.0.0.1:{running.server_port}"
+        threading.Thread(target=running.serve_forever, args=(0.01,), daemon=True).start()
+        yield running
+        running.shutdown()
+
+
+def refusal(kind, message="No.", **details):
+    return {"ExceptionClass": kind, "ExceptionMessage": message, "details": details}
+
+
+def test_a_refusal_is_raised_as_its_class_and_not_repeated(server):
+    server.script = [(409, refusal("InsufficientAccountLimit", "It needs 42 TB.", needed=42))]
+    with pytest.raises(InsufficientAccountLimit, match="It needs 42 TB") as raised:
+        Client.at(server.url, token="t").post("/x")
+    assert raised.value.details == {"needed": 42}
+    assert len(server.seen) == 1
+
+
+def test_a_foreign_error_is_still_a_kestrel_error(server):
+    server.script = [(404, "Not here"), (409, refusal("ClassVar"))]
+    for message in ("answered 404", "No."):
+        with pytest.raises(KestrelError, match=message):
+            Client.at(server.url, token="t").post("/x")
+
+
+def test_a_busy_server_and_a_lost_answer_get_the_same_body_again(server, tmp_path):
+    (tmp_path / "dump").write_bytes(b"lines")
+    server.script = [(503, refusal("ServiceUnavailable")), b"", (429, refusal("TooManyRequests"))]
+    assert Client.at(server.url, token="t").post("/x", tmp_path / "dump") == "t"
+    assert server.seen == [("/x", b"lines")] * 4
+
+
+def test_it_fails_over_from_a_dead_and_a_hung_server_and_remembers(server, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        urls = (f"http://127.0.0.1:{free_ports(1)[0]}", f"http://127.0.0.1:{hung.getsockname()[1]}", server.url)
+        profile = Profile(urls, token="t")
+        assert Client(profile, session_file=tmp_path / "session").call("POST", "/x", timeout=0.3) == "t"
+    assert Client(profile, session_file=tmp_path / "session").url == server.url
+
+
+def test_it_gives_up_when_nobody_listens(monkeypatch):
+    monkeypatch.setattr(transport, "ABSENCE", 0.1)
+    with pytest.raises(ServiceUnavailable, match="Connection refused"):
+        Client.at(f"http://127.0.0.1:{free_ports(1)[0]}", token="t").post("/x")
+
+
+def test_an_expired_token_is_renewed_with_the_password_and_kept_privately(server, tmp_path):
+    profile, file = Profile((server.url,), "mei", "secret"), tmp_path / "session"
+    server.script = [(401, refusal("CannotAuthenticate"))]
+    assert Client(profile, session_file=file).post("/x") == "token-3"
+    assert Client(profile, session_file=file).post("/x") == "token-3"
+    assert Client(Profile((server.url,), "bob", "other"), session_file=file).post("/x") == "token-6"
+    assert file.stat().st_mode & 0o777 == 0o600
+    assert "other" not in file.read_text()
+    assert "secret" not in repr(profile)
+
+
+def test_an_expired_token_without_a_password_says_what_to_do(server):
+    server.script = [(401, refusal("CannotAuthenticate"))]
+    with pytest.raises(CannotAuthenticate, match="kestrel login"):
+        Client.at(server.url, token="t").post("/x")
+
+
+def test_a_listing_that_breaks_off_is_never_silently_short(server):
+    server.script = [b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n1\n\r\n"]
+    with pytest.raises(ServiceUnavailable, match="broke off"):
+        list(Client.at(server.url, token="t").stream("POST", "/x"))
+
+
+def test_names_are_escaped_in_paths(server):
+    Client.at(server.url, token="t").post(route("dids", "s", "a/../b c"), where="a&b", unset=None)
+    assert server.seen[0][0] == "/dids/s/a%2F..%2Fb+c?where=a%26b"
+
+
+@pytest.mark.parametrize("url", ["kestrel.example", "https://", "https://127.0.0.1:port"])
+def test_a_bad_url_is_named(url):
+    with pytest.raises(InvalidObject, match="is not a URL"):
+        Client.at(url, token="t").post("/x")
+
+
+def test_a_config_saved_on_windows_is_read(tmp_path):
+    text = "[client]\nRucio_Host = https://a\nkestrel_hosts = https://a https://b\npassword = 100%\nca_cert = ca.pem\n"
+    (tmp_path / "rucio.cfg").write_text(text, encoding="utf-8-sig", newline="\r\n")
+    expected = Profile(("https://a", "https://b"), password="100%", ca_file=str(tmp_path / "ca.pem"))
+    assert read_rucio_config(tmp_path / "rucio.cfg") == expected
