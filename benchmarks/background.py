@@ -1,0 +1,239 @@
+"""Bulk-loads old datasets into a catalogue, as if they had been uploaded and copied long ago.
+
+    python -m benchmarks.background --dir DIR --datasets 25000 --files 120 --stores LYON_DISK --container all
+
+Their replicas exist only at stand-ins with `standin.synthetic=true`, which compute the bytes from the name.
+"""
+
+import asyncio
+import io
+import json
+import multiprocessing
+import os
+import time
+import uuid
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from datetime import UTC, datetime, timedelta
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import asyncpg
+import click
+import psycopg
+
+from kestrel.catalogue import transaction
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
+from kestrel.model.counts import Counter, LockStatus, Occupancy
+from kestrel.model.names import replica_path
+from kestrel.model.rules import DEFAULT_ACTIVITY
+from kestrel.standin import synthetic
+
+CHUNK = 50_000  # Files and datasets in one transaction.
+COLUMNS = {
+    "dids": "id created_at bytes adler32 owner kind state scope name",
+    "collections": "id open",
+    "links": "parent child",
+    "contents": "file dataset",
+    "replicas": "file incarnation store state verified_at read_at",
+    "locks": "file rule store account",
+    "rules": "id uuid did account clauses grouping stores activity priority locked purge created_at announced",
+}
+
+
+class Dataset(NamedTuple):
+    name: str
+    files: int
+    stores: tuple[str, ...]  # Each has every file.
+    owner: str = "root"
+    ruled: bool = True  # The owner has a rule that locks every replica. Without one there must be a single store.
+    expression: str | None = None  # The rule's, if it is to allow other stores too.
+    open: bool = True
+
+    def file(self, number):
+        return f"{self.name}.{number:08d}"
+
+
+class Loaded(NamedTuple):
+    """A dataset with its ids. Its files have the ids that follow its own."""
+
+    dataset: Dataset
+    scope: str
+    id: int
+    owner: int
+    store_ids: tuple[int, ...]
+    rule: int
+
+    def path(self, number, store):
+        incarnation = self.store_ids[self.dataset.stores.index(store)]
+        return replica_path(self.scope, self.dataset.file(number), self.id + 1 + number, incarnation)
+
+
+def load(database_url, scope, datasets, *, container=None, jobs=None):
+    """Returns a Loaded for each Dataset. The stores and owners must exist; the cluster may be running.
+
+    `container` names a new container of them all. It starts processes, so a script needs a `__main__` guard.
+    """
+    datasets = list(datasets)
+    if any(len(each.stores) != 1 and not (each.ruled and each.stores) for each in datasets):
+        raise ValueError("A dataset needs a store, and a rule if it has several: spare replicas would be deleted.")
+    with psycopg.connect(database_url, target_session_attrs="primary") as connection:
+        loaded = _number(connection, scope, datasets)
+        parent = container and _add_container(connection, scope, container, loaded[0].owner)
+    chunks = list(_chunks(loaded))
+    write = partial(_write, database_url, parent)
+    jobs = min(jobs or max(1, len(os.sched_getaffinity(0)) // 2), len(chunks))
+    with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
+        list(pool.map(write, chunks))
+        list(pool.map(partial(_vacuum, database_url), [*COLUMNS, "counters"]))
+    return loaded
+
+
+def _number(connection, scope, datasets):
+    accounts = dict(connection.execute("SELECT name, id FROM accounts").fetchall())
+    stores = dict(connection.execute("SELECT name, id FROM stores").fetchall())
+    connection.execute("INSERT INTO scopes VALUES (%s, %s) ON CONFLICT DO NOTHING", [scope, accounts["root"]])
+    did = _take_ids(connection, "dids", sum(each.files + 1 for each in datasets))
+    loaded = []
+    for rule, each in enumerate(datasets, _take_ids(connection, "rules", len(datasets))):
+        loaded.append(Loaded(each, scope, did, accounts[each.owner], tuple(stores[s] for s in each.stores), rule))
+        did += each.files + 1
+    return loaded
+
+
+def _take_ids(connection, table, count):
+    connection.execute(f"LOCK TABLE {table} IN SHARE ROW EXCLUSIVE MODE")  # Nobody draws an id in between.
+    sequence = f"pg_get_serial_sequence('{table}', 'id')"
+    last = connection.execute(f"SELECT setval({sequence}, nextval({sequence}) + %s)", [count]).fetchone()[0]
+    connection.commit()
+    return last - count
+
+
+def _add_container(connection, scope, name, owner):
+    statement = """
+        WITH new AS (
+            INSERT INTO dids (scope, name, owner, kind, state) VALUES (%s, %s, %s, 'container', 'registered')
+            RETURNING id)
+        INSERT INTO collections (id) SELECT id FROM new RETURNING id"""
+    return connection.execute(statement, [scope, name, owner]).fetchone()[0]
+
+
+def _chunks(loaded):
+    """Lists of datasets, each with a range of its files' numbers."""
+    chunk, size = [], 0
+    for each in loaded:
+        for first in range(0, max(1, each.dataset.files), CHUNK):
+            numbers = range(first, min(first + CHUNK, each.dataset.files))
+            chunk.append((each, numbers))
+            if (size := size + len(numbers) + 1) >= CHUNK:
+                yield chunk
+                chunk, size = [], 0
+    if chunk:
+        yield chunk
+
+
+class _Rows:
+    """One transaction's rows, as the text that COPY reads, and what they add to the counters."""
+
+    def __init__(self):
+        self.text = defaultdict(list)
+        self.counts = defaultdict(lambda: [0, 0])
+
+    def add(self, table, *fields):
+        self.text[table].append(_tabbed(fields))
+
+    def add_dataset(self, loaded, born, parent):
+        dataset, id_, owner = loaded.dataset, loaded.id, loaded.owner
+        self.add("dids", id_, born, r"\N", r"\N", owner, "dataset", "registered", loaded.scope, dataset.name)
+        self.add("collections", id_, dataset.open)
+        if parent:
+            self.add("links", parent, id_)
+        if dataset.ruled:
+            expression = dataset.expression or "|".join(dataset.stores)
+            clauses = json.dumps([{"copies": len(dataset.stores), "expression": expression, "distinct_sites": False}])
+            stores = "{" + ",".join(map(str, loaded.store_ids)) + "}"
+            terms = clauses.replace("\\", "\\\\"), "DATASET", stores, DEFAULT_ACTIVITY, 3, False, False
+            self.add("rules", loaded.rule, uuid.uuid4(), id_, owner, *terms, born, "OK")
+
+    def add_files(self, loaded, born, numbers):
+        dataset, owner = loaded.dataset, loaded.owner
+        ids = [str(loaded.id + 1 + number) for number in numbers]
+        names = list(map(dataset.file, numbers))
+        facts = list(map(synthetic.facts, names))
+        rest = f"{owner}\tfile\tregistered\t{loaded.scope}"
+        self.text["dids"] += [
+            f"{id_}\t{born}\t{size}\t{adler32}\t{rest}\t{name}\n"
+            for id_, name, (size, adler32) in zip(ids, names, facts, strict=True)
+        ]
+        self._add_for_each("contents", ids, [(loaded.id,)])
+        self._add_for_each("replicas", ids, [(store, store, "available", born, born) for store in loaded.store_ids])
+        if dataset.ruled:
+            self._add_for_each("locks", ids, [(loaded.rule, store, owner) for store in loaded.store_ids])
+        keys = [(Counter.CONTENT, loaded.id, 0)]
+        for store in loaded.store_ids:
+            keys += [(Counter.PRESENT, loaded.id, store), (Counter.STORED, store, Occupancy.AVAILABLE)]
+            locked = [(Counter.RULE, loaded.rule, LockStatus.OK), (Counter.USAGE, owner, store)]
+            keys += locked if dataset.ruled else [(Counter.HELD, owner, store)]
+        total = sum(size for size, _ in facts)
+        for key in keys:
+            self.counts[key][0] += len(ids)
+            self.counts[key][1] += total
+
+    def _add_for_each(self, table, ids, rows):
+        endings = ["\t" + _tabbed(row) for row in rows]
+        self.text[table] += [id_ + ending for id_ in ids for ending in endings]
+
+    async def write(self, database_url):
+        connection = await asyncpg.connect(database_url, target_session_attrs="primary")
+        async with connection.transaction():
+            for table, lines in self.text.items():
+                source = io.BytesIO("".join(lines).encode())
+                await connection.copy_to_table(table, source=source, columns=COLUMNS[table].split())
+            if counts := [(*key, *total) for key, total in self.counts.items()]:
+                await connection.execute(transaction.SQL.add_counts, *zip(*counts, strict=True))
+        await connection.close()
+
+
+def _tabbed(fields):
+    return "\t".join(map(str, fields)) + "\n"
+
+
+def _write(database_url, parent, chunk):
+    rows = _Rows()
+    for loaded, numbers in chunk:
+        born = f"{datetime.now(UTC) - timedelta(days=30 + loaded.id % 701):%Y-%m-%d}"
+        if numbers.start == 0:
+            rows.add_dataset(loaded, born, parent)
+        if numbers:
+            rows.add_files(loaded, born, numbers)
+    asyncio.run(rows.write(database_url))
+
+
+def _vacuum(database_url, table):
+    """Old rows were frozen long ago, so that work must not fall into a measurement."""
+    with psycopg.connect(database_url, target_session_attrs="primary", autocommit=True) as connection:
+        connection.execute(f"VACUUM (FREEZE, ANALYZE) {table}")
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.option("--dir", "folder", type=click.Path(exists=True, path_type=Path), default=".kestrel")
+@click.option("--datasets", type=click.IntRange(1), default=1)
+@click.option("--files", type=click.IntRange(0), default=1000, help="In each dataset.")
+@click.option("--stores", required=True, help="Names, with commas. Each store has every file.")
+@click.option("--scope", default="background")
+@click.option("--prefix", default="old", help="Datasets are named PREFIX.0000000 and so on.")
+@click.option("--owner", default="root")
+@click.option("--container", help="Also make a container of the datasets, with this name.")
+@click.option("--rules/--no-rules", default=True, help="Each dataset has a rule that locks its replicas.")
+@click.option("--jobs", type=click.IntRange(1), help="Parallel writers.  [default: half the cores]")
+def main(folder, datasets, files, stores, scope, prefix, owner, container, rules, jobs):
+    directory, began = Directory(folder.resolve()), time.monotonic()
+    wanted = [Dataset(f"{prefix}.{n:07d}", files, tuple(stores.split(",")), owner, rules) for n in range(datasets)]
+    load(Plan.load(directory).database_url(directory), scope, wanted, container=container, jobs=jobs)
+    print(f"Loaded {datasets * files:,} files in {datasets:,} datasets in {time.monotonic() - began:.1f} s.")
+
+
+if __name__ == "__main__":
+    main()
