@@ -1,0 +1,173 @@
+"""The other commands of daily work, on a running cluster."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+
+@pytest.fixture
+def uploaded(cluster, run):
+    assert not cluster.client.upload([run.folder], to="GENEVA_DISK", dataset=run.did).failed
+    return run
+
+
+def test_a_rule_from_dry_run_to_removal(cluster, uploaded):
+    did, size = uploaded.did, sum(map(len, uploaded.contents.values()))
+    wish = ("rule", "add", did, "--copies", 2, "--where", "type=disk&continent=asia")
+    plan = cluster.json(*wish, "--dry-run")
+    assert (sorted(plan["stores"]), plan["bytes"]) == (["MUMBAI_DISK", "TOKYO_DISK"], 2 * size)
+    assert len(cluster.json("rule", "list", did)) == 1
+    made = cluster.json(*wish, "--lifetime", "180d", "--comment", "\x1b[2Jmine", "--wait")
+    assert (made["state"], made["ok"]) == ("OK", 24)
+    shown = cluster.cli("rule", "show", made["id"][:8]).stdout
+    assert "in 180 d" in shown
+    assert r"\x1b[2Jmine" in shown
+    assert cluster.cli("replica", "list", did).stdout.count("GENEVA_DISK, MUMBAI_DISK, TOKYO_DISK") == 12
+    cluster.cli("rule", "remove", made["id"], "--dry-run")
+    assert made["id"][:12] in cluster.cli("rule", "list").stdout
+    cluster.cli("rule", "remove", made["id"][:8])
+    assert cluster.json("rule", "show", made["id"], check=False)["error"] == "RuleNotFound"
+
+
+def test_waiting_in_vain_says_try_again(cluster, uploaded):
+    with cluster.faulty("SAOPAULO_DISK", "down"):
+        wish = ("rule", "add", uploaded.did, "--where", "SAOPAULO_DISK", "--wait", "--timeout", "0.3s", "--json")
+        result = cluster.cli(*wish, check=False)
+    assert result.returncode == 75
+    assert cluster.json("rule", "wait", json.loads(result.stdout)["id"])["state"] == "OK"
+
+
+def test_datasets_are_filled_from_a_list_saved_on_windows(cluster, uploaded, tmp_path):
+    did, names = f"{uploaded.did}.picked", [f"demo:{uploaded.tag}-{n}" for n in range(3)]
+    (tmp_path / "list").write_text("\n".join([*names, "", names[0], " "]), encoding="utf-8-sig", newline="\r\n")
+    cluster.cli("dataset", "create", did)
+    cluster.cli("dataset", "attach", did, "--from-file", tmp_path / "list")
+    cluster.cli("dataset", "detach", did, names[0])
+    cluster.cli("dataset", "close", did)
+    assert sorted(file["did"] for file in cluster.json("dataset", "files", did)) == names[1:]
+    shown = cluster.json("dataset", "show", did)
+    assert (shown["open"], shown["files"], shown["bytes"], shown["stores"]) == (False, 2, 1000, {"GENEVA_DISK": 2})
+    assert "GENEVA_DISK" in cluster.cli("dataset", "show", did).stdout
+    assert [(one["did"], one["files"]) for one in cluster.json("dataset", "list", f"{uploaded.did}.*")] == [(did, 2)]
+    assert "closed" in cluster.json("dataset", "attach", did, names[0], check=False)["message"]
+
+
+def test_a_replica_declared_bad_is_copied_again(cluster, uploaded):
+    name = f"{uploaded.tag}-0"
+    cluster.cli("rule", "add", uploaded.did, "--where", "LYON_DISK", "--wait")
+
+    def at_lyon():
+        return [path for path in cluster.store_files("LYON_DISK") if path.name.startswith(name)]
+
+    before = at_lyon()
+    cluster.cli("replica", "bad", f"demo:{name}", "--at", "LYON_DISK", "--reason", "unreadable")
+    cluster.wait_until(lambda: len(now := at_lyon()) == 1 and now != before)
+    for verb in ("bad", "suspect"):
+        result = cluster.cli("replica", verb, f"demo:{name}", "--at", "CHICAGO_DISK", "--reason", "?", check=False)
+        assert (result.returncode, name in result.stderr) == (1, True)
+
+
+def test_a_newcomer_gets_an_account_logs_in_and_meets_the_quota(cluster, run, tmp_path):
+    cluster.cli("account", "add", "mei", "--email", "mei@example.org")
+    cluster.cli("account", "password", "mei", "--password-stdin", input="pässword 美\n")
+    cluster.cli("scope", "add", "mei", "--owner", "mei")
+    cluster.cli("quota", "set", "mei", "continent=europe", "4MB")
+    environment = {key: value for key, value in os.environ.items() if key != "KESTREL_DIR"}
+    mei = {"env": environment | {"XDG_CONFIG_HOME": str(tmp_path)}, "cwd": tmp_path}
+    login = ("login", cluster.url, "-u", "mei", "--password-stdin")
+    assert "--ca-file" in cluster.cli(*login, input="x\n", check=False, **mei).stderr
+    login += ("--ca-file", cluster.ca_file)
+    assert "password is wrong" in cluster.cli(*login, input="x\n", check=False, **mei).stderr
+    cluster.cli(*login, input="pässword 美\n", **mei)
+    saved = tmp_path / "kestrel" / "login.json"
+    assert (saved.stat().st_mode & 0o777, "美" in saved.read_text()) == (0o600, False)
+
+    assert cluster.json("account", "show", **mei)["scopes"] == ["mei"]
+    cluster.cli("upload", run.folder, "--to", "GENEVA_DISK", "--dataset", "mei:run", **mei)
+    refusal = cluster.json("rule", "add", "mei:run", "--where", "LYON_DISK", check=False, **mei)
+    assert refusal["error"] == "InsufficientAccountLimit"
+    assert "4 MB" in cluster.cli("quota", "list", **mei).stdout
+    assert cluster.json("quota", "set", "mei", "*", "1PB", check=False, **mei)["error"] == "AccessDenied"
+
+    kept = saved.read_bytes()
+    cluster.cli("logout", **mei)
+    assert "No cluster is named" in cluster.cli("whoami", check=False, **mei).stderr
+    saved.write_bytes(kept)
+    assert "expired or was revoked" in cluster.cli("whoami", check=False, **mei).stderr
+
+
+def test_a_group_has_members_and_can_be_suspended(cluster):
+    for name, kind in (("higgs", "group"), ("ana", "user")):
+        cluster.cli("account", "add", name, "--type", kind)
+    cluster.cli("account", "password", "ana", "--password-stdin", input="a long secret\n")
+    cluster.cli("account", "member", "higgs", "ana")
+    assert cluster.client_as("ana", "a long secret", "higgs").whoami() == "higgs"
+    cluster.cli("account", "suspend", "higgs")
+    assert cluster.json("account", "show", "higgs")["status"] == "SUSPENDED"
+    assert "ana" in cluster.cli("account", "list").stdout
+
+
+def test_apply_shows_the_difference_before_making_it(cluster, tmp_path):
+    grid = tmp_path / "grid.toml"
+    grid.write_text('[accounts.noor]\nscopes = ["noor"]\n', encoding="utf-8-sig", newline="\r\n")
+    assert "noor" in cluster.cli("apply", grid, "--dry-run").stdout
+    assert "noor" not in cluster.cli("scope", "list").stdout
+    assert cluster.json("apply", grid, stdin=subprocess.DEVNULL)["applied"]
+    assert {"scope": "noor", "account": "noor"} in cluster.json("scope", "list")
+    assert "already matches" in cluster.cli("apply", grid).stdout
+
+
+def test_stores_and_settings_are_changed(cluster):
+    cluster.cli("store", "set", "LYON_DISK", "--capacity", "2PB", "--attribute", "tier=1")
+    (lyon,) = cluster.json("store", "list", "--where", "tier=1")
+    assert (lyon["name"], lyon["capacity"], lyon["site"]) == ("LYON_DISK", 2 * 10**15, "lyon")
+    assert "tier=1" in cluster.cli("store", "show", "LYON_DISK").stdout
+    added = cluster.json("store", "add", "NEW_TAPE", "--url", f"{cluster.url}/nothing/", "--type", "tape")
+    assert added["type"] == "tape"
+    assert cluster.json("store", "set", "NEW_TAPE", "--no-write")["reason"] == "no writing"
+    cluster.cli("settings", "set", "upload.keep=8d")
+    assert {one["key"]: one["value"] for one in cluster.json("settings", "list")}["upload.keep"] == "8d"
+
+
+def test_status_and_check(cluster, uploaded):
+    status = cluster.cli("status").stdout
+    assert "GENEVA_TAPE" in status
+    assert "1 mover" in status
+    assert cluster.json("check")["breaches"] == []
+    drift = "UPDATE counters SET files = files + %s WHERE kind = 'content'"
+    cluster.sql(drift, [1])
+    assert cluster.cli("check", check=False).returncode == 1
+    cluster.sql(drift, [-1])
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("uplaod", "Did you mean upload?"),
+        ("replica list run7", "write it as SCOPE:NAME"),
+        ("rule add demo:x --where LYON_DISK --lifetime 180", "is not a duration"),
+        ("rule show zz", "not a rule's id"),
+        ("quota set root * 50", "is not a size"),
+        ("settings set audit.grase=1s", "Did you mean audit.grace?"),
+    ],
+)
+def test_bad_input_is_named(cluster, arguments, message):
+    result = cluster.cli(*arguments.split(), check=False)
+    assert result.returncode in (1, 2)
+    assert message in result.stderr
+
+
+def test_the_shell_completes_commands(cluster):
+    assert "_KESTREL_COMPLETE" in cluster.cli("completion", "bash").stdout
+    asking = {"_KESTREL_COMPLETE": "bash_complete", "COMP_WORDS": "kestrel rule wa", "COMP_CWORD": "2"}
+    assert cluster.cli(env=os.environ | asking).stdout == "plain,wait\n"
+
+
+def test_daily_commands_load_nothing_of_the_server(cluster):
+    command = [sys.executable, "-X", "importtime", "-m", "kestrel", "status"]
+    imports = subprocess.run(command, env=cluster.environment, capture_output=True, text=True, check=True).stderr
+    assert "urllib3" in imports
+    assert [name for name in ("aiohttp", "asyncpg", "kestrel.launcher", "cryptography") if name in imports] == []

@@ -1,0 +1,145 @@
+"""Uploading and downloading through the command, judged from the bytes."""
+
+import json
+import signal
+import subprocess
+import sys
+
+GRID = """
+[stores.HOME]
+site = "home"
+[stores.AWAY]
+site = "away"
+[stores.FLAKY]
+[stores.SLOW]
+standin = { rate = "1MB" }
+[stores.TAPE]
+type = "tape"
+[accounts.root]
+scopes = ["demo", "other"]
+quotas = { "*" = "1TB" }
+"""
+CLUSTER = {"grid": GRID}
+
+
+def read(folder):
+    return {path.relative_to(folder).as_posix(): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def upload(cluster, run, store="HOME", **options):
+    return cluster.json("upload", run.folder, "--to", store, "--dataset", run.did, **options)
+
+
+def stored(cluster, store, name):
+    return [path for path in cluster.store_files(store) if path.name.startswith(f"{name}.")]
+
+
+def test_a_folder_comes_back_as_it_went(cluster, run):
+    assert upload(cluster, run)["uploaded"] == 12
+    (rule,) = cluster.json("rule", "list", run.did)
+    assert (rule["where"], rule["copies"]) == ("HOME", 1)
+    assert cluster.json("download", run.did, "--to", run.out)["downloaded"] == 12
+    assert read(run.out) == run.contents
+
+
+def test_repeating_moves_only_what_is_missing(cluster, run):
+    upload(cluster, run)
+    cluster.cli("download", run.did, "--to", run.out)
+    (run.folder / f"{run.tag}-late").write_bytes(b"late")
+    again = upload(cluster, run)
+    assert (again["uploaded"], again["skipped"]) == (1, 12)
+    assert len([event for event in cluster.store_log("HOME") if event.op == "put" and run.tag in event.path]) == 13
+    assert len(cluster.json("rule", "list", run.did)) == 1
+    fetched = cluster.json("download", run.did, "--to", run.out)
+    assert (fetched["downloaded"], fetched["skipped"]) == (1, 12)
+
+
+def test_a_changed_file_is_refused_and_the_first_is_kept(cluster, run):
+    upload(cluster, run)
+    (run.folder / f"{run.tag}-0").write_bytes(b"changed")
+    result = cluster.cli("upload", run.folder, "--to", "HOME", "--dataset", run.did, check=False)
+    assert result.returncode == 1
+    assert f"demo:{run.tag}-0" in result.stderr
+    assert "--prefix" in result.stderr
+    cluster.cli("download", run.did, "--to", run.out)
+    assert read(run.out) == run.contents
+
+
+def test_a_refused_upload_leaves_nothing_behind(cluster, run):
+    typo = cluster.cli("upload", run.folder, "--to", "HOEM", "--dataset", run.did, check=False)
+    assert (typo.returncode, "Did you mean HOME?" in typo.stderr) == (1, True)
+    (run.folder / "run 7.dat").touch()
+    assert "'run 7.dat' is not a valid name" in upload(cluster, run, check=False)["message"]
+    assert cluster.json("dataset", "show", run.did, check=False)["error"] == "DataIdentifierNotFound"
+
+
+def test_an_upload_to_a_failing_store_fails_and_can_be_repeated(cluster, run):
+    for fault in ("down", "corrupt"):
+        with cluster.faulty("FLAKY", fault):
+            result = cluster.cli("upload", run.folder, "--to", "FLAKY", "--dataset", run.did, check=False)
+        assert result.returncode in (1, 75)
+        assert "FLAKY" in result.stderr
+        assert "authz" not in result.stderr
+    upload(cluster, run, "FLAKY")
+    cluster.cli("download", run.did, "--to", run.out)
+    assert read(run.out) == run.contents
+
+
+def test_a_missing_and_a_damaged_replica_are_passed_over_reported_and_repaired(cluster, run):
+    upload(cluster, run)
+    cluster.cli("rule", "add", run.did, "--where", "AWAY", "--wait")
+    missing, damaged = f"{run.tag}-1", f"{run.tag}-2"
+    stored(cluster, "AWAY", missing)[0].unlink()
+    stored(cluster, "AWAY", damaged)[0].write_bytes(bytes(500))
+    result = cluster.json("download", run.did, "--to", run.out, "--site", "away")
+    assert read(run.out) == run.contents
+    assert result["reported"] == [{"did": f"demo:{name}", "store": "AWAY"} for name in (missing, damaged)]
+    for name in (missing, damaged):
+        cluster.wait_until(lambda name=name: run.contents[name] in read(cluster.store_root("AWAY")).values())
+
+
+def test_a_file_with_no_good_copy_leaves_nothing_in_the_folder(cluster, run):
+    upload(cluster, run)
+    stored(cluster, "HOME", name := f"{run.tag}-3")[0].write_bytes(bytes(500))
+    result = cluster.cli("download", run.did, "--to", run.out, "--json", check=False)
+    assert result.returncode == 1
+    assert "HOME sent the wrong bytes" in json.loads(result.stdout)["failed"][f"demo:{name}"]
+    assert read(run.out) == {key: value for key, value in run.contents.items() if key != name}
+
+
+def test_a_local_file_that_differs_is_replaced_only_on_request(cluster, run):
+    upload(cluster, run)
+    run.out.mkdir()
+    (mine := run.out / f"{run.tag}-0").write_bytes(b"my own work")
+    assert "--overwrite" in cluster.cli("download", run.did, "--to", run.out, check=False).stderr
+    assert mine.read_bytes() == b"my own work"
+    cluster.cli("download", run.did, "--to", run.out, "--overwrite")
+    assert read(run.out) == run.contents
+
+
+def test_no_name_leads_out_of_the_folder(cluster, run, tmp_path):
+    file = run.folder / f"{run.tag}-0"
+    for scope, prefix in (("demo", "x/../../"), ("demo", ""), ("other", "")):
+        cluster.cli("upload", file, "--to", "HOME", "--dataset", f"{scope}:{run.tag}", "--prefix", prefix)
+    cluster.cli("download", run.did, f"other:{run.tag}", "--to", run.out)
+    assert set(read(run.out)) == {f"demo~x~..~..~{file.name}", f"demo~{file.name}", f"other~{file.name}"}
+    assert {path.name for path in tmp_path.iterdir()} == {"in", "out"}
+
+
+def test_a_file_on_tape_is_offered_the_rule_that_recalls_it(cluster, run):
+    file = run.folder / f"{run.tag}-0"
+    cluster.cli("upload", file, "--to", "TAPE", "--dataset", run.did)
+    result = cluster.cli("download", run.did, "--to", run.out, check=False)
+    assert result.returncode == 1
+    assert f"kestrel rule add {run.did} --where type=disk" in result.stderr
+
+
+def test_an_interrupted_download_leaves_no_partial_file(cluster, run):
+    name = f"{run.tag}-a"
+    cluster.cli("upload", run.folder / name, "--to", "SLOW", "--dataset", run.did)
+    command = [sys.executable, "-m", "kestrel", "download", run.did, "--to", run.out]
+    with subprocess.Popen(command, env=cluster.environment) as process:
+        cluster.wait_until(lambda: list(run.out.glob(".*.part")), every=0.01)
+        process.send_signal(signal.SIGINT)
+    assert process.returncode == 130
+    assert read(run.out) == {}
