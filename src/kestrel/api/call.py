@@ -6,6 +6,7 @@ from typing import Any, TypeVar, cast
 from aiohttp import web
 
 from kestrel.catalogue.database import Work
+from kestrel.catalogue.dids import Author
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.accounts import Caller
 from kestrel.model.grid import Grid
@@ -37,6 +38,10 @@ class Call:
     def grid(self) -> Grid:
         """Up to half a second old. To answer with it, or to refuse, use `current_grid` or `tx.grid`."""
         return self.context.db.grid
+
+    @property
+    def author(self) -> Author:
+        return Author(self.caller.id, self.caller.admin, self.caller.person)
 
     async def current_grid(self) -> Grid:
         """The grid with every change that was acknowledged before this call."""

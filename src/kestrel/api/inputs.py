@@ -12,7 +12,8 @@ from kestrel.model.units import format_size
 
 LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
-MOST_ITEMS = 10_000  # Files, DIDs or rules in one call.
+MOST_ITEMS = 25_000  # Files, DIDs or rules in one call.
+MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
 
 async def arguments(route: Route, request: web.BaseRequest, path_values: list[str]) -> dict[str, Any]:

@@ -1,7 +1,16 @@
 """How Rucio spells values."""
 
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from email.utils import format_datetime
+from typing import Annotated
+
+import msgspec
+
+from kestrel.api.inputs import MANY
+from kestrel.api.table import Input
+from kestrel.model.errors import InvalidObject
+from kestrel.model.names import Did
+from kestrel.model.units import LONGEST
 
 
 def rucio_date(moment: datetime | None) -> str | None:
@@ -11,3 +20,29 @@ def rucio_date(moment: datetime | None) -> str | None:
 def rucio_value(text: str) -> str | bool:
     """An attribute's value. Kestrel keeps all as text."""
     return {"true": True, "false": False}.get(text.lower(), text)
+
+
+def rucio_adler32(value: int | None) -> str | None:
+    """The client compares it as text, so the leading zeros matter."""
+    return None if value is None else f"{value:08x}"
+
+
+def lifetime_of(seconds: float | None) -> timedelta | None:
+    if seconds is not None and not 0 <= seconds <= LONGEST.total_seconds():
+        raise InvalidObject(f"A lifetime is from 0 seconds to 1,000 years, not {seconds:g} seconds.")
+    return None if seconds is None else timedelta(seconds=seconds)
+
+
+class Named(msgspec.Struct, gc=False):
+    """A DID. Scripts pass on whole lines of listings in its place, so other fields are let through."""
+
+    scope: str
+    name: str
+
+    @property
+    def did(self) -> Did:
+        return Did(self.scope, self.name)
+
+
+class Names(Input):
+    dids: Annotated[list[Named], MANY]

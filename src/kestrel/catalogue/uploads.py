@@ -43,6 +43,7 @@ class Upload:
     dataset: Did | None = None
     md5: builtins.bytes | None = None
     guid: UUID | None = None
+    early: tuple[int, int] | None = None  # The file id and incarnation of a path from `early_paths`.
 
 
 class Attempt(NamedTuple):
@@ -119,7 +120,10 @@ def _check_room(tx: Tx, upload: Upload, budget: Budget, free: dict[int, int]) ->
 
 
 async def _register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
-    rows = [(*did, u.bytes, u.adler32, u.author.account, u.md5, u.guid) for did, u in sorted(new.items())]
+    rows = [
+        (u.early and u.early[0], *did, u.bytes, u.adler32, u.author.account, u.md5, u.guid)
+        for did, u in sorted(new.items())
+    ]
     created = {
         Did(row["scope"], row["name"]): File(**dict(row.items()), state=DidState.PROVISIONAL)
         for row in await tx.for_all(SQL.register, rows)
@@ -139,6 +143,14 @@ def _existing(held: files.Held, did: Did, id_: int, kind: str) -> File:
     return held[id_]
 
 
+def check_same(file: File, upload: Upload) -> None:
+    if (file.bytes, file.adler32) != (upload.bytes, upload.adler32):
+        raise FileConsistencyMismatch(
+            f"{file.did} exists with {file.bytes} bytes and adler32 {file.adler32:08x}, "
+            f"but this file has {upload.bytes} bytes and {upload.adler32:08x}. Choose another name."
+        )
+
+
 def _open(
     tx: Tx,
     file: File,
@@ -147,11 +159,7 @@ def _open(
     added: dict[int, list[int]],
     room: tuple[Budget, dict[int, int]] | None,
 ) -> Attempt:
-    if (file.bytes, file.adler32) != (upload.bytes, upload.adler32):
-        raise FileConsistencyMismatch(
-            f"{file.did} exists with {file.bytes} bytes and adler32 {file.adler32:08x}, "
-            f"but this file has {upload.bytes} bytes and {upload.adler32:08x}. Choose another name."
-        )
+    check_same(file, upload)
     store = tx.grid.store_named(upload.store)
     dataset = datasets[upload.dataset] if upload.dataset else None
     if dataset and dataset.id not in file.datasets:
@@ -165,7 +173,8 @@ def _open(
         if room and not any(lock.store == store.id for lock in file.locks):
             _check_room(tx, upload, *room)
         until = file.seen_at + tx.grid[UPLOAD_WINDOW]
-        replica = transitions.begin(file, store.id, ReplicaState.UPLOADING, keep_until=until)
+        incarnation = upload.early[1] if upload.early and upload.early[0] == file.id else None
+        replica = transitions.begin(file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=incarnation)
     if dataset and dataset.id not in file.datasets:
         file.datasets |= {dataset.id}
         added[dataset.id].append(file.id)
@@ -212,3 +221,11 @@ def abandon_if_hopeless(file: File) -> bool:
 def deadline(file: File, replica: Replica) -> datetime:
     """When an upload that began at the last moment should have ended, at a megabyte a second."""
     return (replica.keep_until or file.seen_at) + timedelta(seconds=file.bytes / 1e6)
+
+
+async def redo(tx: Tx, id_: int, store: int) -> Attempt:
+    """Opens a path although the store may have the file. If it has, what is written there is discarded."""
+    async with files.hold(tx, [id_]) as held:
+        file = held[id_]
+        until = file.seen_at + tx.grid[UPLOAD_WINDOW]
+        return Attempt(file, transitions.begin(file, store, ReplicaState.UPLOADING, keep_until=until))

@@ -11,10 +11,16 @@ STRAGGLING = timedelta(seconds=6)
 
 
 def begin(
-    file: File, store: int, state: ReplicaState, *, task: int | None = None, keep_until: datetime | None = None
+    file: File,
+    store: int,
+    state: ReplicaState,
+    *,
+    task: int | None = None,
+    keep_until: datetime | None = None,
+    incarnation: int | None = None,
 ) -> Replica:
     """Records an attempt to write the file, under a path that has never been used."""
-    replica = Replica(secrets.randbits(63), store, state, task=task, keep_until=keep_until)
+    replica = Replica(incarnation or secrets.randbits(63), store, state, task=task, keep_until=keep_until)
     file.replicas += (replica,)
     return replica
 

@@ -102,6 +102,10 @@ class FileConsistencyMismatch(KestrelError):
     status = 412
 
 
+class ReplicaIsLocked(KestrelError):
+    status = 423
+
+
 class RequestTooLarge(KestrelError):
     status = 413
 

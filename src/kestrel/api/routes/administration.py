@@ -1,4 +1,4 @@
-"""The grid file and the settings."""
+"""The grid file, the settings and the catalogue's check."""
 
 import asyncio
 
@@ -6,7 +6,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue import apply, settings
+from kestrel.catalogue import apply, check, settings
 from kestrel.model.grid_file import parse_grid_file
 from kestrel.model.settings import SETTINGS
 
@@ -44,3 +44,18 @@ async def list_settings(call: Call) -> list[SettingInfo]:
 @route("PUT", "/v1/settings", Who.ADMIN)
 async def change_settings(call: Call, body: dict[str, str]) -> None:
     await call.write(lambda tx: settings.change(tx, body))
+
+
+class Checked(msgspec.Struct):
+    invariants: int
+    breaches: list[str]
+
+
+@route("POST", "/v1/check", Who.ADMIN)
+async def check_catalogue(call: Call) -> Checked:
+    """Recounts the catalogue and tests every invariant. It reads whole tables."""
+    outcomes = await check.check(call.context.db)
+    breaches = [
+        f"{one.invariant}: {one.breaches:,}, such as {'; '.join(one.samples)}" for one in outcomes if one.breaches
+    ]
+    return Checked(len(outcomes), breaches)

@@ -48,3 +48,45 @@ CREATE TABLE account_labels (
     value   text NOT NULL,
     PRIMARY KEY (account, key)
 );
+
+-- What readers have said of replicas.
+
+CREATE TABLE suspicions (
+    file     bigint NOT NULL,
+    store    integer NOT NULL,
+    reports  integer NOT NULL DEFAULT 1,
+    first_at timestamptz NOT NULL DEFAULT now(),
+    last_at  timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (file, store)
+);
+CREATE INDEX ON suspicions (last_at);
+
+-- Replicas that an operator has hidden from readers for a while.
+CREATE TABLE outages (
+    file        bigint NOT NULL,
+    incarnation bigint NOT NULL,
+    until       timestamptz NOT NULL,
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX ON outages (until);
+
+CREATE VIEW listed_replicas AS
+SELECT file, store, incarnation, path,
+    CASE WHEN state = 'available' AND (SELECT until > now() FROM outages o
+                                       WHERE (o.file, o.incarnation) = (r.file, r.incarnation))
+    THEN 'hidden' ELSE state::text END AS state
+FROM replicas r;
+
+-- A path given out for a file that its writer registers only afterwards.
+CREATE TABLE early_paths (
+    scope       text NOT NULL,
+    name        text NOT NULL,
+    store       integer NOT NULL,
+    file        bigint NOT NULL,  -- The id that the file will get.
+    incarnation bigint NOT NULL,
+    signed      boolean NOT NULL DEFAULT false,  -- Bytes may be there.
+    expires_at  timestamptz NOT NULL,
+    PRIMARY KEY (file, incarnation)
+);
+CREATE INDEX ON early_paths (scope, name, store);
+CREATE INDEX ON early_paths (expires_at);

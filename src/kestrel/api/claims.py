@@ -1,0 +1,48 @@
+"""A client's claim to have written an upload. It is only a hint: Kestrel asks the store."""
+
+import asyncio
+import logging
+
+from kestrel.api.call import Call
+from kestrel.catalogue import dids
+from kestrel.model.errors import KestrelError
+from kestrel.model.files import File, Replica
+from kestrel.runner.context import Context
+from kestrel.storage.errors import StorageError
+from kestrel.verification.uploads import UploadChecker
+
+log = logging.getLogger(__name__)
+
+PATIENCE = 4.0  # Seconds that a call waits for a store.
+
+
+async def require_writer(call: Call, scope: str, file: File | None = None) -> None:
+    if not call.caller.admin and not (file and file.owner == call.caller.id):
+        dids.check_scope(await call.read(lambda tx: dids.scope_owners(tx, [scope])), scope, call.author)
+
+
+class Claims:
+    def __init__(self, context: Context) -> None:
+        self._checker = UploadChecker(context)
+        self._running: dict[tuple[int, int], asyncio.Task[File | KestrelError | None]] = {}
+
+    async def check(self, file: File, replica: Replica, person: str) -> File | KestrelError | None:
+        """The file afterwards, or why the upload failed, or None if the store has not said yet.
+
+        A check outlives the call that gave up waiting for it, and a repeated call joins it.
+        """
+        key = file.id, replica.incarnation
+        if not (task := self._running.get(key)):
+            task = self._running[key] = asyncio.create_task(self._check(file, replica, person))
+            task.add_done_callback(lambda _: self._running.pop(key))
+        done, _ = await asyncio.wait([task], timeout=PATIENCE)
+        return task.result() if done else None
+
+    async def _check(self, file: File, replica: Replica, person: str) -> File | KestrelError | None:
+        try:
+            return await self._checker.claimed(file, replica, person)
+        except StorageError as error:
+            log.debug("the verifier will finish the upload of %s: %s", file.did, error)
+            return None
+        except KestrelError as refusal:
+            return refusal

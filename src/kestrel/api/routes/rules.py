@@ -1,0 +1,144 @@
+"""States, follows and removes rules."""
+
+from typing import Annotated
+from uuid import UUID, uuid4
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import MANY
+from kestrel.api.merging import Merged, attempt
+from kestrel.api.replies import Failure
+from kestrel.api.rucio_forms import Named
+from kestrel.api.rule_forms import RucioRule, payer
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue import progress, rules
+from kestrel.catalogue.rules import Accepted
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.errors import KestrelError
+from kestrel.model.grid import Grid
+from kestrel.model.names import parse_did
+from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, RuleState, Terms
+from kestrel.model.units import parse_duration
+
+_ADDITIONS: Merged[RuleRequest, Accepted] = Merged(rules.add, writes=True)
+
+
+class NewRule(Input):
+    did: str
+    where: str
+    copies: int = 1
+    id: UUID = msgspec.field(default_factory=uuid4)
+    lifetime: str | None = None
+    grouping: Grouping = Grouping.DATASET
+    account: str | None = None
+    weight: str | None = None
+    source: str | None = None
+    activity: str = DEFAULT_ACTIVITY
+    priority: int = 3
+    locked: bool = False
+    comment: str | None = None
+
+
+class NewRules(Input):
+    rules: Annotated[list[NewRule], MANY]
+    dry_run: bool = False
+
+
+class Placed(msgspec.Struct):
+    id: str | None = None
+    stores: list[str] = []  # This and the figures are empty in the answer to a repeat.
+    files: int = 0
+    bytes: int = 0
+    bytes_to_move: int = 0
+    error: Failure | None = None
+
+
+class RucioRules(RucioRule, kw_only=True):
+    dids: Annotated[list[Named], MANY]
+
+
+class RuleIds(Input):
+    ids: Annotated[list[UUID], MANY]
+
+
+class RuleProgress(msgspec.Struct):
+    state: RuleState
+    ok: int
+    replicating: int
+    stuck: int
+    bytes: int
+    bytes_ok: int
+    pending: bool
+    error: str | None
+
+
+class Removal(Input):
+    purge_replicas: bool | None = None
+
+
+@route("POST", "/v1/rules", Who.OWNER)
+async def add_rules(call: Call, body: NewRules) -> list[Placed]:
+    """Each rule is accepted or refused by itself."""
+    payers = {account: await payer(call, account) for account in {rule.account for rule in body.rules}}
+
+    def request(one: NewRule) -> RuleRequest:
+        clauses = (Clause(one.copies, one.where),)
+        terms = Terms(
+            clauses, one.grouping, one.weight, one.source, one.activity, one.priority, one.locked, comment=one.comment
+        )
+        lifetime = None if one.lifetime is None else parse_duration(one.lifetime)
+        return RuleRequest(parse_did(one.did), payers[one.account], terms, lifetime, one.id, actor=call.caller.person)
+
+    requests = [attempt(request, rule) for rule in body.rules]
+    outcomes = await (_try_out(call, requests) if body.dry_run else _ADDITIONS.each(call, requests))
+    return [_placed(call.grid, outcome) for outcome in outcomes]
+
+
+async def _try_out(call: Call, requests: list[RuleRequest | KestrelError]) -> list[Accepted | KestrelError]:
+    sound = [request for request in requests if isinstance(request, RuleRequest)]
+    outcomes = iter(await call.write(lambda tx: rules.add(tx, sound, dry_run=True)))
+    return [request if isinstance(request, KestrelError) else next(outcomes) for request in requests]
+
+
+def _placed(grid: Grid, outcome: Accepted | KestrelError) -> Placed:
+    if isinstance(outcome, KestrelError):
+        return Placed(error=Failure.of(outcome))
+    if not (plan := outcome.plan):
+        return Placed(outcome.uuid.hex)
+    stores = sorted(grid.stores[id_].name for id_ in {*(plan.stores or ()), *plan.to_move})
+    return Placed(outcome.uuid.hex, stores, plan.files, plan.bytes, sum(plan.to_move.values()))
+
+
+@route("POST", "/rules", Who.OWNER, status=201)
+async def add_rucio_rules(call: Call, body: RucioRules) -> list[str]:
+    """One rule for each DID, all or none."""
+    requests = await body.requests(call, [one.did for one in body.dids])
+    return [accepted.uuid.hex for accepted in await _ADDITIONS.together(call, requests)]
+
+
+async def _progress(tx: Tx, calls: list[list[UUID]]) -> list[dict[str, RuleProgress]]:
+    found = await rules.get(tx, {id_ for ids in calls for id_ in ids})
+    states = await progress.of(tx, [rule.id for rule in found.values()])
+    known = {id_: RuleProgress(*states[rule.id]) for id_, rule in found.items() if rule.id in states}
+    return [{id_.hex: known[id_] for id_ in ids if id_ in known} for ids in calls]
+
+
+_PROGRESS: Merged[list[UUID], dict[str, RuleProgress]] = Merged(_progress, writes=False)
+
+
+@route("POST", "/v1/rules/progress", Who.USER)
+async def show_progress(call: Call, body: RuleIds) -> dict[str, RuleProgress]:
+    return await _PROGRESS.one(call, body.ids)
+
+
+@route("DELETE", "/rules/{rule_id}", Who.OWNER)
+async def remove_rule(call: Call, rule_id: UUID, body: Removal) -> None:
+    """The rule ends at once. Its spare copies are deleted, and last copies stay."""
+
+    async def work(tx: Tx) -> None:
+        if body.purge_replicas is not None:
+            await tx.execute("UPDATE rules SET purge = $2 WHERE uuid = $1", rule_id, body.purge_replicas)
+        await rules.remove(tx, rule_id, call.author)
+
+    await call.write(work)

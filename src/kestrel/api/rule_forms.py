@@ -1,0 +1,62 @@
+"""A new rule as Rucio's client asks for it."""
+
+from typing import Any, Literal
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import refuse_options
+from kestrel.api.rucio_forms import lifetime_of
+from kestrel.api.table import Input
+from kestrel.catalogue import accounts
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.names import Did
+from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, Terms
+
+
+class RucioRule(Input, kw_only=True):
+    copies: int
+    rse_expression: str
+    account: str | None = None
+    lifetime: float | None = None
+    grouping: Grouping | None = None
+    weight: str | None = None
+    source_replica_expression: str | None = None
+    activity: str | None = None
+    priority: int | None = None
+    locked: bool | None = None
+    purge_replicas: bool | None = None
+    comment: str | None = None
+    notify: Literal["N", "Y", "C", "P"] | None = None  # The event feed tells of every rule that turns OK.
+    asynchronous: bool | None = None  # Locks always follow the answer.
+    ask_approval: bool | None = None
+    ignore_availability: bool | None = None
+    split_container: bool | None = None
+    delay_injection: int | None = None
+    meta: Any = None
+
+    def terms(self) -> Terms:
+        refuse_options(self, "ask_approval", "ignore_availability", "split_container", "delay_injection", "meta")
+        if self.notify in ("C", "P"):
+            raise UnsupportedOperation(f"Kestrel does not support the option notify={self.notify}, only N and Y.")
+        return Terms(
+            (Clause(self.copies, self.rse_expression),),
+            self.grouping or Grouping.DATASET,
+            self.weight,
+            self.source_replica_expression,
+            self.activity or DEFAULT_ACTIVITY,
+            3 if self.priority is None else self.priority,
+            bool(self.locked),
+            bool(self.purge_replicas),
+            self.comment,
+        )
+
+    async def requests(self, call: Call, dids: list[Did]) -> list[RuleRequest]:
+        account, terms, lifetime = await payer(call, self.account), self.terms(), lifetime_of(self.lifetime)
+        return [RuleRequest(did, account, terms, lifetime, actor=call.caller.person) for did in dids]
+
+
+async def payer(call: Call, account: str | None) -> int:
+    """The account that a new rule belongs to. Only an administrator may name another than their own."""
+    if account is None or account == call.caller.account:
+        return call.caller.id
+    call.caller.require_admin()
+    return (await call.read(lambda tx: accounts.named(tx, account))).id

@@ -1,0 +1,92 @@
+"""A rule as Rucio's client expects to see it."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from kestrel.api.rucio_forms import rucio_date
+from kestrel.catalogue import accounts, progress, rule_listings
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.names import Did
+from kestrel.model.rules import Progress, Rule
+
+
+class RuleInfo(msgspec.Struct, kw_only=True):
+    id: str
+    account: str
+    scope: str
+    name: str
+    did_type: str
+    rse_expression: str
+    copies: int
+    state: str
+    error: str | None
+    locks_ok_cnt: int
+    locks_replicating_cnt: int
+    locks_stuck_cnt: int
+    bytes: int
+    grouping: str
+    weight: str | None
+    source_replica_expression: str | None
+    activity: str
+    priority: int
+    locked: bool
+    purge_replicas: bool
+    comments: str | None
+    subscription_id: str | None
+    expires_at: str | None
+    created_at: str | None
+    updated_at: str | None
+    stuck_at: str | None
+    ignore_account_limit: bool = False
+    ignore_availability: bool = False
+    notification: str = "NO"
+    eol_at: None = None
+    child_rule_id: None = None
+    meta: None = None
+
+
+async def describe(tx: Tx, rules: Sequence[Rule]) -> list[RuleInfo]:
+    """A rule that has gone meanwhile is left out."""
+    if not rules:
+        return []
+    states = await progress.of(tx, [rule.id for rule in rules])
+    owners = await accounts.names_of(tx, (rule.account for rule in rules))
+    subjects = await rule_listings.subjects(tx, (rule.did for rule in rules))
+    return [
+        _info(rule, states[rule.id], owners[rule.account], *subjects[rule.did])
+        for rule in rules
+        if rule.id in states and rule.did in subjects
+    ]
+
+
+def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> RuleInfo:
+    terms = rule.terms
+    return RuleInfo(
+        id=rule.uuid.hex,
+        account=account,
+        scope=did.scope,
+        name=did.name,
+        did_type=did_type,
+        rse_expression=terms.expression,
+        copies=terms.copies,
+        state=now.state,
+        error=now.error,
+        locks_ok_cnt=now.ok,
+        locks_replicating_cnt=now.replicating,
+        locks_stuck_cnt=now.stuck,
+        bytes=now.bytes,
+        grouping=terms.grouping,
+        weight=terms.weight,
+        source_replica_expression=terms.source_expression,
+        activity=terms.activity,
+        priority=terms.priority,
+        locked=terms.locked,
+        purge_replicas=terms.purge,
+        comments=terms.comment,
+        subscription_id=None if rule.subscription is None else f"{rule.subscription:032x}",
+        expires_at=rucio_date(rule.expires_at),
+        created_at=rucio_date(rule.created_at),
+        updated_at=rucio_date(rule.updated_at),
+        stuck_at=rucio_date(rule.stuck_since),
+    )

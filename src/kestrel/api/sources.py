@@ -1,0 +1,103 @@
+"""Where a reader can get a file, best first."""
+
+import asyncio
+import random
+import time
+from collections.abc import AsyncIterator, Iterable
+from datetime import UTC, datetime
+from functools import lru_cache
+from typing import NamedTuple
+
+from kestrel.api.call import Call
+from kestrel.api.merging import Merged
+from kestrel.catalogue import lookups
+from kestrel.catalogue.lookups import Listed
+from kestrel.decisions.reading import ranks
+from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.grid import Grid
+from kestrel.model.names import Did, replica_path
+from kestrel.model.settings import API_URL_LIFE
+from kestrel.model.stores import Store
+from kestrel.storage.tokens import url_of
+
+AVAILABLE = "available"
+SIGNED_A_TURN = 100  # Signing takes some 50 µs a URL, during which no other call is served.
+_BY_NAME: Merged[list[Did], lookups.Found] = Merged(lookups.by_name, writes=False)
+
+
+class Source(NamedTuple):
+    store: Store
+    state: str  # A ReplicaState, or lookups.HIDDEN.
+    path: str
+
+
+async def find(call: Call, names: Iterable[Did]) -> lookups.Found:
+    """As in Rucio, unknown names are passed over. It is an error only if no name is known."""
+    wanted = list(dict.fromkeys(names))
+    found = await _BY_NAME.one(call, wanted)
+    if wanted and not (found.files or found.collections):
+        raise DataIdentifierNotFound(f"There is no file, dataset or container {wanted[0]}.")
+    return found
+
+
+@lru_cache(maxsize=64)
+def _ranks(grid: Grid, site: str | None) -> dict[int, int]:
+    return ranks(grid.stores.values(), site)
+
+
+class Chooser:
+    """Picks and orders replicas for one reader."""
+
+    def __init__(
+        self,
+        call: Call,
+        where: str | None,
+        site: str | None,
+        *,
+        all_states: bool = False,
+        switched_off_too: bool = False,
+        signed_for: float | None = None,
+    ) -> None:
+        self._call, self._where, self._site = call, where, site
+        self._all_states, self._switched_off_too, self._signed_for = all_states, switched_off_too, signed_for
+
+    async def pages(self, found: lookups.Found) -> AsyncIterator[list[tuple[Listed, list[Source]]]]:
+        async for grid, files in lookups.pages(self._call.context.db, found, with_replicas=True):
+            step = SIGNED_A_TURN if self._signed_for else lookups.PAGE
+            for start in range(0, len(files), step):
+                yield self.choose(grid, files[start : start + step])
+                await asyncio.sleep(0)
+
+    def choose(self, grid: Grid, files: list[Listed]) -> list[tuple[Listed, list[Source]]]:
+        allowed = grid.index.everything
+        if self._where:
+            allowed = grid.index.matching(self._where) or grid.index.checked(self._where)
+        rank, now = _ranks(grid, self._site), datetime.now(UTC)
+        chosen = []
+        for file in files:
+            sources = []
+            for id_, state, incarnation, path in file.replicas:
+                if id_ not in allowed:
+                    continue
+                store = grid.stores[id_]
+                if state == AVAILABLE and (store.in_downtime(now) or not (store.can_read or self._switched_off_too)):
+                    state = lookups.HIDDEN
+                if state == AVAILABLE or self._all_states:
+                    sources.append(
+                        Source(store, state, path or replica_path(file.scope, file.name, file.id, incarnation))
+                    )
+            # Stores that are as good take turns at being first, which spreads the readers of a popular file.
+            sources.sort(key=lambda source: (source.state != AVAILABLE, rank[source.store.id], random.random()))
+            chosen.append((file, sources))
+        return chosen
+
+    def url(self, source: Source) -> str:
+        """Only an available replica is ever signed for."""
+        if not self._signed_for or source.state != AVAILABLE:
+            return url_of(source.store, source.path)
+        return signed_for_reading(self._call, source.store, source.path, self._signed_for)
+
+
+def signed_for_reading(call: Call, store: Store, path: str, seconds: float) -> str:
+    expires = time.time() + min(seconds, call.grid[API_URL_LIFE].total_seconds())
+    return call.context.signer().signed_url(store, "read", path, expires)

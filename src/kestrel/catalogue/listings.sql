@@ -1,0 +1,39 @@
+-- name: describe
+SELECT d.id, d.scope, d.name, upper(d.kind::text), a.name, d.created_at, c.open, c.monotonic, d.adler32, d.md5, d.guid,
+    CASE d.kind WHEN 'file' THEN 1 ELSE coalesce(total.files, 0) END, coalesce(d.bytes, total.bytes, 0)
+FROM dids d JOIN accounts a ON a.id = d.owner LEFT JOIN collections c ON c.id = d.id,
+    LATERAL (SELECT sum(files)::bigint AS files, sum(bytes)::bigint AS bytes
+             FROM beneath(d.id) b JOIN counters ON kind = 'content' AND subject = b.did WHERE d.kind <> 'file') total
+WHERE d.id = ANY($1::bigint[]);
+
+-- name: files
+SELECT d.id, d.scope, d.name, upper(d.kind::text), d.bytes, d.adler32, d.md5
+FROM (SELECT file FROM contents WHERE dataset = $1 AND file > $2 ORDER BY file LIMIT $3) c
+JOIN dids d ON d.id = c.file ORDER BY d.id;
+
+-- name: children
+SELECT d.id, d.scope, d.name, upper(d.kind::text), d.bytes, d.adler32, d.md5
+FROM (SELECT child FROM links WHERE parent = $1 AND child > $2 ORDER BY child LIMIT $3) l
+JOIN dids d ON d.id = l.child ORDER BY d.id;
+
+-- name: parents
+SELECT d.id, d.scope, d.name, upper(d.kind::text), d.bytes, d.adler32, d.md5
+FROM (SELECT dataset FROM contents WHERE file = $1 UNION ALL SELECT parent FROM links WHERE child = $1) p (id)
+JOIN dids d USING (id) ORDER BY d.id;
+
+-- name: presence
+-- One statement, so that a dataset is never shown complete on totals from two moments.
+SELECT d.id, d.scope, d.name, here.part, here.files, here.bytes, whole.files, whole.bytes
+FROM (SELECT DISTINCT b.did FROM unnest($1::bigint[]) top, beneath(top) b) wanted JOIN dids d ON d.id = wanted.did,
+    LATERAL (SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.id AND files > 0) here,
+    LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id) whole
+ORDER BY d.id, here.part;
+
+-- name: presence_at
+SELECT d.id, d.scope, d.name, $1::int, here.files, here.bytes, whole.files, whole.bytes
+FROM (SELECT subject, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes FROM counters
+      WHERE kind = 'present' AND subject > $2 AND part = $1
+      GROUP BY subject HAVING sum(files) > 0 ORDER BY subject LIMIT $3) here
+JOIN dids d ON d.id = here.subject,
+    LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id) whole
+ORDER BY d.id;

@@ -1,0 +1,19 @@
+-- name: suspect
+INSERT INTO suspicions AS s (file, store) SELECT DISTINCT * FROM unnest($1::bigint[], $2::int[]) ORDER BY 1, 2
+ON CONFLICT (file, store) DO UPDATE SET reports = s.reports + 1, last_at = now();
+
+-- name: forget_suspicions
+DELETE FROM suspicions WHERE (file, store) IN (
+    SELECT file, store FROM suspicions WHERE last_at < now() - $1::interval ORDER BY last_at LIMIT $2
+    FOR UPDATE SKIP LOCKED);
+
+-- name: suspicions
+SELECT d.scope, d.name, s.store, s.reports, s.first_at FROM suspicions s JOIN names d ON d.id = s.file
+WHERE s.last_at >= $1 AND s.reports >= $2 AND s.store = ANY($3::int[]) ORDER BY s.last_at DESC LIMIT $4;
+
+-- name: hide
+INSERT INTO outages SELECT DISTINCT *, $3::timestamptz FROM unnest($1::bigint[], $2::bigint[]) ORDER BY 1, 2
+ON CONFLICT (file, incarnation) DO UPDATE SET until = excluded.until;
+
+-- name: forget_outages
+DELETE FROM outages WHERE until < now();

@@ -1,0 +1,27 @@
+-- name: all
+SELECT * FROM rules WHERE id > $1 AND ended IS NOT TRUE ORDER BY id LIMIT $2;
+
+-- name: stuck
+SELECT * FROM (SELECT * FROM rules WHERE stuck_since IS NOT NULL OFFSET 0) r WHERE id > $1 ORDER BY id LIMIT $2;
+
+-- name: of_account
+SELECT * FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended IS NOT TRUE ORDER BY account, id LIMIT $3;
+
+-- name: on_did
+SELECT * FROM (SELECT * FROM rules WHERE did = $1 AND NOT ended OFFSET 0) r WHERE id > $2 ORDER BY id LIMIT $3;
+
+-- name: covering
+SELECT * FROM (
+    SELECT r.* FROM (SELECT DISTINCT ancestor FROM above($1::bigint || ARRAY(SELECT dataset FROM contents WHERE file = $1))) up
+    JOIN rules r ON r.did = up.ancestor AND NOT r.ended OFFSET 0) r
+WHERE id > $2 ORDER BY id LIMIT $3;
+
+-- name: subjects
+SELECT id, scope, name, upper(kind::text) FROM dids WHERE id = ANY($1::bigint[]);
+
+-- name: locks
+SELECT l.file, l.store, EXISTS (SELECT FROM replicas r WHERE r.file = l.file AND r.store = l.store AND state = 'available')
+FROM locks l WHERE l.file = ANY($1::bigint[]) AND l.rule = $2 AND l.store > 0;
+
+-- name: placements
+SELECT rule, stores FROM placements WHERE rule = ANY($1::bigint[]) AND dataset = $2;

@@ -1,0 +1,200 @@
+"""The stock client's daily commands, on a running cluster, with real bytes."""
+
+import zlib
+from datetime import datetime, timedelta
+
+import pytest
+import requests
+
+from tests.support.rucio import RucioError
+
+
+def item(path, dataset=None, rse="GENEVA_DISK", **options):
+    into = {"dataset_scope": "mei", "dataset_name": dataset} if dataset else {}
+    return {"path": str(path), "rse": rse, "did_scope": "mei", **into, **options}
+
+
+def did(name):
+    return {"scope": "mei", "name": getattr(name, "name", name)}
+
+
+def stored(cluster, store, path):
+    return [found.read_bytes() for found in cluster.store_files(store) if found.name.startswith(path.name)]
+
+
+def replicas(client, path, **options):
+    return client.list_replicas([did(path)], **options)[0]
+
+
+def settle(cluster, client, rule):
+    cluster.wait_until(lambda: client.get_replication_rule(rule)["state"] == "OK")
+
+
+def test_upload_rule_and_download_with_the_command(cluster, mei, raj, new_file, dataset, tmp_path):
+    paths = [new_file(), new_file(b"")]
+    mei.cli("--legacy", "upload", "--rse", "GENEVA_DISK", "--scope", "mei", *paths, f"mei:{dataset}")
+    rule = raj.cli(
+        "rule", "add", f"mei:{dataset}", "--copies", 2, "--rses", "continent=asia", "--lifetime", 3600
+    ).strip()
+    settle(cluster, raj, rule)
+    for path in paths:
+        assert stored(cluster, "TOKYO_DISK", path) == stored(cluster, "MUMBAI_DISK", path) == [path.read_bytes()]
+
+    assert "Locks OK/REPLICATING/STUCK: 4/0/0" in " ".join(raj.cli("rule", "show", rule).split())
+    for option in (["--did", f"mei:{dataset}"], ["--file", f"mei:{paths[0].name}"], ["--account", "raj"]):
+        assert rule in raj.cli("rule", "list", *option)
+    assert "(A) TOKYO_DISK" in raj.cli("replica", "list", "file", f"mei:{dataset}", "--all-states")
+    assert "MUMBAI_DISK,2,2" in raj.cli("replica", "list", "dataset", f"mei:{dataset}", "--csv")
+    assert "3.000 kB" in raj.cli("account", "limit", "list", "raj")
+    assert paths[0].name in raj.cli("did", "content", "list", f"mei:{dataset}")
+    assert "DATASET" in raj.cli("did", "show", f"mei:{dataset}")
+    assert "Total files : 2" in raj.cli("--legacy", "list-files", f"mei:{dataset}")
+
+    raj.cli("--legacy", "download", "--dir", tmp_path / "out", "--no-subdir", f"mei:{dataset}")
+    assert {found.name: found.read_bytes() for found in (tmp_path / "out").iterdir()} == {
+        path.name: path.read_bytes() for path in paths
+    }
+
+    assert "owner" in mei.cli("rule", "remove", rule, succeeds=False)
+    raj.cli("rule", "remove", rule)
+    cluster.wait_until(lambda: not stored(cluster, "TOKYO_DISK", paths[0]))
+    assert stored(cluster, "GENEVA_DISK", paths[0]) == [paths[0].read_bytes()]
+
+
+def test_collections(cluster, mei, new_file, dataset):
+    shared, alone = new_file(), new_file()
+    mei.upload([item(shared, dataset), item(alone)])
+    second, top = f"{dataset}.2", f"{dataset}.all"
+    mei.cli("did", "add", "--type", "dataset", f"mei:{second}")
+    mei.cli("did", "content", "add", "--to-did", f"mei:{second}", f"mei:{shared.name}")
+    mei.attach_dids_to_dids([did(second) | {"dids": [did(shared), did(alone)]}], ignore_duplicate=True)
+    mei.add_containers([did(top)])
+    mei.add_datasets_to_container("mei", top, [did(dataset), did(second)])
+    with pytest.raises(RucioError, match=r"^FileAlreadyExists"):
+        mei.attach_dids("mei", second, [did(shared)])
+
+    assert sorted(file["name"] for file in mei.list_files("mei", top)) == sorted([shared.name, alone.name])
+    assert len(mei.bulk_list_files([did(dataset), did(second)])) == 3
+    assert len(mei.list_replicas([did(top), did(shared)])) == 2
+    assert len(mei.list_replicas([did(top)], nrandom=1)) == 1
+    assert [one["name"] for one in mei.list_parent_dids("mei", shared.name)] == [dataset, second]
+    assert top in mei.cli("did", "list", "--parent", f"mei:{second}")
+    assert mei.cli("replica", "list", "dataset", f"mei:{top}", "--csv").split() == [
+        "GENEVA_DISK,1,1",
+        "GENEVA_DISK,2,2",
+    ]
+    assert [one["did_type"] for one in mei.get_metadata_bulk([did(top), did(alone)])] == ["CONTAINER", "FILE"]
+    assert {dataset, second} <= {one["name"] for one in mei.list_datasets_per_rse("GENEVA_DISK")}
+
+    (rule,) = mei.add_replication_rule([did(top)], 1, "LYON_DISK", comment="<b>mine</b>")
+    settle(cluster, mei, rule)
+    assert [(lock["rse"], lock["state"]) for lock in mei.list_replica_locks(rule)] == [("LYON_DISK", "OK")] * 2
+    assert [lock["rule_id"] for lock in mei.get_dataset_locks("mei", second)] == [rule]
+    assert [one["id"] for one in mei.list_replication_rules({"account": "mei", "did_type": "C"})] == [rule]
+    with pytest.raises(RucioError, match=r"^DuplicateRule"):
+        mei.add_replication_rule([did(top)], 1, "LYON_DISK")
+
+    mei.cli("did", "content", "remove", "--from-did", f"mei:{second}", f"mei:{alone.name}")
+    mei.cli("did", "update", "--close", f"mei:{second}")
+    shown = mei.get_did("mei", second)
+    assert (shown["open"], shown["length"], shown["bytes"]) == (False, 1, 3000)
+    with pytest.raises(RucioError, match="closed"):
+        mei.attach_dids("mei", second, [did(alone)])
+
+
+def test_a_file_can_be_registered_after_it_is_written(cluster, mei, new_file, dataset):
+    path = new_file()
+    for rse in ("GENEVA_DISK", "LYON_DISK"):
+        mei.upload([item(path, dataset, rse, register_after_upload=True)])
+        assert stored(cluster, rse, path) == [path.read_bytes()]
+    assert replicas(mei, path)["states"] == {"GENEVA_DISK": "AVAILABLE", "LYON_DISK": "AVAILABLE"}
+
+
+@pytest.mark.parametrize("got_to", ["registration", "half the bytes", "write", "state change"])
+def test_repeating_a_half_finished_upload_finishes_it(cluster, mei, new_file, dataset, got_to):
+    path = new_file()
+    content = path.read_bytes()
+    file = did(path) | {"bytes": len(content), "adler32": f"{zlib.adler32(content):08x}"}
+    mei.add_replicas("GENEVA_DISK", [file | {"state": "C"}])
+    if got_to != "registration":
+        (url,) = mei.lfns2pfns("GENEVA_DISK", [f"mei:{path.name}"]).values()
+        signed = mei.get_signed_url("GENEVA_DISK", "kestrel", "write", url)
+        assert requests.put(signed, content[: 1500 if got_to == "half the bytes" else None], verify=cluster.ca_file).ok
+    if got_to == "state change":
+        mei.update_replicas_states("GENEVA_DISK", [file | {"state": "A"}])
+
+    mei.upload([item(path, dataset)])
+    assert [one["name"] for one in mei.list_content("mei", dataset)] == [path.name]
+    (url,) = replicas(mei, path, signature_lifetime=60)["pfns"]
+    assert requests.get(url, verify=cluster.ca_file).content == content
+    # Whatever else was written is known to the catalogue, which deletes it once its URL has expired.
+    known = cluster.sql(
+        "SELECT to_hex(incarnation) AS id FROM replicas JOIN dids ON id = file WHERE name = %s", [path.name]
+    )
+    written = [found.name for found in cluster.store_files("GENEVA_DISK") if found.name.startswith(path.name)]
+    assert all(name.endswith(tuple(row["id"] for row in known)) for name in written)
+
+
+def test_a_checksum_without_its_leading_zeros_is_the_same_checksum(cluster, mei, new_file):
+    path = new_file(b"a")
+    mei.add_replicas("GENEVA_DISK", [did(path) | {"bytes": 1, "adler32": "620062", "state": "C"}])
+    mei.upload([item(path)])
+    assert replicas(mei, path)["adler32"] == "00620062"
+    assert stored(cluster, "GENEVA_DISK", path) == [b"a"]
+
+
+def test_a_claim_is_not_believed(cluster, mei, new_file):
+    path = new_file()
+    with pytest.raises(RucioError, match=r"^ReplicaNotFound"):
+        mei.add_replica("GENEVA_DISK", "mei", path.name, 3000, "0badf00d")
+    with cluster.faulty("SAOPAULO_DISK", "corrupt"), pytest.raises(RucioError, match=r"^NoFilesUploaded"):
+        mei.upload([item(path, rse="SAOPAULO_DISK")])
+    with pytest.raises(RucioError, match=r"^DataIdentifierNotFound"):
+        mei.get_did("mei", path.name)
+
+
+def test_reports_about_replicas(cluster, mei, raj, new_file):
+    path = new_file()
+    mei.upload([item(path)])
+    (rule,) = mei.add_replication_rule([did(path)], 1, "LYON_DISK")
+    settle(cluster, mei, rule)
+    (url,) = replicas(mei, path)["rses"]["LYON_DISK"]
+
+    assert raj.declare_suspicious_file_replicas([url], "slow") == {}
+    assert path.name in raj.cli("replica", "state", "list", "suspicious", "--rses", "LYON_DISK")
+    mei.cli("replica", "state", "update", "unavailable", url, "--reason", "disk swap", "--duration", 600)
+    assert list(replicas(mei, path)["rses"]) == ["GENEVA_DISK"]
+    assert replicas(mei, path, all_states=True)["states"]["LYON_DISK"] == "TEMPORARY_UNAVAILABLE"
+    mei.add_bad_pfns([url], "back", "TEMPORARY_UNAVAILABLE", (datetime.now() - timedelta(days=1)).isoformat())
+    assert "LYON_DISK" in replicas(mei, path)["rses"]
+
+    with pytest.raises(RucioError, match=r"^AccessDenied"):
+        raj.declare_bad_file_replicas([url], "spite")
+    mei.cli("replica", "state", "update", "bad", url, "--reason", "rotten")
+    cluster.wait_until(lambda: replicas(mei, path)["rses"].get("LYON_DISK", [url]) != [url])
+    assert list(mei.declare_bad_file_replicas([url], "a repeat must not hit the new copy")) == ["unknown"]
+    cluster.wait_until(lambda: stored(cluster, "LYON_DISK", path) == [path.read_bytes()])
+
+
+def test_only_a_spare_replica_can_be_removed(cluster, mei, new_file):
+    path = new_file()
+    mei.upload([item(path)])
+    settle(cluster, mei, mei.list_did_rules("mei", path.name)[0]["id"])
+    mei.upload([item(path, rse="LYON_DISK")])
+    with pytest.raises(RucioError, match=r"^ReplicaIsLocked"):
+        mei.delete_replicas("GENEVA_DISK", [did(path)])
+    mei.cli("replica", "remove", f"mei:{path.name}", "--rse", "LYON_DISK")
+    cluster.wait_until(lambda: not stored(cluster, "LYON_DISK", path))
+    assert stored(cluster, "GENEVA_DISK", path) == [path.read_bytes()]
+
+
+@pytest.mark.parametrize("option", [{"ask_approval": True}, {"delay_injection": 5}, {"meta": "{}"}, {"notify": "P"}])
+def test_a_rule_option_that_kestrel_lacks_is_refused_by_name(mei, dataset, option):
+    mei.add_dataset("mei", dataset)
+    with pytest.raises(RucioError, match=rf"(?s)^UnsupportedOperation.*{min(option)}"):
+        mei.add_replication_rule([did(dataset)], 1, "LYON_DISK", **option)
+    assert mei.list_did_rules("mei", dataset) == []
+
+
+def test_the_catalogue_adds_up_afterwards(cluster):
+    cluster.check()
