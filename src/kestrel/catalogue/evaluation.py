@@ -1,5 +1,6 @@
 """Turns pending work into locks, from the membership and the rules as they are once the files are held."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
@@ -7,15 +8,13 @@ from kestrel.catalogue import files, pending, planning, quotas, rules
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.decisions.locking import Purse, apply_rule, held_for, release
-from kestrel.decisions.placement import Placer, Unit
+from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
 from kestrel.model.rules import Grouping, Rule
 from kestrel.model.tasks import Urgency
 
 SQL = statements_beside(__file__)
-
-Stores = tuple[int, ...]
 
 
 async def evaluate(tx: Tx, *, bulk: bool) -> int:
@@ -51,6 +50,7 @@ class _Coverage:
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._placed: list[tuple[int, int, Stores]] = []
+        self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls: dict[int, str] = {}
 
     @classmethod
@@ -64,7 +64,7 @@ class _Coverage:
         for row in await tx.rows(SQL.covering, list(seeds), list(everything), list(named)):
             rule = found[row["id"]] = rules.from_row(row)
             for did, stores in row["covered"]:
-                above[did][rule.id] = rule.stores or (tuple(stores) if stores else None)
+                above[did][rule.id] = rule.stores if stores is None else tuple(stores)
         tx.stirred.update(found)
         budgets = await quotas.budgets(tx, (rule.account for rule in found.values()))
         coverage = cls(tx, found, above, Purse(budgets, await quotas.reserved(tx, found)))
@@ -74,6 +74,9 @@ class _Coverage:
 
     async def _place_new_datasets(self, tx: Tx, datasets: Collection[int]) -> None:
         self._free = await planning.free_space(tx)
+        self._runs = await planning.runs_of(
+            tx, [id_ for id_ in self._purse.reserved if self._rules[id_].each_file_alone]
+        )
         unplaced = [
             (self._rules[rule], dataset)
             for dataset in datasets
@@ -86,15 +89,28 @@ class _Coverage:
                 self._above[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
 
+    def _placer(self, rule: Rule) -> Placer:
+        if rule.id not in self._placers:
+            self._placers[rule.id] = Placer(rule.terms, self._grid, planning.CHANCE, self._free, rule.avoid)
+        return self._placers[rule.id]
+
     def _choose(self, rule: Rule, unit: Unit) -> Stores:
         try:
-            if rule.id not in self._placers:
-                self._placers[rule.id] = Placer(rule.terms, self._grid, planning.CHANCE, self._free)
-            credit = self._purse.reserved.get(rule.id) if rule.terms.grouping is Grouping.NONE else None
-            return self._placers[rule.id].place(unit, self._purse.budgets[rule.account], credit)
+            return self._placer(rule).place(unit, self._purse.budgets[rule.account])
         except KestrelError as refusal:
             self._shortfalls[rule.id] = refusal.message
-            return ()
+            return self._placer(rule).salvage(unit)
+
+    def _choose_alone(self, rule: Rule, file: File) -> Stores:
+        held = held_for(file, rule)
+        present = {replica.store: file.bytes for replica in file.available or file.replicas}
+        alone = Unit(file.id, 1, file.bytes, present, held, dict.fromkeys(held, file.bytes))
+        if kept := self._placer(rule).keeps(alone):
+            return kept
+        runs = self._runs.get(rule.id, [])
+        if run := bisect_right(runs, file.id, key=lambda run: run[0]):
+            self._purse.free_up(rule, set(runs[run - 1][1]) - held, file.bytes)
+        return self._choose(rule, alone)
 
     def apply(self, file: File, asked: Iterable[int] | None) -> None:
         """Evaluates the file for the rules asked about, or for all that cover it or have locks on it."""
@@ -107,19 +123,14 @@ class _Coverage:
                 uncovered.add(id_)
                 continue
             rule = self._rules[id_]
-            if rule.stores:
+            if rule.stores is not None:
                 apply_rule(file, rule, rule.stores, self._purse)
             elif rule.terms.grouping is Grouping.NONE:
-                present = {
-                    replica.store: file.bytes
-                    for replica in file.replicas
-                    if replica in file.available or not file.available
-                }
-                alone = Unit(file.id, 1, file.bytes, present, held_for(file, rule))
-                apply_rule(file, rule, self._choose(rule, alone), self._purse)
+                apply_rule(file, rule, self._choose_alone(rule, file), self._purse)
             else:
                 stores = {store for stores in choices for store in stores or ()}
-                apply_rule(file, rule, stores, self._purse, placed=all(choices))
+                placed = all(len(stores or ()) == rule.terms.copies for stores in choices)
+                apply_rule(file, rule, stores, self._purse, placed=placed)
         release(file, uncovered)
 
     async def record(self, tx: Tx) -> None:
@@ -127,7 +138,10 @@ class _Coverage:
         for rule, (store, size) in purse.refused.items():
             budget = purse.budgets[self._rules[rule].account]
             self._shortfalls[rule] = budget.refusal(tx.grid.stores[store], size).message
+        await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in {rule for rule, _, _ in self._placed}])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
         await rules.put_placements(tx, self._placed)
         await quotas.draw(tx, purse.drawn)
+        if self._placers:
+            await planning.keep_grid(tx)
         await quotas.confirm(tx, purse.budgets, purse.charged)

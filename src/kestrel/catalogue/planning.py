@@ -1,42 +1,31 @@
-"""Works out where a rule's copies go and what they cost, from totals alone."""
+"""Works out where a rule's copies go and what they cost: from totals if it can, and else by counting the files."""
 
 import random
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from kestrel.catalogue.statements import statements_beside
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.transaction import Retry, Tx
+from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
-from kestrel.decisions.placement import Placer, Unit
-from kestrel.model.errors import InsufficientAccountLimit
-from kestrel.model.files import DidKind
-from kestrel.model.rules import Grouping, Terms
+from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.decisions.plans import Group, Plan
+from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
+from kestrel.model.rules import Grouping, Rule
 
 SQL = statements_beside(__file__)
 
-SLICES = 64  # A rule that places each file alone is planned as this many equal parts.
+RUNS = 1024  # Under a tight quota, files that go alone are packed as at most this many runs.
 CHANCE = random.Random()
 
 
-@dataclass(slots=True)
-class Plan:
-    budget: Budget  # The account's, with this plan charged.
-    stores: tuple[int, ...] | None = None  # If they are the same for every file.
-    placements: dict[int, tuple[int, ...]] = field(default_factory=dict)  # Otherwise, by dataset.
-    cost: Counter[int] = field(default_factory=Counter)  # Bytes to reserve, by store.
-    to_move: Counter[int] = field(default_factory=Counter)  # Bytes that are not there yet, by store.
-    files: int = 0
-    bytes: int = 0
-
-    def add(self, unit: Unit, stores: Iterable[int]) -> None:
-        self.files += unit.files
-        self.bytes += unit.bytes
-        for store in stores:
-            self.to_move[store] += max(0, unit.bytes - unit.present.get(store, 0))
-            if store not in unit.current:
-                self.cost[store] += unit.bytes
-                self.budget.charge(store, unit.bytes)
+class Subject(NamedTuple):
+    did: int
+    grouping: Grouping  # As `plans.unit_of` gives it.
+    units: list[Unit]
+    rule: Rule | None = None  # If it exists already.
+    reserved: Mapping[int, int] = {}  # The part of what the units have paid that is not locks yet, by store.
 
 
 async def units_beneath(tx: Tx, dids: Collection[int]) -> dict[int, list[Unit]]:
@@ -54,65 +43,49 @@ async def free_space(tx: Tx) -> dict[int, int]:
     return {store: size - used.get(store, 0) for store, size in capacity.items()}
 
 
-async def plan(
-    tx: Tx, did: int, kind: DidKind, terms: Terms, units: list[Unit], budget: Budget, placer: Placer
-) -> Plan:
-    """Datasets may share files, so their totals are an upper bound. Only if that fails are the files counted."""
+async def keep_grid(tx: Tx) -> None:
+    """Whoever has chosen stores calls this before committing, so that no change to a store misses the choice."""
+    if not await tx.value(SQL.keep_grid, tx.grid.version):
+        raise Retry("the stores changed meanwhile")
+
+
+async def plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool = False) -> Plan:
+    """Raises the refusal. With `best_effort`, what cannot be placed keeps the stores that still fit."""
+    did, grouping, units, rule, _ = subject
     try:
-        return _plan(kind, terms, units, budget.copy(), placer)
+        return _from_totals(subject, budget, placer, best_effort=best_effort)
     except InsufficientAccountLimit:
-        if len(units) < 2:
+        if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
             raise
-        whole = _merged(units)
-        whole.files, whole.bytes = (await tx.rows(SQL.exact_size, did))[0]
-    exact = _plan(DidKind.DATASET, terms, [whole], budget.copy(), placer)
-    if terms.grouping is Grouping.DATASET and exact.stores:
-        exact.placements = dict.fromkeys((unit.id for unit in units), exact.stores)
-        exact.stores = None
-    return exact
+    payer = (rule.id, rule.account) if rule else (None, None)
+    rows = await (
+        tx.rows(SQL.runs, did, *payer, RUNS) if grouping is Grouping.NONE else tx.rows(SQL.shares, did, *payer)
+    )
+    return plans.from_groups(grouping, units, [Group(*row) for row in rows], budget, placer)
 
 
-def _plan(kind: DidKind, terms: Terms, units: list[Unit], budget: Budget, placer: Placer) -> Plan:
-    made = Plan(budget)
-    if kind is DidKind.CONTAINER and terms.grouping is Grouping.DATASET:
-        placer.place(Unit(0, 0, 0), budget)  # An empty container must not accept what can never be met.
-        for unit in sorted(units, key=lambda unit: -unit.bytes):
-            made.placements[unit.id] = placer.place(unit, budget)
-            made.add(unit, made.placements[unit.id])
-    elif kind is not DidKind.FILE and terms.grouping is Grouping.NONE:
-        for unit in _sliced(_merged(units)):
-            made.add(unit, placer.place(unit, budget))
-    else:
-        whole = _merged(units)
-        made.stores = placer.place(whole, budget)
-        made.add(whole, made.stores)
+def _from_totals(subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool) -> Plan:
+    reasons = []
+
+    def place_or_salvage(unit: Unit, budget: Budget) -> Stores:
+        try:
+            return placer.place(unit, budget)
+        except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
+            reasons.append(refusal.message)
+            return placer.salvage(unit)
+
+    budget = budget.copy()
+    for store, size in subject.reserved.items():
+        budget.charge(store, size)
+    made = plans.from_totals(subject.grouping, subject.units, budget, place_or_salvage if best_effort else placer.place)
+    made.cost.update({store: size for store, size in subject.reserved.items() if store in made.to_move})
+    made.shortfall = next(iter(reasons), None)
     return made
 
 
-def _merged(units: list[Unit]) -> Unit:
-    if len(units) == 1:
-        return units[0]
-    present: Counter[int] = Counter()
-    for unit in units:
-        present.update(unit.present)
-    current = set.intersection(*(set(unit.current) for unit in units)) if units else ()
-    return Unit(0, sum(unit.files for unit in units), sum(unit.bytes for unit in units), present, current)
-
-
-def _sliced(whole: Unit) -> list[Unit]:
-    """Equal parts, with the bytes that each store has dealt out among them."""
-    count = max(1, min(whole.files, SLICES))
-    slices = [
-        Unit(0, _share(whole.files, count, n), _share(whole.bytes, count, n), current=whole.current)
-        for n in range(count)
-    ]
-    for store, size in whole.present.items():
-        for unit in sorted(slices, key=lambda unit: len(unit.present)):
-            if size > 0:
-                unit.present[store] = min(size, unit.bytes)
-                size -= unit.bytes
-    return slices
-
-
-def _share(total: int, parts: int, index: int) -> int:
-    return total * (index + 1) // parts - total * index // parts
+async def runs_of(tx: Tx, rules: Collection[int]) -> dict[int, list[tuple[int, Stores]]]:
+    """For rules that place each file alone: the first file of each run, in order, and where its quota is reserved."""
+    found: dict[int, list[tuple[int, Stores]]] = defaultdict(list)
+    for rule, first, stores in await tx.rows(SQL.reserved_runs, list(rules)) if rules else ():
+        found[rule].append((first, tuple(stores)))
+    return found

@@ -1,13 +1,16 @@
 """A rule's state, worked out whenever it is asked for, and announced when it changes."""
 
+import json
 from collections.abc import Collection
 
 import asyncpg
 
+from kestrel.catalogue.drift import Drift
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Gate, Retry, Tx
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
+from kestrel.model.grid import Grid
 from kestrel.model.rules import Progress, RuleState
 from kestrel.model.tasks import STUCK_AFTER
 
@@ -20,10 +23,10 @@ UNPLACED = "Some copies could not be placed within the quota."
 
 async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
     """Invariant: a rule is OK only if, in one snapshot, nothing beneath it is pending and every lock is met."""
-    return {row["id"]: _progress(row) for row in await tx.rows(SQL.progress, list(rules), STUCK_AFTER)}
+    return {row["id"]: _progress(row, tx.grid) for row in await tx.rows(SQL.progress, list(rules), STUCK_AFTER)}
 
 
-def _progress(row: asyncpg.Record) -> Progress:
+def _progress(row: asyncpg.Record, grid: Grid) -> Progress:
     count, size = [0] * len(LockStatus), [0] * len(LockStatus)
     for status, files, bytes_ in row["locks"]:
         count[status], size[status] = files, bytes_
@@ -37,8 +40,10 @@ def _progress(row: asyncpg.Record) -> Progress:
     elif failing:
         error = row["failure"]
     stuck = lost + unplaced + failing
-    state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or row["pending"] else RuleState.OK
-    return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], row["pending"], error)
+    drifts = (Drift(grid, store, tape, json.loads(attributes)) for store, tape, attributes in row["drifts"])
+    pending = row["pending"] or any(drift.concerns(row["clauses"], row["weight"], row["stores"]) for drift in drifts)
+    state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or pending else RuleState.OK
+    return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], pending, error)
 
 
 async def announce(tx: Tx, limit: int) -> int:
@@ -50,12 +55,13 @@ async def announce(tx: Tx, limit: int) -> int:
         return 0
     changed, finished = [], []
     for row in await tx.rows(SQL.progress, ids, STUCK_AFTER):
-        progress = _progress(row)
+        progress = _progress(row, tx.grid)
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
                 finished.append(row["id"])
             continue
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
+        short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
         if progress.state != row["announced"] or short != bool(row["shortfall"]):
             changed.append((row["id"], progress.state, short, UNPLACED))
         if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:

@@ -2,6 +2,7 @@
 SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
+    r.clauses, r.weight, r.stores, ARRAY(SELECT (store, tape, attributes::text) FROM drifts WHERE next_rule <= r.id) AS drifts,
     own.walking,
     own.walking OR EXISTS (SELECT FROM beneath(r.did) b JOIN pending p ON p.did = b.did WHERE p.rule IS NULL) AS pending
 FROM rules r,

@@ -10,10 +10,11 @@ import msgspec
 
 from kestrel.catalogue import dids, files, pending, planning, quotas
 from kestrel.catalogue.dids import Author, Entry
-from kestrel.catalogue.planning import Plan
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Retry, Tx
-from kestrel.decisions.placement import Placer
+from kestrel.decisions import plans
+from kestrel.decisions.placement import Placer, weight_of
+from kestrel.decisions.plans import Plan
 from kestrel.model.errors import (
     AccessDenied,
     DataIdentifierNotFound,
@@ -32,6 +33,7 @@ from kestrel.model.units import LONGEST
 SQL = statements_beside(__file__)
 
 MOST_COPIES = 200
+LONGEST_TEXT = 4000
 
 
 class Accepted(NamedTuple):
@@ -46,10 +48,9 @@ def from_row(row: asyncpg.Record) -> Rule:
         *(row[name] for name in ("weight", "source_expression", "activity", "priority", "locked", "purge", "comment")),
     )
     stores = None if row["stores"] is None else tuple(row["stores"])
-    rest = (
-        row[name] for name in ("expires_at", "created_at", "updated_at", "subscription", "shortfall", "stuck_since")
-    )
-    return Rule(row["id"], row["uuid"], row["did"], row["account"], terms, stores, *rest)
+    same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
+    columns = {name: row[name] for name in (*same, "stuck_since", "erases")}
+    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
 
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
@@ -60,15 +61,22 @@ def columns_of(terms: Terms) -> tuple[object, ...]:
     )  # fmt: skip
 
 
-def check_terms(terms: Terms, grid: Grid) -> None:
+def check_terms(terms: Terms, grid: Grid, earlier: Terms | None = None) -> None:
+    """Expressions that were accepted in `earlier` are not checked again, since their stores may have gone."""
     if not terms.clauses or any(clause.copies < 1 for clause in terms.clauses) or terms.copies > MOST_COPIES:
         raise InvalidObject(f"A rule asks for 1 to {MOST_COPIES} copies, not {terms.copies}.")
     if not 1 <= terms.priority <= 5:
         raise InvalidObject(f"A priority is from 1 to 5, not {terms.priority}.")
-    for clause in terms.clauses:
-        grid.index.checked(clause.expression)
-    if terms.source_expression is not None:
-        grid.index.checked(terms.source_expression)
+    for text in (terms.activity, terms.comment, terms.weight):
+        if text and (len(text) > LONGEST_TEXT or "\0" in text):
+            raise InvalidObject(f"A comment, activity or weight may have {LONGEST_TEXT:,} characters, and no NUL.")
+    for expression in terms.expressions:
+        if not earlier or expression not in earlier.expressions:
+            grid.index.checked(expression)
+    if (key := terms.weight) is not None:
+        for store in map(grid.stores.__getitem__, grid.index.matching(terms.expression)):
+            if key in store.attributes and weight_of(store, key) is None:
+                raise InvalidObject(f"{store.name} has {key}={store.attributes[key]}, and a weight must be a number.")
 
 
 def check_lifetime(lifetime: timedelta | None) -> None:
@@ -109,8 +117,8 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
             check_terms(request.terms, tx.grid)
             check_lifetime(request.lifetime)
             placer = Placer(request.terms, tx.grid, planning.CHANCE, free)
-            budget = budgets[request.account]
-            plan = await planning.plan(tx, target.id, target.kind, request.terms, units[target.id], budget, placer)
+            subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
+            plan = await planning.plan(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
             outcomes.append(refusal)
             continue
@@ -145,6 +153,8 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             _array(plan.stores),
             request.subscription,
             request.lifetime,
+            request.erases and request.account in (target.owner, target.scope_owner),
+            request.by_upload,
         )
         for request, target, plan in accepted
     ]
@@ -159,8 +169,8 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     )
     await pending.add_walks(tx, (pending.Walk(target.id, ids[request.uuid]) for request, target, _ in accepted))
     for request, target, _ in accepted:
-        detail = ", ".join(f"{clause.copies} of {clause.expression}" for clause in request.terms.clauses)
-        tx.events.append(Event("rule.added", target.id, request.uuid, detail=detail, actor=request.actor))
+        tx.events.append(Event("rule.added", target.id, request.uuid, detail=request.terms.wish, actor=request.actor))
+    await planning.keep_grid(tx)
 
 
 async def put_placements(tx: Tx, rows: Iterable[tuple[int, int, tuple[int, ...]]]) -> None:
@@ -168,6 +178,12 @@ async def put_placements(tx: Tx, rows: Iterable[tuple[int, int, tuple[int, ...]]
     wanted = sorted((rule, dataset, _array(stores)) for rule, dataset, stores in rows)
     if len(await tx.for_all(SQL.place, wanted)) < len(wanted):
         raise Retry("a dataset was placed meanwhile")
+
+
+async def confirm_unchanged(tx: Tx, seen: Collection[Rule]) -> None:
+    """For choices made under these rules' terms. They then stay as they are until the transaction ends."""
+    if len(await tx.for_all(SQL.unchanged, ((rule.id, rule.updated_at) for rule in seen))) < len(seen):
+        raise Retry("a rule was changed meanwhile")
 
 
 def _array(stores: tuple[int, ...] | None) -> str | None:

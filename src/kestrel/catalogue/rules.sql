@@ -9,19 +9,24 @@ ORDER BY n;
 
 -- name: add
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-                   comment, stores, subscription, expires_at)
+                   comment, stores, subscription, expires_at, erases, by_upload)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
-    comment, stores::int[], subscription, now() + lifetime
+    comment, stores::int[], subscription, now() + lifetime, erases, by_upload
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
-            $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[])
+            $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[],
+            $16::boolean[], $17::boolean[])
     new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-         comment, stores, subscription, lifetime)
+         comment, stores, subscription, lifetime, erases, by_upload)
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
 -- name: place
 INSERT INTO placements (rule, dataset, stores)
 SELECT rule, dataset, stores::int[] FROM unnest($1::bigint[], $2::bigint[], $3::text[]) new (rule, dataset, stores)
 ON CONFLICT DO NOTHING RETURNING rule;
+
+-- name: unchanged
+SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated_at) USING (id, updated_at)
+ORDER BY id FOR NO KEY UPDATE OF rules;
 
 -- name: get
 SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;
@@ -30,7 +35,8 @@ SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;
 SELECT * FROM rules WHERE uuid = $1 AND ended IS NOT TRUE FOR NO KEY UPDATE;
 
 -- name: set_lifetime
-UPDATE rules SET expires_at = now() + $2::interval, updated_at = now() WHERE id = $1 RETURNING expires_at;
+UPDATE rules SET expires_at = now() + $2::interval, updated_at = now(), erases = erases AND $2 IS NOT NULL
+WHERE id = $1 RETURNING expires_at;
 
 -- name: due
 SELECT id FROM rules WHERE expires_at <= now() AND NOT locked AND NOT ended

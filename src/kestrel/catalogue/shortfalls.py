@@ -1,27 +1,29 @@
-"""Gives rules that are stuck for quota or stores another try when something has changed."""
+"""Finds the rules that are stuck for quota or stores, and that deserve another try because something has changed."""
 
-from kestrel.catalogue import pending, quotas
+from kestrel.catalogue import quotas
 from kestrel.catalogue.transaction import Tx
 
 SHORT_RULES = """
-    SELECT id, did, account FROM rules r
-    WHERE shortfall IS NOT NULL AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.id)"""
+    SELECT id, account, EXISTS (SELECT FROM pending p WHERE p.rule = r.id) FROM rules r WHERE shortfall IS NOT NULL"""
 
 # The grid's version, and what was left of each of the account's limits.
 Outlook = tuple[int, dict[str, float]]
 
 
-async def retry(tx: Tx, earlier: dict[int, Outlook]) -> dict[int, Outlook]:
-    """Walks each such rule again unless its outlook is no better than `earlier`. Returns the present outlooks."""
+async def hopeful(tx: Tx, earlier: dict[int, Outlook]) -> tuple[list[int], dict[int, Outlook]]:
+    """The rules whose outlook is better than `earlier`, and the outlooks to pass next time."""
     short = await tx.rows(SHORT_RULES)
     budgets = await quotas.budgets(tx, (row["account"] for row in short))
     outlooks = {}
-    walks = []
-    for rule, did, account in short:
+    found = []
+    for rule, account, walking in short:
+        if walking:
+            if rule in earlier:
+                outlooks[rule] = earlier[rule]
+            continue
         left = {limit.expression: limit.left for limit in budgets[account].limits}
         outlooks[rule] = tx.grid.version, left
         version, before = earlier.get(rule, (None, {}))
         if version != tx.grid.version or left.keys() != before.keys() or any(left[key] > before[key] for key in left):
-            walks.append(pending.Walk(did, rule))
-    await pending.add_walks(tx, walks)
-    return outlooks
+            found.append(rule)
+    return found, outlooks

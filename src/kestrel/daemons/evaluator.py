@@ -1,12 +1,35 @@
 """The evaluator: turns rules and changes of membership into locks, and announces the rules' states."""
 
+import asyncio
+from collections.abc import Iterable
 from functools import partial
 
-from kestrel.catalogue import evaluation, pending, progress, shortfalls
+from kestrel.catalogue import drift, evaluation, pending, progress, revision, shortfalls
+from kestrel.catalogue.database import Database
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
 STIRRED_AT_ONCE = 200
+REPLACED_AT_ONCE = 4
+
+
+async def replace_all(db: Database, rules: Iterable[int]) -> None:
+    """Each in a transaction of its own, since each ends by locking its account."""
+    left = iter(rules)
+
+    async def lane() -> None:
+        for rule in left:
+            await db.run(partial(revision.replace, id_=rule))
+
+    await asyncio.gather(*(lane() for _ in range(REPLACED_AT_ONCE)))
+
+
+async def follow_stores(db: Database) -> bool:
+    pages = await db.read(drift.next_pages)
+    for page in pages:
+        await replace_all(db, page.rules)
+        await db.run(partial(drift.pass_page, page=page))
+    return bool(pages)
 
 
 async def main(context: Context) -> None:
@@ -24,11 +47,14 @@ async def main(context: Context) -> None:
 
     async def retry_shortfalls() -> None:
         nonlocal outlooks
-        outlooks = await db.run(partial(shortfalls.retry, earlier=outlooks))
+        hopeful, latest = await db.read(partial(shortfalls.hopeful, earlier=outlooks))
+        await replace_all(db, hopeful)
+        outlooks = latest
 
     await together(
         context.repeat(small, every=1, woken_by=listen(pending.QUEUE), pace=0.02),
         context.repeat(bulk, every=1, woken_by=listen(pending.QUEUE), pace=0.1),
         context.repeat(announce, every=1, woken_by=listen(progress.QUEUE), pace=0.2),
         context.repeat(retry_shortfalls, every=2),
+        context.repeat(partial(follow_stores, db), every=0.5),
     )

@@ -1,7 +1,7 @@
 """Brings a held file's locks in line with a rule, within the quota."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from kestrel.decisions.budget import Budget
 from kestrel.model.files import File, Lock
@@ -19,7 +19,7 @@ class Purse:
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
 
     def pay(self, rule: Rule, store: int, size: int) -> bool:
-        reserved = self.reserved.get(rule.id, {})
+        reserved = {} if rule.each_file_alone else self.reserved.get(rule.id, {})
         draw = min(size, reserved.get(store, 0))
         if draw < size:
             budget = self.budgets[rule.account]
@@ -32,6 +32,15 @@ class Purse:
             reserved[store] -= draw
             self.drawn[rule.id, store] += draw
         return True
+
+    def free_up(self, rule: Rule, stores: Iterable[int], size: int) -> None:
+        """A file that goes alone takes back its share of the reservations, to spend there or at any other store."""
+        reserved = self.reserved.get(rule.id, {})
+        for store in stores:
+            if share := min(size, reserved.get(store, 0)):
+                reserved[store] -= share
+                self.drawn[rule.id, store] += share
+                self.budgets[rule.account].charge(store, -share)
 
 
 def held_for(file: File, rule: Rule) -> set[int]:

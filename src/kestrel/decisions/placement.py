@@ -2,16 +2,19 @@
 
 import math
 import random
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from kestrel.decisions.budget import Budget
-from kestrel.model.errors import InsufficientTargetRSEs, InvalidObject, KestrelError
+from kestrel.model.errors import InsufficientTargetRSEs, KestrelError
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Terms
 from kestrel.model.stores import Store
 
 SEARCH_STEPS = 5000
+
+Stores = tuple[int, ...]
+Cost = Callable[[int], int | None]
 
 
 @dataclass(slots=True)
@@ -20,11 +23,33 @@ class Unit:
     files: int
     bytes: int
     present: dict[int, int] = field(default_factory=dict)  # Its bytes that are available at each store.
-    current: Collection[int] = ()  # Where the rule has it already, and has paid for it.
+    current: Collection[int] = ()  # Where the rule has it already.
+    paid: dict[int, int] = field(default_factory=dict)  # Its bytes that the account pays for already, by store.
+
+    def cost(self, store: int) -> int | None:
+        """None if it is all paid for, and then no limit is asked."""
+        if store not in self.paid:
+            return self.bytes
+        return max(0, self.bytes - self.paid[store]) or None
+
+    def complete_at(self, store: int) -> bool:
+        return self.present.get(store, -1) >= self.bytes
+
+
+def weight_of(store: Store, key: str | None) -> float | None:
+    """None if the store has no number there, which keeps it out of the rule."""
+    try:
+        weight = 1.0 if key is None else float(store.attributes[key])
+    except (KeyError, ValueError):
+        return None
+    return weight if 0 <= weight < math.inf else None
 
 
 class Placer:
-    """`free` is the space left at stores that have a capacity. Stores in `avoid` are used only if nothing else fits."""
+    """`free` is the space left at stores that have a capacity.
+
+    A store in `avoid` gets a unit that is not complete there only if nothing else fits.
+    """
 
     def __init__(
         self,
@@ -34,7 +59,7 @@ class Placer:
         free: Mapping[int, int] | None = None,
         avoid: Collection[int] = (),
     ) -> None:
-        self._terms, self._chance, self._free, self._avoid = terms, chance, free or {}, avoid
+        self.terms, self._grid, self._chance, self._free, self._avoid = terms, grid, chance, free or {}, avoid
         self._eligible = [
             [
                 store
@@ -43,89 +68,108 @@ class Placer:
             ]
             for clause in terms.clauses
         ]
-        self._weights = {store.id: self._weight(store) for stores in self._eligible for store in stores}
+        self._weights = {
+            store.id: weight_of(store, terms.weight) or 1e-300 for stores in self._eligible for store in stores
+        }
 
     @property
     def stores(self) -> Collection[int]:
         return self._weights.keys()
 
-    def place(self, unit: Unit, budget: Budget, credit: Mapping[int, int] | None = None) -> tuple[int, ...]:
-        """Returns the stores, or raises the refusal. `credit` is quota set aside at each store. Charges nothing."""
-        credit = credit or {}
-        ranked = self._ranked(unit, credit)
-        cost = {
-            store.id: None
-            if store.id in unit.current or credit.get(store.id, -1) >= unit.bytes
-            else unit.bytes - credit.get(store.id, 0)
-            for stores in ranked
-            for store in stores
-        }
-        affordable = [
-            [store for store in stores if (size := cost[store.id]) is None or budget.room(store.id) >= size]
-            for stores in ranked
-        ]
-        if chosen := self._best(affordable, budget, cost):
-            return tuple(store.id for store in chosen)
-        raise self._refusal(ranked, budget, cost)
+    def place(self, unit: Unit, budget: Budget) -> Stores:
+        """Returns the stores, or raises the refusal. Charges nothing."""
+        if kept := self.keeps(unit, budget):
+            return kept
+        ranked = self._ranked(unit, self._eligible)
+        if chosen := self._best(unit, ranked, budget, unit.cost):
+            return chosen
+        raise self._refusal(unit, ranked, budget)
+
+    def keeps(self, unit: Unit, budget: Budget | None = None) -> Stores | None:
+        """The stores, if the current ones are enough. Without a budget, they are taken to be paid for."""
+        if len(unit.current) < self.terms.copies:
+            return None
+        current = [[s for s in stores if not self._avoids(unit, s)] for stores in self._current(unit)]
+        return self._best(unit, current, budget or Budget("", []), unit.cost if budget else _gratis)
+
+    def salvage(self, unit: Unit) -> Stores:
+        """For a unit that cannot be placed whole: those of its current stores that still serve some clause."""
+        kept: list[int] = []
+        for clause, stores in zip(self.terms.clauses, self._current(unit), strict=True):
+            places: dict[object, int] = {}
+            for store in stores:
+                if store.id not in kept:
+                    places.setdefault(store.site if clause.distinct_sites else store.id, store.id)
+            kept += list(places.values())[: clause.copies]
+        return tuple(kept)
+
+    def _current(self, unit: Unit) -> list[list[Store]]:
+        return self._ranked(unit, [[s for s in stores if s.id in unit.current] for stores in self._eligible])
+
+    def _avoids(self, unit: Unit, store: Store) -> bool:
+        return store.id in self._avoid and not unit.complete_at(store.id)
 
     def _fit(self, store: Store) -> bool:
-        return not store.draining and (self._terms.weight is None or self._terms.weight in store.attributes)
+        return not store.draining and weight_of(store, self.terms.weight) is not None
 
-    def _weight(self, store: Store) -> float:
-        if (key := self._terms.weight) is None:
-            return 1.0
-        try:
-            weight = float(store.attributes[key])
-        except ValueError:
-            weight = math.nan
-        if not 0 <= weight < math.inf:
-            raise InvalidObject(f"{store.name} has {key}={store.attributes[key]}, and a weight must be a number.")
-        return max(weight, 1e-300)
-
-    def _ranked(self, unit: Unit, credit: Mapping[int, int]) -> list[list[Store]]:
+    def _ranked(self, unit: Unit, candidates: list[list[Store]]) -> list[list[Store]]:
         def rank(store: Store) -> tuple[object, ...]:
-            there = unit.present.get(store.id, -1)
+            id_ = store.id
+            there = unit.present.get(id_, -1)
+            incomplete = there < unit.bytes
             return (
-                store.id in self._avoid,
-                store.id not in unit.current,
-                there < unit.bytes and self._free.get(store.id, math.inf) < unit.bytes - max(there, 0),
-                there < unit.bytes and store.sick_writing_since is not None,
+                incomplete and id_ in self._avoid,
+                id_ not in unit.current,
+                incomplete and self._free.get(id_, math.inf) < unit.bytes - max(there, 0),
+                incomplete and store.sick_writing_since is not None,
+                -unit.paid.get(id_, 0),
                 -there,
-                -credit.get(store.id, 0),
-                self._chance.expovariate(self._weights[store.id]),
+                self._chance.expovariate(self._weights[id_]),
             )
 
-        def usable(store: Store) -> bool:
-            return store.can_write or store.id in unit.current or unit.present.get(store.id, -1) >= unit.bytes
+        return [
+            sorted([s for s in stores if s.can_write or s.id in unit.current or unit.complete_at(s.id)], key=rank)
+            for stores in candidates
+        ]
 
-        return [sorted(filter(usable, stores), key=rank) for stores in self._eligible]
+    def _best(self, unit: Unit, ranked: list[list[Store]], budget: Budget, cost: Cost) -> Stores | None:
+        def affordable(store: Store) -> bool:
+            return (size := cost(store.id)) is None or budget.room(store.id) >= size
 
-    def _best(
-        self, ranked: list[list[Store]], budget: Budget, cost: Mapping[int, int | None]
-    ) -> Sequence[Store] | None:
-        if self._terms.copies > 1:
-            wanted = [[store for store in stores if store.id not in self._avoid] for stores in ranked]
-            if spread := _Search(self._terms, wanted, budget, cost, all_sites_differ=True).result():
-                return spread
-        return _Search(self._terms, ranked, budget, cost, all_sites_differ=False).result()
+        if self.terms.copies == 1:
+            return next(((store.id,) for store in ranked[0] if affordable(store)), None)
+        ranked = [list(filter(affordable, stores)) for stores in ranked]
+        wanted = [[store for store in stores if not self._avoids(unit, store)] for stores in ranked]
+        # Different sites are only a preference, which is no reason to move a copy that the rule has.
+        sites = [
+            store.site for store in {s.id: s for stores in wanted for s in stores if s.id in unit.current}.values()
+        ]
+        crowded = len(set(sites)) < min(len(sites), self.terms.copies)
+        spread = not crowded and _Search(self.terms, wanted, budget, cost, all_sites_differ=True).result()
+        return spread or _Search(self.terms, ranked, budget, cost, all_sites_differ=False).result()
 
-    def _refusal(self, ranked: list[list[Store]], budget: Budget, cost: Mapping[int, int | None]) -> KestrelError:
-        if chosen := self._best(ranked, budget, dict.fromkeys(cost)):
-            trial = budget.copy()
-            for store in chosen:
-                if (size := cost[store.id]) is not None:
-                    if trial.room(store.id) < size:
-                        return trial.refusal(store, size)
-                    trial.charge(store.id, size)
-        for clause, stores in zip(self._terms.clauses, ranked, strict=True):
+    def _refusal(self, unit: Unit, ranked: list[list[Store]], budget: Budget) -> KestrelError:
+        trial = budget.copy()
+        for id_ in self._best(unit, ranked, budget, _gratis) or ():
+            if (size := unit.cost(id_)) is not None:
+                if trial.room(id_) < size:
+                    return trial.refusal(self._grid.stores[id_], size)
+                trial.charge(id_, size)
+        for clause, stores in zip(self.terms.clauses, ranked, strict=True):
             places, noun = ({s.site for s in stores}, "site") if clause.distinct_sites else (stores, "store")
             if len(places) < clause.copies:
-                weighted = f" with the attribute {self._terms.weight}" if self._terms.weight else ""
+                weighted = f" with the attribute {self.terms.weight}" if self.terms.weight else ""
+                matching = map(self._grid.stores.__getitem__, self._grid.index.matching(clause.expression))
+                draining = "".join(f" {store.name} is draining." for store in matching if store.draining)
                 return InsufficientTargetRSEs(
                     f"The rule asks for {clause.copies} of {clause.expression!r}, which has "
-                    f"{len(places)} writable {noun}{'' if len(places) == 1 else 's'}{weighted}."
+                    f"{len(places)} writable {noun}{'' if len(places) == 1 else 's'}{weighted}.{draining}"
                 )
-        return InsufficientTargetRSEs(f"There are too few stores for {self._terms.copies} separate copies.")
+        return InsufficientTargetRSEs(f"There are too few stores for {self.terms.copies} separate copies.")
+
+
+def _gratis(_store: int) -> None:
+    return None
 
 
 class _Search:
@@ -136,7 +180,7 @@ class _Search:
         terms: Terms,
         ranked: list[list[Store]],
         budget: Budget,
-        cost: Mapping[int, int | None],
+        cost: Cost,
         *,
         all_sites_differ: bool,
     ) -> None:
@@ -146,10 +190,10 @@ class _Search:
         self._steps = SEARCH_STEPS
         self._copies = terms.copies
 
-    def result(self) -> list[Store] | None:
+    def result(self) -> Stores | None:
         if self._all_sites_differ and len({s.site for _, stores in self._clauses for s in stores}) < self._copies:
             return None
-        return self._chosen if self._extend(0, 0, 0) else None
+        return tuple(store.id for store in self._chosen) if self._extend(0, 0, 0) else None
 
     def _extend(self, index: int, taken: int, start: int) -> bool:
         if index == len(self._clauses):
@@ -161,7 +205,7 @@ class _Search:
         sites = {store.site for store in (self._chosen if self._all_sites_differ else own)}
         ids = {store.id for store in self._chosen}
         for position in range(start, len(stores) - (clause.copies - taken) + 1):
-            store, size = stores[position], self._cost[stores[position].id]
+            store, size = stores[position], self._cost(stores[position].id)
             if store.id in ids or store.site in sites or (size is not None and self._budget.room(store.id) < size):
                 continue
             if not self._steps:

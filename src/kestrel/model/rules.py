@@ -53,6 +53,17 @@ class Terms:
         return sum(clause.copies for clause in self.clauses)
 
     @property
+    def wish(self) -> str:
+        return ", ".join(
+            f"{one.copies} of {one.expression}{' at different sites' * one.distinct_sites}" for one in self.clauses
+        )
+
+    @property
+    def expressions(self) -> list[str]:
+        source = [] if self.source_expression is None else [self.source_expression]
+        return [clause.expression for clause in self.clauses] + source
+
+    @property
     def expression(self) -> str:
         """Every store that the rule may use."""
         if len(self.clauses) == 1:
@@ -69,6 +80,8 @@ class RuleRequest:
     uuid: UUID = field(default_factory=uuid4)  # A request repeated with the same one makes no second rule.
     subscription: int | None = None
     actor: str | None = None
+    erases: bool = False  # Its expiry erases the DID, if the account owns that.
+    by_upload: bool = False  # Such an erasure ends this rule too.
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,6 +98,12 @@ class Rule:
     subscription: int | None
     shortfall: str | None
     stuck_since: datetime | None
+    avoid: tuple[int, ...] = ()  # Stores that get new copies only if nothing else fits.
+    erases: bool = False
+
+    @property
+    def each_file_alone(self) -> bool:
+        return self.stores is None and self.terms.grouping is Grouping.NONE
 
 
 class Progress(NamedTuple):

@@ -1,0 +1,97 @@
+-- Re-placing rules, erasure, metadata and subscriptions.
+
+ALTER TABLE rules
+    ADD avoid     integer[] NOT NULL DEFAULT '{}',  -- Stores that get new copies only if nothing else fits.
+    ADD erases    boolean NOT NULL DEFAULT false,  -- Its expiry erases its DID: the owner's "delete after".
+    ADD by_upload boolean NOT NULL DEFAULT false;
+
+-- A store as it was before a change that may have put it outside some rules.
+CREATE TABLE drifts (
+    id         bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    store      integer NOT NULL REFERENCES stores ON DELETE CASCADE,
+    tape       boolean NOT NULL,
+    attributes jsonb NOT NULL,
+    next_rule  bigint NOT NULL DEFAULT 0  -- The rules before this one have been re-placed.
+);
+
+-- The change waits for those who chose stores from the old grid, so the sweep that follows sees all their choices.
+CREATE FUNCTION note_drift() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(0, 3);
+    INSERT INTO drifts (store, tape, attributes) VALUES (OLD.id, OLD.tape, OLD.attributes);
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER drifted AFTER UPDATE ON stores FOR EACH ROW
+WHEN (NOT OLD.draining AND (NEW.draining OR NEW.tape <> OLD.tape OR NEW.attributes <> OLD.attributes))
+EXECUTE FUNCTION note_drift();
+
+-- Whether the grid still has this version. If so, no store drifts until the transaction ends.
+CREATE FUNCTION keep_grid(bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(0, 3);
+    RETURN EXISTS (SELECT FROM grid_version WHERE version = $1);
+END $$;
+
+CREATE TYPE erasure_stage AS ENUM ('scheduled', 'waiting', 'window', 'final');
+
+CREATE TABLE erasures (
+    did      bigint PRIMARY KEY,
+    account  integer NOT NULL,  -- The owner in whose name it is erased.
+    person   text,
+    cause    text NOT NULL CHECK (cause IN ('erase', 'lifetime', 'delete after', 'held')),
+    stage    erasure_stage NOT NULL,
+    asked_at timestamptz NOT NULL DEFAULT now(),
+    due      timestamptz NOT NULL,  -- When it begins, is looked at again, or becomes final.
+    ended    jsonb NOT NULL DEFAULT '[]'  -- The rules that it ended, which an undo states again.
+);
+CREATE INDEX erasures_due ON erasures (stage, due);
+CREATE INDEX erasures_account ON erasures (account, did);
+
+CREATE INDEX dids_owner ON dids (owner, id) WHERE kind = 'file' AND state = 'registered';
+CREATE INDEX dids_collections ON dids (scope, name) WHERE kind <> 'file';
+
+CREATE TABLE metadata (
+    did    bigint NOT NULL,
+    key    text NOT NULL,
+    value  jsonb NOT NULL,
+    text   text GENERATED ALWAYS AS (value #>> '{}') STORED,
+    number numeric GENERATED ALWAYS AS (  -- Command lines send numbers as text.
+        CASE WHEN value #>> '{}' ~ '^-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]{1,3})?$' THEN (value #>> '{}')::numeric END) STORED,
+    PRIMARY KEY (did, key)
+);
+CREATE INDEX metadata_text ON metadata (key, text, did);
+CREATE INDEX metadata_number ON metadata (key, number, did) WHERE number IS NOT NULL;
+
+CREATE TABLE subscriptions (
+    id         bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    uuid       uuid NOT NULL DEFAULT gen_random_uuid(),
+    account    integer NOT NULL REFERENCES accounts,
+    name       text NOT NULL,
+    filter     jsonb NOT NULL,
+    rules      jsonb NOT NULL,
+    comment    text,
+    priority   smallint NOT NULL,
+    active     boolean NOT NULL DEFAULT true,
+    since      timestamptz NOT NULL DEFAULT now(),  -- It applies to collections made from then on.
+    next_did   bigint,  -- Set while it is being applied to existing data.
+    expires_at timestamptz,
+    created_at timestamptz NOT NULL DEFAULT now(),
+    updated_at timestamptz NOT NULL DEFAULT now(),
+    UNIQUE (account, name)
+);
+
+-- Collections that are new or have new metadata, and that the subscriptions have yet to see.
+CREATE TABLE unmatched (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, did bigint NOT NULL)
+WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000, vacuum_truncate = false);
+
+-- The row outlives its rules, so that a rule which someone removed is not made again.
+CREATE TABLE matches (
+    subscription bigint NOT NULL REFERENCES subscriptions ON DELETE CASCADE,
+    did          bigint NOT NULL,
+    due          timestamptz DEFAULT now(),  -- NULL once its rules are made.
+    attempts     integer NOT NULL DEFAULT 0,
+    error        text,
+    PRIMARY KEY (subscription, did)
+);
+CREATE INDEX matches_due ON matches (due) WHERE due IS NOT NULL;
