@@ -6,9 +6,8 @@
 On leaving, the differences are written, together with the counters and tasks that follow from them.
 """
 
-import copy
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Hashable, Iterable
 from contextlib import asynccontextmanager
 from datetime import timedelta
 
@@ -17,7 +16,7 @@ import msgspec
 from kestrel.catalogue import tasks
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Retry, Tx
-from kestrel.decisions.consequences import Need, needs, tallies, tidy
+from kestrel.decisions.consequences import Need, needs, pattern, tallies, tidy
 from kestrel.model.counts import Counter, CounterKey
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, ReplicaState
@@ -41,11 +40,11 @@ async def look(tx: Tx, ids: Iterable[int]) -> dict[int, File]:
 class Held(dict[int, File]):
     def __init__(self, found: dict[int, File]) -> None:
         super().__init__(found)
-        self.before = {id_: copy.copy(file) for id_, file in found.items()}
+        self.before = {id_: msgspec.structs.replace(file) for id_, file in found.items()}
 
     def add_new(self, file: File) -> None:
         """A file that this transaction inserted needs no hold, since nobody else can see it."""
-        self[file.id], self.before[file.id] = file, copy.copy(file)
+        self[file.id], self.before[file.id] = file, msgspec.structs.replace(file)
 
 
 @asynccontextmanager
@@ -77,17 +76,11 @@ class _Changes:
                 SQL.drop_contents, SQL.add_contents, SQL.drop_files,
             )
         }  # fmt: skip
-        self._queued: dict[Queue, dict[int, int]] = defaultdict(dict)
-        self._moved: dict[tuple[tuple[CounterKey, ...], tuple[CounterKey, ...]], list[int]] = defaultdict(list)
+        self._alike: dict[Hashable, list[tuple[File, File]]] = defaultdict(list)
 
     def add(self, before: File, file: File) -> None:
         self._add_rows(before, file)
-        self._moved[tuple(tallies(before)), tuple(tallies(file))].append(file.bytes)
-        if wanted := needs(file):
-            for need in wanted - needs(before):
-                self._queued[self._queue_for(need, before)][file.id] = file.bytes
-        if file.replicas != before.replicas and before.state is file.state and file.lost != before.lost:
-            self._tx.events.append(Event("file.lost" if file.lost else "file.recovered", file.id))
+        self._alike[pattern(before, file)].append((before, file))
 
     def _add_rows(self, before: File, file: File) -> None:
         rows, id_ = self._rows, file.id
@@ -119,12 +112,23 @@ class _Changes:
         tx = self._tx
         for statement, rows in self._rows.items():
             await tx.for_all(statement, rows)
-        await tasks.enqueue(tx, self._queued)
-        for (old, new), sizes in self._moved.items():
-            count, size = len(sizes), sum(sizes)
-            for keys, sign in ((old, -1), (new, 1)):
-                for key in keys:
-                    total = tx.counts[key]
-                    total[0] += sign * count
-                    total[1] += sign * size
+        queued: dict[Queue, dict[int, int]] = defaultdict(dict)
+        for alike in self._alike.values():
+            before, file = alike[0]
+            sizes = {file.id: file.bytes for _, file in alike}
+            self._count(tallies(before), -len(sizes), -sum(sizes.values()))
+            self._count(tallies(file), len(sizes), sum(sizes.values()))
+            if wanted := needs(file):
+                for need in wanted - needs(before):
+                    queued[self._queue_for(need, before)] |= sizes
+            if before.state is file.state and file.lost != before.lost:
+                tx.events += [Event("file.lost" if file.lost else "file.recovered", id_) for id_ in sizes]
+        await tasks.enqueue(tx, queued)
         tx.stirred.update(rule for (kind, rule, _), total in tx.counts.items() if kind is Counter.RULE and any(total))
+
+    def _count(self, keys: list[CounterKey], files: int, size: int) -> None:
+        counts = self._tx.counts
+        for key in keys:
+            total = counts[key]
+            total[0] += files
+            total[1] += size

@@ -4,6 +4,7 @@ The catalogue compares these before and after each change. So no code adjusts a 
 none can forget to.
 """
 
+from collections.abc import Hashable
 from datetime import datetime
 
 from msgspec import Struct
@@ -26,6 +27,18 @@ class Need(Struct, frozen=True, gc=False):
     due: datetime | None = None
     rule: int | None = None
     account: int | None = None
+
+
+def pattern(before: File, file: File) -> Hashable:
+    """All that `tallies` and `needs` depend on. Files that change together mostly share it, and are judged once."""
+    old = [(r.store, r.state, r.keep_until, not r.cached_at) for r in before.replicas]
+    new = None
+    if file.replicas is not before.replicas:
+        place = {r.incarnation: n for n, r in enumerate(before.replicas)}
+        new = tuple(
+            [(r.store, r.state, r.keep_until, not r.cached_at, place.get(r.incarnation)) for r in file.replicas]
+        )
+    return file.owner, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
 
 
 def tallies(file: File) -> list[CounterKey]:
@@ -80,12 +93,11 @@ def tidy(before: File, file: File, grid: Grid) -> None:
         present = {replica.store for replica in file.available}
         waiting = {lock.rule for lock in file.locks if not lock.leaving and lock.store not in present}
         file.locks -= {lock for lock in leaving if lock.rule not in waiting or lock.store not in present}
-    locked = {lock.store for lock in file.locks}
     for replica in file.replicas:
-        if replica.state is not ReplicaState.AVAILABLE:
+        marked = replica.keep_until or replica.cached_at
+        if not (marked or grid.stores[replica.store].cache) or replica.state is not ReplicaState.AVAILABLE:
             continue
-        if replica.store in locked:
-            if replica.keep_until or replica.cached_at:
-                file.change(replica, keep_until=None, cached_at=None)
+        if any(lock.store == replica.store for lock in file.locks):
+            file.change(replica, keep_until=None, cached_at=None)
         elif grid.stores[replica.store].cache and any(lock.store == replica.store for lock in before.locks):
             file.change(replica, cached_at=file.seen_at)
