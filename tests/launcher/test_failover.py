@@ -113,6 +113,21 @@ def test_sound_disks_are_kept_when_all_machines_fail_at_once(cluster, nodes, pro
     assert cluster.log("supervisor").count("lacks writes") == before
 
 
+def test_a_standby_whose_wal_is_gone_is_cloned_again(cluster, nodes, probe):
+    primary, _, spare = nodes.settle()
+    admin_url = Plan.load(cluster.directory).catalogue.admin_url(cluster.directory)
+    idle_slots = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT active"
+    with psycopg.connect(admin_url, target_session_attrs="primary", autocommit=True) as admin, nodes.frozen(spare):
+        cluster.wait_until(lambda: admin.execute(idle_slots).fetchall())
+        for _ in range(12):  # More segments than are kept without a slot.
+            admin.execute("SELECT pg_switch_wal(); CHECKPOINT")
+            admin.execute(idle_slots)
+            probe.wait_for_writes(1)
+        admin.execute("CHECKPOINT")
+    cluster.wait_until(lambda: "cloning it again" in cluster.log(f"{spare}-watchdog"), 120)
+    assert nodes.settle()[0] == primary
+
+
 def test_a_stranger_can_talk_to_no_part_of_a_node(cluster):
     address = Plan.load(cluster.directory).catalogue.group[0]
     where = {"host": address.host, "port": address.postgres}

@@ -2,7 +2,8 @@
 
 import asyncio
 from base64 import b64decode, b64encode
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,6 +13,7 @@ import msgspec
 from kestrel.launcher.ha.node import Address
 
 SCOPE = "kestrel"
+_HEAD_START = 0.2
 _PREFIX = f"/service/{SCOPE}/"
 
 
@@ -33,6 +35,7 @@ class Consensus:
     def __init__(self, session: aiohttp.ClientSession, members: Sequence[Address]) -> None:
         self._session = session
         self._members = members
+        self._favourite = members[0]
 
     async def view(self) -> View:
         """Is answered only by a member in touch with a majority, so it is never stale."""
@@ -54,35 +57,38 @@ class Consensus:
         await self.call("kv/txn", {"compare": [unchanged], "success": [{"request_delete_range": {"key": key}}]})
 
     async def call(self, method: str, body: dict[str, Any]) -> Any:
-        """Asks all members at once, so that a frozen one costs no time. The call must be safe to repeat."""
-        return await self._first("POST", (f"{each.https(each.etcd)}/v3/{method}" for each in self._members), body)
+        """Several members may get the call, so it must be safe to repeat."""
+        return await self._first("POST", lambda member: f"{member.https(member.etcd)}/v3/{method}", body)
 
     async def membership(self) -> list[dict[str, Any]]:
         """The members as some member knows them. Unlike the client port, the peer port answers without a majority."""
         members: list[dict[str, Any]] = await self._first(
-            "GET", (f"{each.https(each.etcd_peer)}/members" for each in self._members), None
+            "GET", lambda member: f"{member.https(member.etcd_peer)}/members"
         )
         return members
 
-    async def _first(self, verb: str, urls: Iterable[str], body: dict[str, Any] | None) -> Any:
-        attempts = [asyncio.create_task(self._ask(verb, url, body)) for url in urls]
-        for attempt in attempts:  # The slower ones run to their end, which keeps their connections usable.
-            _unfinished.add(attempt)
-            attempt.add_done_callback(_unfinished.discard)
-        for outcome in asyncio.as_completed(attempts):
-            if (answer := await outcome) is not None:
-                return answer
-        raise Unanswered
+    async def _first(self, verb: str, url: Callable[[Address], str], body: dict[str, Any] | None = None) -> Any:
+        """Asks the member that answered last, and the others soon after, so that a frozen one costs little time."""
 
-    async def _ask(self, verb: str, url: str, body: dict[str, Any] | None) -> Any:
+        async def ask(member: Address, delay: float) -> Any:
+            await asyncio.sleep(delay)
+            with suppress(aiohttp.ClientError, TimeoutError):
+                async with self._session.request(verb, url(member), json=body, raise_for_status=True) as response:
+                    answer = await response.json(content_type=None)
+                    self._favourite = member
+                    return answer
+
+        attempts = [
+            asyncio.create_task(ask(each, 0 if each == self._favourite else _HEAD_START)) for each in self._members
+        ]
         try:
-            async with self._session.request(verb, url, json=body, raise_for_status=True) as response:
-                return await response.json(content_type=None)
-        except (aiohttp.ClientError, TimeoutError):
-            return None
-
-
-_unfinished: set[asyncio.Task[Any]] = set()
+            for attempt in asyncio.as_completed(attempts):
+                if (answer := await attempt) is not None:
+                    return answer
+            raise Unanswered
+        finally:
+            for task in attempts:
+                task.cancel()
 
 
 def _encode(key: str) -> str:

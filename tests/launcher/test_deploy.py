@@ -1,0 +1,106 @@
+"""A cluster file, and its machines as folders on loopback addresses of their own."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from kestrel.launcher.deployment import deploy
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.ports import free_ports
+from kestrel.launcher.roles import ROLES
+from kestrel.model.errors import InvalidObject
+from tests.support.cluster import Cluster
+from tests.support.traffic import GRID, Traffic
+
+MACHINES = """
+grid = "grid.toml"
+[[machines]]
+hosts = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
+runs = ["catalogue"]
+[[machines]]
+hosts = ["127.0.0.21", "127.0.0.22"]
+runs = ["api", "daemons"]
+[[machines]]
+hosts = ["127.0.0.31", "127.0.0.32"]
+runs = ["stores"]
+"""
+
+
+def write(folder, machines=MACHINES, grid=GRID):
+    (folder / "grid.toml").write_text(grid)
+    (folder / "cluster.toml").write_bytes(machines if isinstance(machines, bytes) else machines.encode())
+    deploy(folder / "cluster.toml", home := Directory(folder / "home"))
+    return home
+
+
+def contents(machine):
+    return {path: path.read_text() for path in machine.root.rglob("*") if path.is_file()}
+
+
+def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path):
+    home = write(tmp_path)
+    node, api, store = (home.machine(f"127.0.0.{last}") for last in (11, 21, 31))
+    plan = Plan.load(node)
+    secrets = {
+        "root": plan.founding.root_password,
+        "admin": plan.catalogue.admin_password,
+        "owner": plan.catalogue.password,
+    }
+    for machine, expected in [(api, {"owner"}), (store, set())]:
+        assert {name for name, secret in secrets.items() if secret in "".join(contents(machine).values())} == expected
+        assert not machine.consensus_identity.folder.exists()
+
+
+def test_deploying_again_moves_no_store_and_changes_no_secret(tmp_path):
+    home = write(tmp_path)
+    before = [contents(home.machine(f"127.0.0.{last}")) for last in (21, 31, 32)]
+    write(tmp_path, MACHINES.replace('["127.0.0.31"', '["127.0.0.30", "127.0.0.31"'), "[stores.NEW]\n" + GRID)
+    assert [contents(home.machine(f"127.0.0.{last}")) for last in (21, 31, 32)] == before
+    assert list(Plan.load(home.machine("127.0.0.30")).standins) == ["NEW"]
+
+
+def test_a_file_saved_on_windows_gives_the_same_machines(tmp_path):
+    assert len(write(tmp_path, MACHINES.replace("\n", "\r\n").encode("utf-8-sig")).machines()) == 7
+
+
+@pytest.mark.parametrize(
+    ("machines", "message"),
+    [
+        (MACHINES.encode("utf-16"), "not UTF-8"),
+        (MACHINES.replace(', "127.0.0.13"', ""), "on 2 hosts. It needs exactly 3"),
+        (MACHINES.replace("0.22", "0.21"), "127.0.0.21 2 times"),
+        (MACHINES.replace("127.0.0.22", "../x"), "hosts"),
+        (MACHINES.replace("runs", "run", 1), "unknown field `run`"),
+        (MACHINES.replace('["stores"]', '["api"]'), "The store A has no url"),
+        (MACHINES + "settings = { audit.grace = '1d' }", "setting of the whole cluster"),
+    ],
+)
+def test_a_wrong_file_is_explained_and_nothing_is_written(tmp_path, machines, message):
+    with pytest.raises(InvalidObject, match=message):
+        write(tmp_path, machines)
+    assert not (tmp_path / "home").exists()
+
+
+@pytest.mark.slow
+def test_the_cluster_works_on_without_its_primary_and_one_api_machine(tmp_path):
+    ports = zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True)
+    home = write(tmp_path, MACHINES + "[ports]\n" + "".join(f"{name} = {port}\n" for name, port in ports))
+    machines = {machine.root.name: Cluster(machine.root) for machine in home.machines()}
+    roots = [each.store_root(store) for each in machines.values() for store in each.stores]
+    try:
+        with ThreadPoolExecutor(len(machines)) as threads:
+            list(threads.map(Cluster.start, machines.values()))
+        with Traffic(home.client_config, roots, tmp_path) as traffic:
+            [primary] = [each for each in machines.values() if any(row.get("primary") for row in each.processes())]
+            with primary.held("catalogue", "etcd", "watchdog"), machines["127.0.0.21"].held(*ROLES):
+                traffic.wait_for_more()
+    finally:
+        for machine in machines.values():
+            machine.stop()
+
+
+def test_the_example_is_a_valid_cluster_file(tmp_path):
+    machines = deploy(Path(__file__).parents[2] / "deploy" / "cluster.toml", Directory(tmp_path))
+    assert Plan.load(machines[-1]).processes["api"] == 4

@@ -1,0 +1,48 @@
+import shutil
+
+import psycopg
+import pytest
+
+from kestrel.launcher.ha.disk_check import holds_wal
+from tests.support.database import running_server
+
+PAGE, SEGMENT = 8192, 16 * 2**20
+
+
+@pytest.fixture(scope="module")
+def crashed(tmp_path_factory):
+    """A data folder whose WAL ends with one record that runs into a second segment, and where that began and ended."""
+    position = "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint"
+    with (
+        running_server(tmp_path_factory.mktemp("postgres")) as server,
+        psycopg.connect(server.url(), autocommit=True) as admin,
+    ):
+        [(start,)] = admin.execute(position)
+        admin.execute("SELECT pg_logical_emit_message(true, '', repeat('x', %s))", [SEGMENT])
+        [(end,)] = admin.execute(position)
+    yield server.data, start, end
+    shutil.rmtree(server.data)
+
+
+def test_a_disk_holds_what_it_flushed_and_no_more(crashed):
+    data, start, end = crashed
+    assert all(holds_wal(data, mark) for mark in (0, start, end))
+    assert not holds_wal(data, end + 10 * PAGE)
+    assert not holds_wal(data, end + 10 * SEGMENT)
+
+
+def test_a_disk_that_ends_in_the_middle_of_a_record_is_sound_up_to_there(crashed, tmp_path):
+    _, _, end = crashed
+    data = shutil.copytree(crashed[0], tmp_path / "data")
+    torn = (end // PAGE - 20) * PAGE
+    with (data / "pg_wal" / f"00000001{torn // SEGMENT:016X}").open("r+b") as segment:
+        segment.seek(torn % SEGMENT)
+        segment.write(bytes(SEGMENT - torn % SEGMENT))
+    assert holds_wal(data, torn)
+    assert not holds_wal(data, torn + PAGE)
+    assert not holds_wal(data, end)
+
+
+def test_an_unfinished_clone_holds_nothing(tmp_path):
+    (tmp_path / "base").mkdir()
+    assert not holds_wal(tmp_path, 0)

@@ -1,0 +1,84 @@
+import os
+import shutil
+import time
+
+import pytest
+import urllib3
+
+from kestrel.model.stores import Store
+from kestrel.storage.tokens import Signer, SigningKey
+from tests.support.traffic import GRID
+
+TOKEN_LIFE = 30
+CLUSTER = {"grid": GRID, "settings": {"deletion.token_life": f"{TOKEN_LIFE}s", "upload.keep": "0s"}}
+
+pytestmark = pytest.mark.slow
+
+
+def upload(cluster, folder, name):
+    (folder / name).write_bytes(content := os.urandom(1000))
+    cluster.client.upload([folder / name], to="A", dataset=f"demo:{name}-set")
+    return content
+
+
+def copies(cluster, store, name):
+    return list(cluster.store_root(store).rglob(f"{name}.*"))
+
+
+def warrant(cluster, store, path):
+    """The signed DELETE that a reaper holds once its deletion is committed."""
+    [key], [row] = (
+        cluster.sql("SELECT id, private_pem FROM signing_keys"),
+        cluster.sql("SELECT id, name, url FROM stores WHERE name = %s", [store]),
+    )
+    relative = str(path.relative_to(cluster.store_root(store)))
+    return Signer(cluster.url, SigningKey(**key)).signed_url(Store(**row), "delete", relative, time.time() + TOKEN_LIFE)
+
+
+def resume(cluster):
+    return cluster.cli("settings", "set", "deletion.paused=false", check=False)
+
+
+def test_a_delete_in_flight_across_a_restore_cannot_take_the_last_copy(cluster, tmp_path):
+    content = upload(cluster, tmp_path, "raced")
+    at_b = cluster.client.add_rule("demo:raced-set", where="B").id
+    assert cluster.client.wait(at_b, timeout=60).state == "OK"
+    cluster.cli("backup", tmp_path / "backup")
+    [doomed] = copies(cluster, "A", "raced")
+    in_flight = warrant(cluster, "A", doomed)
+
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    cluster.client.remove_rule(at_b)  # The copy at B is now spare, and the doomed one would be its witness.
+    cluster.wait_until(lambda: len(cluster.sql("SELECT FROM locks")) == 1)
+    assert "may still land" in resume(cluster).stderr
+    time.sleep(3)  # Far longer than a reaper that was not paused would need.
+    with urllib3.PoolManager(ca_certs=cluster.ca_file) as http:
+        assert http.request("DELETE", in_flight).status == 204
+    assert [path.read_bytes() for path in copies(cluster, "B", "raced")] == [content]
+
+    cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
+    cluster.wait_until(lambda: not copies(cluster, "B", "raced"), 120)
+    assert [path.read_bytes() for path in copies(cluster, "A", "raced")] == [content]
+    cluster.check()
+
+
+def test_a_damaged_backup_changes_nothing(cluster, tmp_path):
+    cluster.cli("backup", tmp_path / "backup")
+    assert "never overwritten" in cluster.cli("backup", tmp_path / "backup", check=False).stderr
+    largest = max((tmp_path / "backup").glob("*.dat.*"), key=lambda path: path.stat().st_size)
+    largest.write_bytes(largest.read_bytes()[:-40])
+    databases = cluster.sql("SELECT oid, datname FROM pg_database ORDER BY oid")
+    refused = cluster.cli("restore", tmp_path / "backup", "--yes", check=False)
+    assert refused.returncode == 1 and "nothing was changed" in refused.stderr
+    assert cluster.sql("SELECT oid, datname FROM pg_database ORDER BY oid") == databases
+
+
+def test_a_backup_moves_a_catalogue_to_three_new_nodes(cluster, start_cluster, tmp_path):
+    content = upload(cluster, tmp_path, "moved")
+    cluster.cli("backup", tmp_path / "backup")
+    new = start_cluster(grid=GRID, ha=True)
+    shutil.copytree(cluster.store_root("A"), new.store_root("A"), dirs_exist_ok=True)
+    new.cli("restore", tmp_path / "backup", "--yes")
+    new.client.download("demo:moved-set", to=tmp_path / "back")
+    assert [path.read_bytes() for path in (tmp_path / "back").rglob("moved")] == [content]
+    new.check()

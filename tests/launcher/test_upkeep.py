@@ -1,0 +1,74 @@
+"""Restarts, rotations and migrations while a user works."""
+
+import asyncio
+import ssl
+from urllib.parse import urlsplit
+
+import pytest
+
+from kestrel.catalogue import migrate
+from tests.support.traffic import GRID, Traffic
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
+CLUSTER = {"ha": True, "grid": GRID, "settings": {"processes.api": 2}}
+
+
+@pytest.fixture
+def traffic(cluster, tmp_path):
+    with Traffic(cluster.directory.client_config, map(cluster.store_root, "AB"), tmp_path) as traffic:
+        yield traffic
+    cluster.check()
+
+
+def pids(cluster):
+    return {row["pid"] for row in cluster.processes()}
+
+
+def test_the_authority_is_replaced_by_three_rolling_restarts(cluster, traffic, tmp_path):
+    old_authority = tmp_path / "old.pem"
+    old_authority.write_bytes(cluster.directory.identity.ca_file.read_bytes())
+    for step in (1, 2, 3):
+        before = pids(cluster)
+        assert cluster.json("rotate", "certificates", "--authority") == {"step": step}
+        cluster.cli("restart", timeout=280)
+        assert not before & pids(cluster)
+        traffic.wait_for_more()
+    assert old_authority.read_text() not in cluster.directory.identity.ca_file.read_text()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        ssl.get_server_certificate(("127.0.0.1", urlsplit(cluster.url).port), ca_certs=old_authority)
+
+
+def test_a_new_signing_key_takes_over_and_the_old_one_is_retired_later(cluster, traffic):
+    [first] = cluster.sql("SELECT id FROM signing_keys")
+    assert cluster.json("rotate", "keys", "--after", "1s")["retired"] == []
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM signing_keys WHERE signs_from > now()"))
+    traffic.wait_for_more()
+    cluster.sql("UPDATE signing_keys SET signs_from = signs_from - interval '2 days'")
+    assert cluster.json("rotate", "keys")["retired"] == [first["id"]]
+
+
+def test_a_leaked_key_is_withdrawn_at_once(cluster, traffic):
+    key = cluster.json("rotate", "keys", "--leaked")["key"]
+    assert cluster.sql("SELECT id FROM signing_keys") == [{"id": key}]
+
+
+def migrate_as_the_next_release(cluster, monkeypatch, path, script):
+    path.write_text(script)
+    monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, path])
+    assert asyncio.run(migrate.migrate(cluster.database_url)) == [path.stem]
+
+
+def test_an_additive_migration_disturbs_no_process(cluster, traffic, monkeypatch, tmp_path):
+    before = pids(cluster)
+    script = "-- additive\nALTER TABLE replicas ADD note text; ALTER TABLE locks ADD note text;"
+    migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9000_notes.sql", script)
+    traffic.wait_for_more()
+    assert pids(cluster) == before
+
+
+def test_running_processes_refuse_any_other_migration(start_cluster, monkeypatch, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    services = {row["pid"] for row in cluster.processes() if row["role"] not in ("catalogue", "store")}
+    migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9001_breaking.sql", "CREATE TABLE other ()")
+    cluster.wait_until(lambda: not services & pids(cluster))
+    assert "9001_breaking, from a later Kestrel" in cluster.log("reaper-1")
