@@ -18,7 +18,7 @@ def test_a_rule_from_dry_run_to_removal(cluster, uploaded):
     did, size = uploaded.did, sum(map(len, uploaded.contents.values()))
     wish = ("rule", "add", did, "--copies", 2, "--where", "type=disk&continent=asia")
     plan = cluster.json(*wish, "--dry-run")
-    assert (sorted(plan["stores"]), plan["bytes"]) == (["MUMBAI_DISK", "TOKYO_DISK"], 2 * size)
+    assert (sorted(plan["stores"]), plan["bytes_to_move"]) == (["MUMBAI_DISK", "TOKYO_DISK"], 2 * size)
     assert len(cluster.json("rule", "list", did)) == 1
     made = cluster.json(*wish, "--lifetime", "180d", "--comment", "\x1b[2Jmine", "--wait")
     assert (made["state"], made["ok"]) == ("OK", 24)

@@ -4,7 +4,9 @@ from kestrel.decisions.link_grid import Cell, groups, most_telling
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Store
 
-THOUSAND = [Store(n, f"S{n}", "", attributes={"site": f"site{n // 2}", "continent": f"c{n // 200}"}) for n in range(1000)]
+THOUSAND = [
+    Store(n, f"S{n}", "", attributes={"site": f"site{n // 2}", "continent": f"c{n // 200}"}) for n in range(1000)
+]
 
 
 def shown(stores, within=None, most=12):

@@ -31,7 +31,7 @@ class Downloaded:
     fetched: list[Did] = field(default_factory=list)
     skipped: list[Did] = field(default_factory=list)  # Already in the folder, with the right checksum.
     failed: dict[Did, str] = field(default_factory=dict)
-    on_tape: list[Did] = field(default_factory=list)  # Those of the failed that a recall would mend.
+    on_tape: set[Did] = field(default_factory=set)  # Those of the failed that a recall would mend.
     reported: set[tuple[Did, str]] = field(default_factory=set)  # Replicas found missing or damaged, by store.
     size: int = 0  # Of the files fetched.
 
@@ -66,7 +66,7 @@ class Download:
             if not wanted:
                 break
             time.sleep(0.5 * attempt)
-            wanted = self._try(wanted, last=attempt == TRIES - 1)
+            wanted = self._try(wanted)
 
     def _is_wanted(self, did: Did) -> bool:
         path, facts = self._result.paths[did], self._files[did]
@@ -84,7 +84,7 @@ class Download:
             self._result.failed[did] = f"Cannot save it: {error.strerror}."
         return False
 
-    def _try(self, wanted: list[Did], *, last: bool) -> list[Did]:
+    def _try(self, wanted: list[Did]) -> list[Did]:
         """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""
         listed = self._api.post("/v1/downloads", {"dids": [str(did) for did in wanted], **self._preference})
         found = {entry["did"]: msgspec.convert(entry["sources"], list[Source]) for entry in listed}
@@ -95,11 +95,19 @@ class Download:
             failures = self._fetch_from_any(did, [source for source in sources if not source.tape], suspects)
             if failures is None:
                 self._result.fetched.append(did)
+                self._result.failed.pop(did, None)
+                self._result.on_tape.discard(did)
                 self._crew.advance(1)
-            elif failures and not last:
+                continue
+            if any(source.tape for source in sources):
+                self._result.on_tape.add(did)
+            if failures:
+                self._result.failed[did] = f"{'; '.join(failures)}."
                 again.append(did)
             else:
-                self._give_up(did, failures, on_tape=any(source.tape for source in sources))
+                reason = "It is only on tape" if sources else "It has no available replica"
+                among = f" among {self._preference['where']}" if self._preference["where"] else ""
+                self._result.failed.setdefault(did, f"{reason}{among}.")
         self._report(suspects)
         return again
 
@@ -135,13 +143,6 @@ class Download:
             return whole
         finally:
             partial.unlink(missing_ok=True)
-
-    def _give_up(self, did: Did, failures: list[str], *, on_tape: bool) -> None:
-        if on_tape:
-            self._result.on_tape.append(did)
-        reason = "It is only on tape" if on_tape else "It has no available replica"
-        among = f" among {self._preference['where']}" if self._preference["where"] else ""
-        self._result.failed[did] = f"{'; '.join(failures)}." if failures else f"{reason}{among}."
 
     def _report(self, suspects: list[tuple[Did, str]]) -> None:
         if new := set(suspects) - self._result.reported:

@@ -22,8 +22,10 @@ class Placement(Struct):
     """A rule that was accepted, or that would be."""
 
     id: str | None
-    stores: list[str] | None  # None if they are chosen for each dataset or file.
-    bytes: int
+    stores: list[str]
+    files: int
+    bytes: int  # Of one copy.
+    bytes_to_move: int
 
 
 class RuleProgress(Struct):

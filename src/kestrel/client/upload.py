@@ -14,6 +14,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.names import Did
 
 TRIES = 3
+NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 SILENCES = 12  # Writes in a row with no answer, after which the store counts as away.
 
 
@@ -23,6 +24,7 @@ class Uploaded:
     skipped: list[Did] = field(default_factory=list)  # Already there.
     pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
     failed: dict[Did, str] = field(default_factory=dict)
+    names_taken: list[Did] = field(default_factory=list)  # Those of the failed that a new name would mend.
     size: int = 0  # Of the files sent.
 
 
@@ -73,6 +75,8 @@ class Upload:
         for did, ticket in zip(facts, tickets, strict=True):
             if ticket["error"]:
                 self._result.failed[did] = ticket["error"]["ExceptionMessage"]
+                if ticket["error"]["ExceptionClass"] in NAME_TAKEN:
+                    self._result.names_taken.append(did)
             elif not ticket["url"]:
                 self._result.skipped.append(did)
                 self._crew.advance(1, facts[did].size)

@@ -3,6 +3,7 @@ import click
 from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import password_option, read_password
 from kestrel.client import route
+from kestrel.model.errors import NotFound
 
 
 @cli.group()
@@ -62,7 +63,10 @@ def password(username: str | None, password_stdin: bool) -> None:
     """
     old = None if username else read_password("Old password", password_stdin)
     new = read_password("New password", password_stdin, twice=True)
-    connect().put("/v1/password", {"username": username, "old_password": old, "password": new})
+    try:
+        connect().put("/v1/password", {"username": username, "old_password": old, "password": new})
+    except NotFound:  # A first password, for the person who has an account of that name.
+        connect().post(route("accounts", username, "identities"), {"identity": username, "password": new})
     output.show({"username": username}, f"The password{f' of {username}' if username else ''} is set.")
 
 

@@ -46,7 +46,7 @@ def add(
     result = msgspec.structs.asdict(placed)
     terms = (
         f"{output.plural(copies, 'copy', 'copies')} of {did} at {', '.join(placed.stores or [where])}, "
-        f"{output.size(placed.bytes)}{f', for {lifetime}' if lifetime else ''}."
+        f"{f'for {lifetime}, ' if lifetime else ''}with {output.size(placed.bytes_to_move)} to move."
     )
     if dry_run or placed.id is None:
         output.show(result | {"id": None}, f"Would keep {terms}\nNothing was changed.")

@@ -64,6 +64,11 @@ def upload(
             f"{output.plural(len(done.pending), 'file')} written but not yet verified, or not yet on tape. Kestrel "
             f"carries on by itself. Keep your own copies until they show in: kestrel replica list {dataset}"
         )
-    failures.exit_if_any(failed, "Repeating the command sends only what is missing.")
+    failures.exit_if_any(
+        failed,
+        f"A name stands for one content throughout its scope. To use new names, add: --prefix {dataset.name}/"
+        if done.names_taken
+        else "Repeating the command sends only what is missing.",
+    )
     if done.pending:
         click.get_current_context().exit(Exit.TRY_AGAIN)
