@@ -1,0 +1,161 @@
+"""Runs the experiment's daily mix K times over, and says whether the cluster sustained it."""
+
+import tempfile
+import time
+from contextlib import nullcontext
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from benchmarks.mix import machine, records, report, staging
+from benchmarks.mix.ledger import Ledger
+from benchmarks.mix.scenario import PARTS, Shape
+from kestrel.cli.arguments import PAIR
+from kestrel.launcher.directory import Directory
+from kestrel.model.errors import KestrelError
+from tests.support.cluster import Cluster
+
+FULL = Shape()
+QUICK = {"duration": 30, "lifetime": 12, "big": 500_000, "files": 100_000}
+FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+EXISTING = click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path)
+PRECISION = 1.1  # Of the search.
+
+
+def _size(name, least, meaning, most=None):
+    default = getattr(FULL, name.replace("-", "_"))
+    return click.option(f"--{name}", type=click.IntRange(least, most), help=f"{meaning}  [default: {default:,}]")
+
+
+@click.group(help=__doc__, invoke_without_command=True)
+@click.option("-k", "--k", type=click.FloatRange(0.1), help=f"The multiple of the daily mix.  [default: {FULL.k}]")
+@click.option("--search", is_flag=True, help="Find the highest K, starting from -k. Each try has a new cluster.")
+@click.option("--quick", is_flag=True, help="A small run of about a minute, whose K does not count.")
+@_size("duration", 1, "Measured seconds, after the warm-up.")
+@_size("files", 0, "Files in the catalogue, besides the big rule's.")
+@_size("dataset-size", 1, "Files in each background dataset, which has one rule.")
+@_size("big", 1, "Files under the big rule.")
+@_size("stores", 6, "Disk stores.", 1000)
+@_size("accounts", 1, "Accounts.", 10_000)
+@_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
+@_size("seed", 0, "Of the traffic. Names are new in every run.")
+@click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
+@click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
+@click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
+@click.option("--loads", type=click.IntRange(1), help="Load processes.  [default: by K]")
+@click.option("--folder", type=FOLDER, help="Put the cluster in FOLDER/cluster, and keep its logs in FOLDER/logs.")
+@click.option("--stores-folder", type=EXISTING, help="Put the stores' files under this folder.")
+@click.option("--dir", "existing", type=EXISTING, help="Use this running cluster, whose stand-ins are synthetic.")
+@click.option("--timeline", is_flag=True, help="Also print the figures of every ten seconds.")
+@click.pass_context
+def main(context, search, quick, settings, ha, loads, folder, stores_folder, existing, timeline, **given):
+    shape = Shape(**(QUICK if quick else {}) | {name: value for name, value in given.items() if value is not None})
+    context.obj = shape, existing, timeline
+    if context.invoked_subcommand:
+        return
+    if existing and (settings or ha or folder or stores_folder or search):
+        raise click.UsageError(
+            "--set, --ha, --folder, --stores-folder and --search need new clusters: leave out --dir."
+        )
+
+    def holds(k):
+        sized = replace(shape, k=k)
+        own = staging.own_cluster(sized, dict(settings), folder, stores_folder, ha)
+        with nullcontext(Cluster(existing)) if existing else own as cluster, tempfile.TemporaryDirectory() as shared:
+            return _run(cluster, sized, Path(shared, "run"), loads or staging.load_processes(sized), timeline)
+
+    if not search:
+        context.exit(not holds(shape.k))
+    best = highest(holds, shape.k)
+    print(f"\nThe highest K that held is {best:g}{', in runs that do not count' if shape.departures() else ''}.")
+    context.exit(not best)
+
+
+def highest(holds, k):
+    """Doubles K until it misses, then halves the gap. Returns 0 if not even 1 holds."""
+    held, missed = 0, None
+    while True:
+        held, missed = (k, missed) if holds(k) else (held, k)
+        k = 2 * held if missed is None else (held + missed) // 2
+        if missed is not None and (k <= held or missed <= held * PRECISION):
+            return held
+
+
+def _run(cluster, shape, run_file, loads, timeline):
+    run = _prepare(cluster, shape, run_file)
+    print(f"{loads} load processes warm up for {shape.window.start} s, then {shape.duration} s are measured.\n")
+    start = time.time() + 4 + len(run.scenario.background) / 100_000  # They have to start and read the run.
+    played = machine.play(run_file, start, cluster.directory, range(loads), loads)
+    return _judge(cluster, run.scenario, [played], timeline)
+
+
+def _prepare(cluster, shape, run_file):
+    print(f"\nK = {shape.k:g}, with {shape.stores} stores, {shape.accounts:,} accounts and seed {shape.seed}.")
+    print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
+    began = time.monotonic()
+    run = staging.prepare(cluster, shape)
+    records.save(run, run_file)
+    datasets = run.scenario.background
+    files, took = sum(dataset.files for dataset in datasets), time.monotonic() - began
+    print(f"The catalogue has {files:,} files under {len(datasets):,} rules, after {took:.0f} s.", flush=True)
+    return run
+
+
+def _judge(cluster, scenario, machines, timeline):
+    ledger, found = Ledger(scenario, machines), None
+    if "check" not in scenario.shape.without:
+        found = cluster.client.call("POST", "/v1/check", timeout=24 * 3600)["breaches"]
+    verdicts = list(report.conditions(ledger, found))
+    if timeline:
+        print(*report.timeline(ledger), "", sep="\n")
+    print(*report.lines(ledger, machines, verdicts, found), sep="\n", flush=True)
+    return all(condition.met for condition in verdicts)
+
+
+def _cluster_at(existing):
+    if not existing:
+        raise click.UsageError("This step needs --dir, on a machine that reaches the catalogue.")
+    return Cluster(existing)
+
+
+@main.command()
+@click.argument("shared", type=FOLDER)
+@click.pass_obj
+def prepare(options, shared):
+    """On several machines, step 1: load the background, and write the run into SHARED."""
+    shape, existing, _ = options
+    shared.mkdir(parents=True, exist_ok=True)
+    _prepare(_cluster_at(existing), shape, shared / "run")
+
+
+@main.command()
+@click.argument("shared", type=EXISTING)
+@click.option("--start", type=float, required=True, help="Unix time, the same on every machine.")
+@click.option("--parts", type=click.IntRange(1), required=True, help="Load processes on all machines together.")
+@click.option("--part", "own", type=click.IntRange(0), multiple=True, help="One that runs here, counted from 0.")
+@click.pass_obj
+def play(options, shared, start, parts, own):
+    """Step 2, on every machine at once: send load, watch the processes of --dir, and add a record to SHARED."""
+    _, existing, _ = options
+    played = machine.play(shared / "run", start, existing and Directory(existing), own, parts)
+    with tempfile.NamedTemporaryFile(dir=shared, suffix=".machine", delete=False) as file:
+        records.save(played, Path(file.name))
+
+
+@main.command()
+@click.argument("shared", type=EXISTING)
+@click.pass_context
+def judge(context, shared):
+    """Step 3: report on the run, once SHARED has every machine's record."""
+    _, existing, timeline = context.obj
+    machines = [records.read(records.Machine, file) for file in shared.rglob("*.machine")]
+    scenario = records.read(records.Run, shared / "run").scenario
+    context.exit(not _judge(_cluster_at(existing), scenario, machines, timeline))
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except (ValueError, KestrelError, AssertionError) as error:
+        raise SystemExit(f"Error: {error}") from None

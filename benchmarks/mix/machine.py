@@ -1,0 +1,112 @@
+"""One machine's part in a run: its share of the load, the faults at its stores, its CPU time and its evidence."""
+
+import asyncio
+import multiprocessing
+import os
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+
+import msgspec
+import psutil
+
+from benchmarks.mix import load, records
+from benchmarks.mix.records import Change, Evidence, Machine, Run, Seen, name_in
+from kestrel.launcher.listing import list_processes
+from kestrel.launcher.plan import Plan
+from kestrel.standin import synthetic
+from kestrel.standin.disk import Disk
+from kestrel.standin.faults import set_fault
+from kestrel.standin.log import read_log
+
+OTHERS = "other work"
+
+
+def play(run_file, start, directory, parts, all_parts):
+    """`directory` is that of the cluster's processes on this machine, or None. `parts` are its load processes."""
+    scenario, cores = records.read(Run, run_file).scenario, len(os.sched_getaffinity(0))
+    window, plan = scenario.shape.window, directory and Plan.load(directory)
+    specs = {name: store.spec(directory, plan.options) for name, store in plan.standins.items()} if plan else {}
+    hung = specs.get(scenario.hung)
+    asyncio.run(_lose(scenario.losses, specs))
+    with ProcessPoolExecutor(max(len(parts), cores // 2, 1), multiprocessing.get_context("spawn")) as pool:
+        loads = [pool.submit(load.play, run_file, start, part, all_parts) for part in parts]
+        try:
+            # By then it has copies that will be due for deletion, and transfers in flight.
+            _sleep_until(start + window.start / 3, loads)
+            if hung:
+                set_fault(hung.state, "hang")
+            rows = asyncio.run(list_processes(directory)) if directory else []
+            _sleep_until(start + window.start, loads)
+            before = _cpu_by_role(rows)
+            _sleep_until(start + window.stop, loads)
+            cpu = _cpu_by_role(rows) - before
+            _sleep_until(start + scenario.shape.end + 1, loads)
+            seen = [msgspec.msgpack.decode(each.result(), type=Seen) for each in loads]
+            gathering = {name: pool.submit(_gather, spec, start) for name, spec in specs.items()}
+            evidence = {name: msgspec.msgpack.decode(each.result(), type=Evidence) for name, each in gathering.items()}
+        finally:
+            if hung:
+                set_fault(hung.state, "ok")
+    earlier = {row["program"]: row["restarts"] for row in rows}
+    later = {row["program"]: row["restarts"] for row in (asyncio.run(list_processes(directory)) if directory else [])}
+    return Machine(cores, dict(cpu), dict(Counter(later) - Counter(earlier)), seen, evidence)
+
+
+def _sleep_until(moment, loads):
+    while (left := moment - time.time()) > 0:
+        time.sleep(min(left, 1))
+        for each in loads:
+            if each.done():
+                each.result()  # Raises what ended it.
+
+
+async def _lose(losses, specs):
+    disks = {}
+    for loss in losses:
+        if (store := loss.dataset.stores[0]) in specs:
+            disks[store] = disks.get(store) or Disk(specs[store])
+            await disks[store].delete(loss.path)
+
+
+def _cpu_by_role(rows):
+    roles = {row["pid"]: row["role"] for row in rows if row["pid"] and row["role"] != "supervisor"}
+    roles |= {child.pid: "load" for child in multiprocessing.active_children()}
+    cpu = Counter()
+    for pid, role in roles.items():
+        with suppress(psutil.Error):
+            parent = psutil.Process(pid)
+            for process in [parent, *(parent.children(recursive=True) if role == "catalogue" else ())]:
+                with suppress(psutil.Error):
+                    cpu[role] += sum(process.cpu_times()[:4])  # With that of the children that have ended.
+    whole = psutil.cpu_times()
+    cpu[OTHERS] = whole.user + whole.nice + whole.system + whole.irq + whole.softirq - cpu.total()
+    return cpu
+
+
+def _changes(spec, start):
+    return [
+        Change(event.time - start, event.op, event.path)
+        for event in read_log(spec.state)
+        if event.outcome == "ok"
+        and event.time >= start
+        and (event.op == "delete" or (event.bytes, event.adler32) == synthetic.facts(name_in(event.path)))
+    ]
+
+
+def _gather(spec, start):
+    """Reads every file that the store's log says was rightly written and not deleted."""
+    changes = _changes(spec, start)
+    last = {change.path: change.op for change in changes}
+    kept = [path for path, op in last.items() if op != "delete"]
+    damaged = {path for path in kept if _bytes_of(f"{spec.root}/{path}") != synthetic.content(name_in(path))}
+    if damaged:  # The cluster is still running, and a deletion is logged before it is done.
+        damaged -= {event.path for event in read_log(spec.state) if event.op == "delete"}
+    return msgspec.msgpack.encode(Evidence(changes, len(kept), sorted(damaged)))
+
+
+def _bytes_of(file):
+    with suppress(FileNotFoundError), open(file, "rb", buffering=0) as opened:
+        return opened.read()
+    return None

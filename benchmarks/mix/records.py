@@ -1,0 +1,92 @@
+"""What passes from one step of a run to the next. Times are seconds from its start."""
+
+import math
+import zlib
+from collections import Counter
+
+import msgspec
+from msgspec import Struct
+
+from benchmarks.mix.scenario import Scenario
+
+NEVER = math.inf
+
+
+class Run(Struct):
+    """All that a machine needs to play its part."""
+
+    scenario: Scenario
+    urls: list[str]
+    authority: str  # The certificate.
+    tokens: dict[str, str]
+
+
+class Upload(Struct, array_like=True, gc=False):
+    name: str
+    rule: str
+    due: float
+    available: float = NEVER
+
+
+class Sighting(Struct, array_like=True, gc=False):
+    """A replica that a look-up listed."""
+
+    asked: float
+    answered: float
+    store: str
+    path: str
+
+
+class Seen(Struct):
+    """What one load process saw."""
+
+    uploads: list[Upload] = []
+    lookups: dict[int, list[float]] = {}  # Delays, by the second in which they were due.
+    accepted: set[str] = set()  # Rules.
+    ok_asked: dict[str, float] = {}  # By rule: when the question was put whose answer was OK.
+    ok_at: dict[str, float] = {}  # When that answer came.
+    repaired_at: dict[str, float] = {}  # By the path that was lost.
+    big_progress: list[int] = []  # Verified copies, at each end of the measured time.
+    sightings: list[Sighting] = []
+    breaches: list[str] = []
+    calls: int = 0
+    failures: dict[str, int] = msgspec.field(default_factory=Counter)
+    lags: list[float] = []
+    connections: int = 0
+
+
+class Change(Struct, array_like=True, gc=False):
+    """A write of the right bytes, or a deletion, from a store's log."""
+
+    time: float
+    op: str
+    path: str
+
+
+class Evidence(Struct):
+    """What one store has to show."""
+
+    changes: list[Change]
+    read: int  # Files read from its disk.
+    damaged: list[str]
+
+
+class Machine(Struct):
+    cores: int
+    cpu: dict[str, float]  # Seconds within the measured time, by role.
+    restarts: dict[str, int]
+    loads: list[Seen]
+    stores: dict[str, Evidence]
+
+
+def name_in(path):
+    return path.rpartition("/")[2].rpartition(".")[0]
+
+
+def save(record, file):
+    file.touch(0o600)  # A Run holds tokens.
+    file.write_bytes(zlib.compress(msgspec.msgpack.encode(record), 1))
+
+
+def read(kind, file):
+    return msgspec.msgpack.decode(zlib.decompress(file.read_bytes()), type=kind)

@@ -1,0 +1,169 @@
+"""The conditions under which a K counts, each with its figure."""
+
+import math
+from collections import Counter
+from typing import NamedTuple
+
+from benchmarks.mix.machine import OTHERS
+from benchmarks.mix.records import NEVER
+from benchmarks.mix.scenario import COPIES, OLDEST, RULE_LIMIT, SMALL
+
+UPLOAD_LIMIT, LOOKUP_LIMIT, LAG_LIMIT = 2, 0.05, 0.05
+MOST_FAILED = 0.001
+LEAST_DONE = 0.9  # Of the work due in the measured time. In five minutes, the last 30 s may be unfinished.
+BESIDES_KESTREL = {"store": "stand-ins", "load": "load", OTHERS: OTHERS}
+EXAMPLES = 5
+
+
+class Condition(NamedTuple):
+    name: str
+    met: bool
+    figure: str
+
+
+def conditions(ledger, check_breaches):
+    scenario, seen = ledger.scenario, ledger.seen
+    shape, window, big = scenario.shape, scenario.shape.window, scenario.big_rule
+    yield _prompt("load sent within 50 ms of its time", seen.lags, LAG_LIMIT)
+    if "rules" not in shape.without:
+        small = _small_rules(ledger, window)
+        yield _prompt("small rules OK within 5 s", small.values(), RULE_LIMIT)
+        sharing = [delay for rule, delay in small.items() if (rule.account, rule.store) == (big.account, big.store)]
+        if sharing or not shape.departures():
+            yield _prompt("  with the big rule's account and store", sharing, RULE_LIMIT)
+    if "uploads" not in shape.without:
+        yield _prompt("uploads available within 2 s", _uploads(ledger, window), UPLOAD_LIMIT)
+    if "lookups" not in shape.without:
+        yield _prompt("look-ups within 50 ms", _lookups(ledger, window), LOOKUP_LIMIT)
+    failed = sum(seen.failures.values())
+    yield Condition("under 0.1% of calls fail", failed < MOST_FAILED * seen.calls, f"{failed:,} of {seen.calls:,}")
+    if not {"uploads", "rules"} <= set(shape.without):
+        for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
+            yield _keeping_up(noun, works, window)
+            yield _none_old(noun, works, window)
+    if "losses" not in shape.without:
+        yield _none_old("repairs", ledger.repairs, window)
+    if "big" not in shape.without:
+        yield _big_rule(ledger)
+    read = sum(evidence.read for evidence in ledger.stores.values())
+    figure = f"{len(ledger.breaches):,} breaches; {read:,} files read, {len(seen.sightings):,} listings traced"
+    yield Condition("promises kept at the stores", not ledger.breaches, figure)
+    if check_breaches is not None:
+        yield Condition("kestrel check", not check_breaches, f"{len(check_breaches):,} breaches")
+
+
+def _small_rules(ledger, seconds):
+    return {
+        rule: ledger.seen.ok_at.get(rule.id, NEVER) - rule.at
+        for rule in ledger.scenario.rules
+        if rule.files <= SMALL and int(rule.at) in seconds and not ledger.scenario.needs_hung(rule)
+    }
+
+
+def _uploads(ledger, seconds):
+    return [
+        upload.available - upload.due
+        for upload in ledger.seen.uploads
+        if int(upload.due) in seconds and ledger.rules[upload.rule].source != ledger.scenario.hung
+    ]
+
+
+def _lookups(ledger, seconds):
+    return [delay for second in seconds for delay in ledger.seen.lookups[second]]
+
+
+def _percentile(ordered, share):
+    return ordered[math.ceil(share * len(ordered)) - 1] if ordered else NEVER
+
+
+def _time(seconds):
+    return "never" if seconds == NEVER else f"{seconds:.2f} s" if seconds >= 1 else f"{seconds * 1000:.1f} ms"
+
+
+def _spread(ordered):
+    return ", ".join(f"{label} {_time(_percentile(ordered, share))}" for label, share in _PERCENTILES)
+
+
+_PERCENTILES = (("median", 0.5), ("p99", 0.99), ("worst", 1))
+
+
+def _prompt(what, delays, limit):
+    ordered = sorted(delays)
+    timely = sum(delay < limit for delay in ordered) / max(1, len(ordered))
+    name = what if what.startswith(" ") else f"99% of {what}"
+    return Condition(name, _percentile(ordered, 0.99) < limit, f"{timely:.2%} of {len(ordered):,}; {_spread(ordered)}")
+
+
+def _within(times, seconds):
+    return sum(seconds.start <= time < seconds.stop for time in times)
+
+
+def _keeping_up(noun, works, window):
+    due, done = _within((work.due for work in works), window), _within((work.done for work in works), window)
+    figure = f"{done / len(window):,.1f} a second in the stores' logs, of {due / len(window):,.1f} due"
+    return Condition(f"{noun} keep up", done >= LEAST_DONE * due > 0, figure)
+
+
+def _none_old(noun, works, window):
+    ages = [window.stop - work.due for work in works if work.due < window.stop <= work.done]
+    took = sorted(work.done - work.due for work in works if window.start <= work.done < window.stop)
+    figure = f"{len(ages):,} unfinished" + (f", the oldest {_time(max(ages))}" if ages else "")
+    figure += f"; {len(took):,} done" + (f": {_spread(took)}" if took else "")
+    return Condition(f"no {noun} over 30 s old at the end", max(ages, default=0) <= OLDEST, figure)
+
+
+def _big_rule(ledger):
+    shape, progress = ledger.scenario.shape, ledger.seen.big_progress
+    name = "the big rule runs, and adds a tenth"
+    if len(progress) < 2:
+        return Condition(name, False, "its progress could not be read")
+    rate = min(progress[1] - progress[0], _within(ledger.big_copies, shape.window)) / shape.duration
+    share, running = rate / (COPIES * shape.k), progress[1] < shape.big
+    figure = f"{rate:,.1f} verified copies a second, adding {share:.0%}; {progress[1]:,} of {shape.big:,} at the end"
+    return Condition(name, running and share >= 0.1, figure + ("" if running else ", so it needs more files"))
+
+
+def timeline(ledger, step=10):
+    yield f"{'second':>7}{'copies/s':>10}{'big/s':>8}{'deleted/s':>11}   p99 of{'rules':>9}{'uploads':>11}{'look-ups':>11}"
+    done = [work.done for work in ledger.copies], ledger.big_copies, [work.done for work in ledger.deletions]
+    copies, big, deleted = (Counter(time // step for time in times) for times in done)
+    for number in range(ledger.scenario.shape.window.stop // step):
+        seconds = range(number * step, number * step + step)
+        delays = _small_rules(ledger, seconds).values(), _uploads(ledger, seconds), _lookups(ledger, seconds)
+        worst = "".join(f"{_time(_percentile(sorted(some), 0.99)) if some else '':>11}" for some in delays)
+        rates = f"{copies[number] / step:>10,.0f}{big[number] / step:>8,.0f}{deleted[number] / step:>11,.0f}"
+        yield f"{seconds.start:>7}{rates}       {worst}"
+
+
+def lines(ledger, machines, verdicts, check_breaches):
+    shape = ledger.scenario.shape
+    for condition in verdicts:
+        yield f"{'pass' if condition.met else 'MISS'}  {condition.name:<42}{condition.figure}"
+    yield ""
+    yield from (f"Failed {count:,} times: {why}" for why, count in ledger.seen.failures.most_common(EXAMPLES))
+    yield from (f"Breach: {breach:.400}" for breach in [*ledger.breaches[:EXAMPLES], *(check_breaches or ())])
+    for machine in machines:
+        yield from (f"{program} was restarted {count} times." for program, count in machine.restarts.items())
+    offered = (_within((work.due for work in ledger.copies), shape.window) + ledger.left_out) / shape.duration
+    yield (
+        f"The mix asked for {offered:,.1f} copies a second, of which {ledger.left_out / shape.duration:,.1f} needed "
+        f"the hung store and are left out. The load opened {ledger.seen.connections:,} connections."
+    )
+    yield from _cost(ledger, machines, all(condition.met for condition in verdicts))
+
+
+def _cost(ledger, machines, met):
+    shape = ledger.scenario.shape
+    cpu = sum((Counter(machine.cpu) for machine in machines), Counter())
+    yield f"\n{'CPU':<12}{'seconds':>10}{'cores':>8}"
+    for role, seconds in sorted(cpu.items(), key=lambda item: (item[0] in BESIDES_KESTREL, -item[1])):
+        yield f"{BESIDES_KESTREL.get(role, role):<12}{seconds:>10,.1f}{seconds / shape.duration:>8.2f}"
+    files, cores = sum(dataset.files for dataset in ledger.scenario.background), sum(m.cores for m in machines)
+    yield f"\nK = {shape.k:g} {'holds' if met else 'is missed'} on {cores} cores with {files:,} files in the catalogue."
+    if departures := shape.departures():
+        yield f"This run is below the specification, so its K does not count: {'; '.join(departures)}."
+    mix, big = _within((work.done for work in ledger.copies), shape.window), _within(ledger.big_copies, shape.window)
+    own = sum(seconds for role, seconds in cpu.items() if role not in BESIDES_KESTREL)
+    yield f"{(mix + big) / shape.duration:.1f} copies/s ({big / shape.duration:.1f} of them the big rule's)"
+    if mix + big:
+        yield f"{own / (mix + big) * 1000:.3f} ms CPU/copy (Kestrel and its catalogue, for the whole mix)"

@@ -1,0 +1,250 @@
+"""What a run will ask for, drawn from its seed. Times are seconds from the start of the run."""
+
+import itertools
+import math
+import random
+import secrets
+from bisect import bisect
+from collections import defaultdict
+
+from msgspec import Struct
+
+from benchmarks.background import Dataset
+
+# Each second, for K = 1.
+UPLOADS, RULES, LOOKUPS, COPIES = 23, 1, 100, 35
+FILES_A_RULE = 12
+COPIES_A_LOSS = 1000
+
+OLDEST = 30  # Seconds that a copy or deletion may take.
+RULE_LIMIT = 5
+SMALL = 100  # Files.
+SIZES = (1, 2, 3, 6, 12, 25, 50, 100, 200, 400, 800)
+SHARING = 50  # At least one rule in so many has the big rule's account and destination.
+LEAD = 3  # A dataset is made this long before its first upload.
+SCOPE = "mix"
+PAUPER = "pauper"  # An account whose quota is too small for any rule.
+PARTS = ("uploads", "rules", "lookups", "losses", "big", "hang", "check")
+_GOLDEN = (math.sqrt(5) - 1) / 2
+
+
+class Shape(Struct, frozen=True):
+    """The defaults of the first five are those of the specification."""
+
+    duration: int = 300
+    lifetime: int = OLDEST  # Of a rule, once its last file is there. A shorter one leaves less time for its copies.
+    big: int = 3_000_000
+    stores: int = 30
+    accounts: int = 4000
+    k: float = 10
+    files: int = 1_000_000  # Besides the big rule's.
+    dataset_size: int = 1000
+    seed: int = 1
+    without: tuple[str, ...] = ()
+
+    @property
+    def open_for(self):
+        """How long a dataset takes uploads."""
+        return self.lifetime / 2
+
+    @property
+    def window(self):
+        """The measured seconds. They begin once rules expire as fast as they are made."""
+        first = math.ceil(LEAD + self.open_for + self.lifetime + 2)
+        return range(first, first + self.duration)
+
+    @property
+    def end(self):
+        """The load stays on while the last measured rules have their time."""
+        return self.window.stop + RULE_LIMIT
+
+    def departures(self):
+        """The ways in which a run of this shape falls short of the specification."""
+        full = Shape()
+        least = {"duration": "seconds", "big": "files under the big rule", "stores": "stores", "accounts": "accounts"}
+        found = [
+            f"{getattr(self, field):,} {noun}, not {getattr(full, field):,}"
+            for field, noun in least.items()
+            if getattr(self, field) < getattr(full, field)
+        ]
+        return found + [f"without {part}" for part in self.without]
+
+
+class Rule(Struct, frozen=True, gc=False):
+    """One more copy of a dataset, for a while."""
+
+    id: str
+    at: float
+    account: str
+    scope: str
+    dataset: str
+    store: str
+    complete: float  # When the last of its files is due.
+    expires: float
+    files: int = 0  # Of a background dataset.
+    source: str | None = None  # For an open dataset, the store that takes its uploads.
+
+
+class Loss(Struct):
+    at: float  # When a reader comes across it.
+    dataset: Dataset  # Its one file is lost at its first store.
+    path: str = ""
+
+
+class Scenario(Struct):
+    shape: Shape
+    stores: list[str]  # The busiest first, as in every list here.
+    accounts: list[str]
+    archive: list[Dataset]
+    popular: list[Dataset]
+    big: Dataset
+    big_rule: Rule
+    rules: list[Rule]
+    streams: list[list[Rule]]  # Each is a series of open datasets, with one taking uploads at any time.
+    losses: list[Loss]
+
+    @property
+    def hung(self):
+        return None if "hang" in self.shape.without else self.stores[2]
+
+    @property
+    def background(self):
+        return [*self.archive, *self.popular, *(loss.dataset for loss in self.losses), self.big]
+
+    @property
+    def expiring(self):
+        return [*self.rules, *itertools.chain(*self.streams)]
+
+    def needs_hung(self, work):
+        """A background file has two sources, so only a new file or a lost one can depend on a single store."""
+        stores = work.dataset.stores if isinstance(work, Loss) else (work.store, work.source or work.store)
+        return self.hung in stores
+
+
+class Urn:
+    """Draws items by weight. Without weights the law is Zipf's, with exponent 1."""
+
+    def __init__(self, items, weights=None):
+        self._items = items
+        self._edges = list(itertools.accumulate(weights or (1 / rank for rank in range(1, len(items) + 1))))
+
+    def at(self, fraction):
+        return self._items[bisect(self._edges, fraction * self._edges[-1])]
+
+    def draw(self, chance):
+        return self.at(chance.random())
+
+    def pair(self, chance):
+        first = self.draw(chance)
+        while (second := self.draw(chance)) == first:
+            pass
+        return first, second
+
+
+def arrivals(chance, rate, second):
+    """Random moments within one second. Their number is fixed, so that every run offers exactly its K."""
+    return sorted(second + chance.random() for _ in range(int(rate * (second + 1)) - int(rate * second)))
+
+
+def size_shares():
+    """The power law over SIZES whose mean is FILES_A_RULE."""
+    low, high = 0.0, 3.0
+    while high - low > 1e-9:
+        exponent = (low + high) / 2
+        weights = [size**-exponent for size in SIZES]
+        mean = sum(size * weight for size, weight in zip(SIZES, weights, strict=True)) / sum(weights)
+        low, high = (exponent, high) if mean > FILES_A_RULE else (low, exponent)
+    return [weight / sum(weights) for weight in weights]
+
+
+def account_names(shape):
+    return [f"mix{number:04d}" for number in range(shape.accounts)]
+
+
+def scope_of(account):
+    return f"user.{account}"
+
+
+def draw(shape, stores):
+    return _Drawing(shape, stores).scenario()
+
+
+class _Drawing:
+    def __init__(self, shape, stores):
+        self.shape, self.store_names, self.account_names = shape, stores, account_names(shape)
+        self.stores, self.accounts = Urn(stores), Urn(self.account_names)
+        self.chance = random.Random(shape.seed)
+        self.run = secrets.token_hex(4)  # Names and ids are new in each run, whatever the seed.
+
+    def scenario(self):
+        shape, stores, owner = self.shape, self.store_names, self.account_names[0]
+        popular = self._popular()
+        archive = self._archive(shape.files - sum(dataset.files for dataset in popular))
+        big = Dataset(self._name("big", 0), 0 if "big" in shape.without else shape.big, (stores[1], stores[3]), owner)
+        big_rule = Rule(secrets.token_hex(16), LEAD, owner, SCOPE, big.name, stores[0], LEAD, shape.end + 5, big.files)
+        rules = list(self._rules(popular, big_rule))
+        streams = [] if "uploads" in shape.without else [self._stream(n) for n in range(max(30, round(3 * shape.k)))]
+        losses = [
+            Loss(at, self._dataset(self._name("lost", number), 1, self.chance))
+            for number, at in enumerate(self._times("losses", COPIES / COPIES_A_LOSS))
+        ]
+        return Scenario(shape, stores, self.account_names, archive, popular, big, big_rule, rules, streams, losses)
+
+    def _name(self, kind, number):
+        return f"{kind}.{self.run}.{number:08d}.physics_Main.deriv.DAOD_PHYS"
+
+    def _dataset(self, name, files, chance):
+        return Dataset(name, files, self.stores.pair(chance), self.accounts.draw(chance))
+
+    def _times(self, part, rate):
+        seconds = () if part in self.shape.without else range(LEAD, self.shape.end)
+        return [at for second in seconds for at in arrivals(self.chance, rate * self.shape.k, second)]
+
+    def _archive(self, files):
+        """No run changes these, so later runs on the same cluster need not load them again."""
+        shape, chance = self.shape, random.Random(0)
+        kind = f"data.{shape.stores}.{shape.accounts}.{shape.dataset_size}"
+        return [
+            self._dataset(f"{kind}.{number:08d}.physics_Main.merge.AOD", shape.dataset_size, chance)
+            for number in range(math.ceil(files / shape.dataset_size))
+        ]
+
+    def _popular(self):
+        """Enough of each size that every rule finds one which its store does not have."""
+        needed = 2 * RULES * self.shape.k * (self.shape.lifetime + OLDEST)
+        count = max(needed, min(self.shape.files / 10, 1e6) / FILES_A_RULE)
+        sizes = [s for s, share in zip(SIZES, size_shares(), strict=True) for _ in range(10 + round(count * share))]
+        self.chance.shuffle(sizes)
+        return [self._dataset(self._name("user", number), size, self.chance) for number, size in enumerate(sizes)]
+
+    def _rules(self, popular, big_rule):
+        """The dataset is drawn last, and again if a copy could already be at the store."""
+        sizes = Urn(SIZES, size_shares())
+        datasets = {size: Urn([dataset for dataset in popular if dataset.files == size]) for size in SIZES}
+        gone_at = defaultdict(float)
+        offset = self.chance.random()
+        for number, at in enumerate(self._times("rules", RULES)):
+            size = sizes.at((offset + number * _GOLDEN) % 1)  # Spread evenly, so that a short run has the mean too.
+            account, store = self.accounts.draw(self.chance), self.stores.draw(self.chance)
+            if number % SHARING == 0:
+                account, store = big_rule.account, big_rule.store
+            for _ in range(100_000):
+                dataset = datasets[size].draw(self.chance)
+                if store not in dataset.stores and gone_at[dataset.name, store] < at:
+                    break
+            else:
+                raise ValueError(f"{store} has every dataset of {size} files. Use more stores or more files.")
+            expires = at + self.shape.lifetime
+            gone_at[dataset.name, store] = expires + OLDEST + RULE_LIMIT
+            yield Rule(secrets.token_hex(16), at, account, SCOPE, dataset.name, store, at, expires, size)
+
+    def _stream(self, number):
+        shape, rules = self.shape, []
+        opens, closes = LEAD, LEAD + self.chance.random() * shape.open_for
+        while opens < shape.end:
+            account, (source, store) = self.accounts.draw(self.chance), self.stores.pair(self.chance)
+            name = self._name(f"mc{number}", len(rules))
+            where = account, scope_of(account), name, store
+            rules.append(Rule(secrets.token_hex(16), opens - LEAD, *where, closes, closes + shape.lifetime, 0, source))
+            opens, closes = closes, closes + shape.open_for
+        return rules
