@@ -124,7 +124,7 @@ def _big_rule(ledger):
 
 
 def timeline(ledger, step=10):
-    yield f"{'second':>7}{'copies/s':>10}{'big/s':>8}{'deleted/s':>11}   p99 of{'rules':>9}{'uploads':>11}{'look-ups':>11}"
+    yield " second  copies/s   big/s  deleted/s   p99 of    rules    uploads   look-ups"
     done = [work.done for work in ledger.copies], ledger.big_copies, [work.done for work in ledger.deletions]
     copies, big, deleted = (Counter(time // step for time in times) for times in done)
     for number in range(ledger.scenario.shape.window.stop // step):
