@@ -3,7 +3,6 @@ import secrets
 
 import pytest
 
-from tests.support.api import Http
 from tests.support.rucio import Rucio
 
 PEOPLE = "".join(
@@ -31,12 +30,6 @@ def mei(cluster, people, tmp_path_factory):
 def raj(cluster, people, tmp_path_factory):
     with stock_client(cluster, tmp_path_factory, "raj") as rucio:
         yield rucio
-
-
-@pytest.fixture(scope="module")
-def http(cluster, people):
-    """As mei."""
-    return Http(cluster.url, cluster.ca_file).log_in("mei", "mei-secret")
 
 
 @pytest.fixture

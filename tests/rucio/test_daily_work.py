@@ -104,8 +104,8 @@ def test_collections(cluster, mei, new_file, dataset):
 
 def test_a_file_can_be_registered_after_it_is_written(cluster, mei, new_file, dataset):
     path = new_file()
-    for rse in ("GENEVA_DISK", "LYON_DISK"):
-        mei.upload([item(path, dataset, rse, register_after_upload=True)])
+    for rse, into in (("GENEVA_DISK", dataset), ("LYON_DISK", None)):
+        mei.upload([item(path, into, rse, register_after_upload=True)])
         assert stored(cluster, rse, path) == [path.read_bytes()]
     assert replicas(mei, path)["states"] == {"GENEVA_DISK": "AVAILABLE", "LYON_DISK": "AVAILABLE"}
 
@@ -128,11 +128,9 @@ def test_repeating_a_half_finished_upload_finishes_it(cluster, mei, new_file, da
     (url,) = replicas(mei, path, signature_lifetime=60)["pfns"]
     assert requests.get(url, verify=cluster.ca_file).content == content
     # Whatever else was written is known to the catalogue, which deletes it once its URL has expired.
-    known = cluster.sql(
-        "SELECT to_hex(incarnation) AS id FROM replicas JOIN dids ON id = file WHERE name = %s", [path.name]
-    )
-    written = [found.name for found in cluster.store_files("GENEVA_DISK") if found.name.startswith(path.name)]
-    assert all(name.endswith(tuple(row["id"] for row in known)) for name in written)
+    query = "SELECT to_hex(incarnation) AS id FROM replicas JOIN dids ON id = file WHERE name = %s"
+    known = tuple(row["id"] for row in cluster.sql(query, [path.name]))
+    assert all(one.name.endswith(known) for one in cluster.store_files("GENEVA_DISK") if one.name.startswith(path.name))
 
 
 def test_a_checksum_without_its_leading_zeros_is_the_same_checksum(cluster, mei, new_file):

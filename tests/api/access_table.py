@@ -1,0 +1,67 @@
+"""For each route that only an owner may use: a call that works for mei, whose things `w` holds, and for no stranger.
+
+Path parameters are filled in from `w`. A function gives the body, or a pair of the body and the query.
+"""
+
+
+def named(name):
+    return {"scope": "mei", "name": name}
+
+
+def at_store(w, store="B"):
+    return named(w.file) | {"rse": store}
+
+
+OWNER_CALLS = {
+    "PUT /v1/password": lambda w: {"username": "mei", "old_password": "mei-secret", "password": "mei-secret"},
+    "PUT /scopes/{account}/{scope}": lambda w: None,
+    "POST /dids": lambda w: [named(w.unused) | {"type": "DATASET"}],
+    "POST /dids/{scope}/{name}": lambda w: w.update(name=w.unused) or {"type": "DATASET"},
+    "POST /dids/{scope}/{name}/dids": lambda w: {"dids": [named(w.loose)]},
+    "DELETE /dids/{scope}/{name}/dids": lambda w: {"dids": [named(w.file)]},
+    "POST /dids/attachments": lambda w: {"attachments": [named(w.name) | {"dids": [named(w.loose)]}]},
+    "PUT /dids/{scope}/{name}/status": lambda w: {"open": False},
+    "POST /v1/uploads": lambda w: {"store": "A", "files": [{"did": f"mei:{w.unused}", "bytes": 0, "adler32": "1"}]},
+    "POST /v1/uploads/finish": lambda w: {"attempts": [w.attempt]},
+    "POST /replicas": lambda w: {"rse": "A", "files": [named(w.unused) | {"bytes": 0, "adler32": "1", "state": "C"}]},
+    "PUT /replicas": lambda w: {"rse": "A", "files": [named(w.loose) | {"state": "A"}]},
+    "GET /rses/{rse}/lfns2pfns": lambda w: (None, {"lfn": f"mei:{w.unused}"}),
+    "GET /credentials/signurl": lambda w: (None, {"rse": "A", "op": "write", "url": w.open_url}),
+    "POST /replicas/bad": lambda w: {"replicas": [at_store(w)]},
+    "POST /replicas/bad/dids": lambda w: {"rse": "B", "dids": [named(w.file)]},
+    "POST /replicas/bad/pfns": lambda w: {"pfns": [w.url], "state": "BAD"},
+    "POST /replicas/tombstone": lambda w: {"replicas": [at_store(w)]},
+    "DELETE /replicas": lambda w: {"rse": "B", "files": [named(w.file)]},
+    "POST /rules": lambda w: {"dids": [named(w.name)], "copies": 1, "rse_expression": "B", "account": "mei"},
+    "POST /v1/rules": lambda w: {"rules": [{"did": f"mei:{w.name}", "where": "B", "account": "mei"}]},
+    "DELETE /rules/{rule_id}": lambda w: None,
+}
+
+# Routes for any user whose method is not GET, and why that is safe.
+HARMLESS = {
+    "POST /dids/bulkfiles": "reads",
+    "POST /dids/bulkmeta": "reads",
+    "POST /replicas/list": "reads",
+    "POST /replicas/datasets_bulk": "reads",
+    "POST /v1/downloads": "reads",
+    "POST /v1/rules/progress": "reads",
+    "POST /v1/suspects": "only causes a probe",
+    "POST /replicas/suspicious": "only causes a probe",
+    "POST /v1/logout": "revokes the caller's own token",
+}
+
+PUBLIC = {
+    "GET /",
+    "GET /ui",
+    "GET /ui/{name}",
+    "GET /ui/views/{name}",
+    "GET /health",
+    "GET /ping",
+    "GET /ready",
+    "GET /openapi.json",
+    "GET /.well-known/openid-configuration",
+    "GET /.well-known/jwks.json",
+    "GET /auth/userpass",
+    "POST /v1/login",
+    "POST /traces",
+}

@@ -1,0 +1,135 @@
+import time
+
+import jwt
+import psycopg
+import pytest
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from jwt.algorithms import ECAlgorithm
+
+from kestrel.storage.tokens import new_signing_key
+from tests.support.cluster import wait_until
+from tests.support.rucio import Rucio
+from tests.support.standins import Issuer
+
+
+@pytest.fixture
+def person(root, request):
+    """The name of a new account, whose password is "secret"."""
+    name = f"u{abs(hash(request.node.name)) % 10**9}"
+    root.ok("POST", "/v1/apply", {"grid": f'[accounts.{name}]\npassword = "secret"\nscopes = ["{name}"]'})
+    return name
+
+
+@pytest.fixture(scope="module")
+def issuer(root, folder):
+    with Issuer(folder) as issuer:
+        root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
+        root.ok("GET", "/ready")
+        yield issuer
+
+
+def works(http):
+    return http("GET", "/accounts/whoami").status_code == 200
+
+
+def sql(url, statement):
+    with psycopg.connect(url) as connection:
+        return connection.execute(statement).fetchall()
+
+
+def test_a_wrong_password_and_an_unknown_user_look_the_same(root, person):
+    wrong, unknown = (root("POST", "/v1/login", {"username": name, "password": "guess"}) for name in (person, "nobody"))
+    assert wrong.status_code == 401 and wrong.text == unknown.text and "guess" not in wrong.text
+    assert root("POST", "/v1/login", {"username": person, "password": "secret", "account": "root"}).status_code == 401
+
+
+def test_wrong_passwords_are_slowed_down_for_that_name_only(root, person):
+    statuses = [root("POST", "/v1/login", {"username": "target", "password": "x"}).status_code for _ in range(40)]
+    assert statuses[:20] == [401] * 20 and 429 in statuses
+    assert works(root.log_in(person, "secret"))
+
+
+def test_the_catalogue_holds_no_password_and_no_usable_token(root, person, catalogue_url):
+    token = root.log_in(person, "secret").token
+    kept = str(sql(catalogue_url, "SELECT i::text, t::text FROM identities i, tokens t"))
+    assert "$argon2id$" in kept and "secret" not in kept and token.removeprefix("kestrel_") not in kept
+
+
+def test_a_token_expires_even_though_it_is_remembered(root, person):
+    minted = root.ok("POST", "/v1/tokens", {"accounts": [person], "lifetime": "3s"})
+    brief = root.with_token(minted["tokens"][person])
+    assert works(brief)
+    wait_until(lambda: not works(brief))
+
+
+@pytest.mark.parametrize(
+    ("by_root", "method", "path", "body"),
+    [
+        (False, "POST", "/v1/logout", None),
+        (False, "PUT", "/v1/password", {"old_password": "secret", "password": "better"}),
+        (True, "PUT", "/accounts/{}", {"status": "SUSPENDED"}),
+        (True, "DELETE", "/accounts/{}", None),
+    ],
+)
+def test_a_remembered_token_is_revoked(root, person, by_root, method, path, body):
+    user = root.log_in(person, "secret")
+    assert works(user)
+    (root if by_root else user).ok(method, path.format(person), body)
+    wait_until(lambda: not works(user))
+
+
+def test_changing_ones_password_needs_the_old_one(root, person):
+    assert root.log_in(person, "secret")("PUT", "/v1/password", {"password": "stolen"}).status_code == 401
+    root.ok("PUT", "/v1/password", {"username": person, "password": "reset"})
+    assert works(root.log_in(person, "reset"))
+
+
+def test_a_groups_changes_are_recorded_under_the_person(root, person, catalogue_url):
+    root.ok("POST", "/v1/apply", {"grid": f'[accounts.top]\nkind = "group"\nmembers = ["{person}"]\nscopes = ["top"]'})
+    group, own = root.log_in(person, "secret", "top"), root.log_in(person, "secret")
+    group.ok("POST", "/dids/top/run1", {"type": "DATASET"})
+    assert group.ok("GET", "/dids/top/run1")["account"] == "top"
+    assert sql(catalogue_url, "SELECT actor FROM events WHERE kind = 'dataset.created'") == [(person,)]
+    root.ok("DELETE", "/accounts/top/identities", {"identity": person})
+    wait_until(lambda: not works(group))
+    assert works(own)
+
+
+def bearer(issuer, subject, key=None, **claims):
+    claims = {"iss": issuer.url, "sub": subject, "aud": "kestrel", "exp": time.time() + 600} | claims
+    private = load_pem_private_key((key or issuer.keys[-1]).private_pem.encode(), None)
+    return jwt.encode(
+        claims, jwt.PyJWK(ECAlgorithm.to_jwk(private, as_dict=True)), "ES256", {"kid": issuer.keys[-1].id}
+    )
+
+
+def enrol(root, issuer, person):
+    identity = {"identity": f"SUB={person}, ISS={issuer.url}", "authtype": "OIDC"}
+    root.ok("POST", f"/accounts/{person}/identities", identity)
+
+
+def test_the_stock_client_signs_in_with_a_bearer_token_also_after_a_change_of_keys(root, issuer, person, tmp_path):
+    enrol(root, issuer, person)
+    with Rucio(tmp_path, root.url, root.ca_file, person, BEARER_TOKEN=bearer(issuer, person)) as rucio:
+        assert rucio.whoami()["account"] == person
+    issuer.rotate()
+    assert works(root.with_token(bearer(issuer, person)))
+
+
+def test_a_bad_bearer_token_is_refused(root, issuer, person):
+    enrol(root, issuer, person)
+    claims = jwt.decode(bearer(issuer, person), options={"verify_signature": False})
+    for token in (
+        bearer(issuer, "stranger"),
+        bearer(issuer, person, aud="another service"),
+        bearer(issuer, person, iss="https://localhost:1"),
+        bearer(issuer, person, exp=time.time() - 1),
+        bearer(issuer, person, key=new_signing_key()),
+        jwt.encode(claims, None, "none", {"kid": issuer.keys[-1].id}),
+        jwt.encode(claims, jwt.PyJWK({"kty": "oct", "k": "x" * 44}), "HS256", {"kid": issuer.keys[-1].id}),
+        "not.a.token",
+    ):
+        reply = root.with_token(token)("GET", "/accounts/whoami")
+        assert reply.status_code == 401 and token not in reply.text
+    as_root = root.with_token(bearer(issuer, person))("GET", "/accounts/whoami", headers={"X-Rucio-Account": "root"})
+    assert as_root.status_code == 401
