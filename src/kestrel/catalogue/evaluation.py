@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Hashable, Iterable
 
 from kestrel.catalogue import files, pending, planning, quotas, rules
 from kestrel.catalogue.statements import statements_beside
@@ -31,8 +31,16 @@ async def evaluate(tx: Tx, *, bulk: bool) -> int:
                 asked[id_].append(piece.rule)
     async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
         coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
+        alike: dict[Hashable, list[File]] = defaultdict(list)  # The files of a walk mostly get the same locks.
         for file in held.values():
-            coverage.apply(file, None if file.id in for_every_rule else asked[file.id])
+            if file.id in for_every_rule:
+                coverage.apply([file], None)
+            elif len(asked[file.id]) > 1 or not file.datasets or coverage.has_own_rule(file):
+                coverage.apply([file], asked[file.id])
+            else:
+                alike[asked[file.id][0], file.locks, file.datasets].append(file)
+        for group in alike.values():
+            coverage.apply(group, asked[group[0].id])
     await coverage.record(tx)
     return len(pieces)
 
@@ -112,8 +120,15 @@ class _Coverage:
             self._purse.free_up(rule, set(runs[run - 1][1]) - held, file.bytes)
         return self._choose(rule, alone)
 
-    def apply(self, file: File, asked: Iterable[int] | None) -> None:
-        """Evaluates the file for the rules asked about, or for all that cover it or have locks on it."""
+    def has_own_rule(self, file: File) -> bool:
+        return file.id in self._above
+
+    def apply(self, alike: list[File], asked: Iterable[int] | None) -> None:
+        """Evaluates files for the rules asked about, or for all that cover them or have locks on them.
+
+        Several files must agree in their locks and datasets, and be asked about one rule.
+        """
+        file = alike[0]
         routes = [self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE]
         if asked is None:
             asked = {lock.rule for lock in file.locks}.union(*routes)
@@ -124,14 +139,15 @@ class _Coverage:
                 continue
             rule = self._rules[id_]
             if rule.stores is not None:
-                apply_rule(file, rule, rule.stores, self._purse)
+                apply_rule(alike, rule, rule.stores, self._purse)
             elif rule.terms.grouping is Grouping.NONE:
-                apply_rule(file, rule, self._choose_alone(rule, file), self._purse)
+                for each in alike:
+                    apply_rule([each], rule, self._choose_alone(rule, each), self._purse)
             else:
                 stores = {store for stores in choices for store in stores or ()}
                 placed = all(len(stores or ()) == rule.terms.copies for stores in choices)
-                apply_rule(file, rule, stores, self._purse, placed=placed)
-        release(file, uncovered)
+                apply_rule(alike, rule, stores, self._purse, placed=placed)
+        release(alike, uncovered)
 
     async def record(self, tx: Tx) -> None:
         purse = self._purse

@@ -7,7 +7,7 @@ On leaving, the differences are written, together with the counters and tasks th
 """
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Hashable, Iterable
+from collections.abc import AsyncIterator, Collection, Hashable, Iterable
 from contextlib import asynccontextmanager
 from datetime import timedelta
 
@@ -79,10 +79,10 @@ class _Changes:
         self._alike: dict[Hashable, list[tuple[File, File]]] = defaultdict(list)
 
     def add(self, before: File, file: File) -> None:
-        self._add_rows(before, file)
+        self._add_own_rows(before, file)
         self._alike[pattern(before, file)].append((before, file))
 
-    def _add_rows(self, before: File, file: File) -> None:
+    def _add_own_rows(self, before: File, file: File) -> None:
         rows, id_ = self._rows, file.id
         if file.state is not before.state:
             rows[SQL.set_states].append((id_, file.state))
@@ -92,14 +92,19 @@ class _Changes:
             rows[SQL.put_replicas] += [
                 (id_, *msgspec.structs.astuple(r)) for r in file.replicas if r not in before.replicas
             ]
-        if file.locks != before.locks:
-            rows[SQL.drop_locks] += [(id_, lock.rule, lock.store) for lock in before.locks - file.locks]
-            rows[SQL.add_locks] += [(id_, *msgspec.structs.astuple(lock)) for lock in file.locks - before.locks]
-        if file.datasets != before.datasets:
-            rows[SQL.drop_contents] += [(id_, dataset) for dataset in before.datasets - file.datasets]
-            rows[SQL.add_contents] += [(id_, dataset) for dataset in file.datasets - before.datasets]
         if file.state is DidState.ABANDONED and not file.replicas:
             rows[SQL.drop_files].append((id_,))
+
+    def _add_shared_rows(self, before: File, file: File, ids: Collection[int]) -> None:
+        rows = self._rows
+        for lock in before.locks - file.locks:
+            rows[SQL.drop_locks] += [(id_, lock.rule, lock.store) for id_ in ids]
+        for lock in file.locks - before.locks:
+            rows[SQL.add_locks] += [(id_, lock.rule, lock.store, lock.account, lock.leaving) for id_ in ids]
+        for dataset in before.datasets - file.datasets:
+            rows[SQL.drop_contents] += [(id_, dataset) for id_ in ids]
+        for dataset in file.datasets - before.datasets:
+            rows[SQL.add_contents] += [(id_, dataset) for id_ in ids]
 
     def _queue_for(self, need: Need, before: File) -> Queue:
         due = need.due
@@ -110,12 +115,11 @@ class _Changes:
 
     async def write(self) -> None:
         tx = self._tx
-        for statement, rows in self._rows.items():
-            await tx.for_all(statement, rows)
         queued: dict[Queue, dict[int, int]] = defaultdict(dict)
         for alike in self._alike.values():
             before, file = alike[0]
             sizes = {file.id: file.bytes for _, file in alike}
+            self._add_shared_rows(before, file, sizes)
             self._count(tallies(before), -len(sizes), -sum(sizes.values()))
             self._count(tallies(file), len(sizes), sum(sizes.values()))
             if wanted := needs(file):
@@ -123,6 +127,8 @@ class _Changes:
                     queued[self._queue_for(need, before)] |= sizes
             if before.state is file.state and file.lost != before.lost:
                 tx.events += [Event("file.lost" if file.lost else "file.recovered", id_) for id_ in sizes]
+        for statement, rows in self._rows.items():
+            await tx.for_all(statement, rows)
         await tasks.enqueue(tx, queued)
         tx.stirred.update(rule for (kind, rule, _), total in tx.counts.items() if kind is Counter.RULE and any(total))
 

@@ -18,6 +18,9 @@ class Purse:
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
 
+    def has_reserved(self, rule: Rule, store: int, size: int) -> bool:
+        return self.reserved.get(rule.id, {}).get(store, 0) >= size
+
     def pay(self, rule: Rule, store: int, size: int) -> bool:
         reserved = {} if rule.each_file_alone else self.reserved.get(rule.id, {})
         draw = min(size, reserved.get(store, 0))
@@ -48,22 +51,32 @@ def held_for(file: File, rule: Rule) -> set[int]:
     return {lock.store for lock in file.locks if lock.rule == rule.id and lock.account == rule.account}
 
 
-def apply_rule(file: File, rule: Rule, stores: Collection[int], purse: Purse, *, placed: bool = True) -> None:
-    """Locks the file at `stores`. The rule's other locks stay until those copies are made.
+def apply_rule(alike: list[File], rule: Rule, stores: Collection[int], purse: Purse, *, placed: bool = True) -> None:
+    """Locks files that have the same locks at `stores`. The rule's other locks stay until those copies are made.
 
     `placed` is false if stores could not be chosen for some dataset through which the rule covers the file.
     """
+    file, size = alike[0], sum([each.bytes for each in alike])
     old = [lock for lock in file.locks if lock.rule == rule.id]
     paid = held_for(file, rule) if old else ()
-    granted = [store for store in stores if store in paid or purse.pay(rule, store, file.bytes)]
+    if len(alike) > 1 and not all(store in paid or purse.has_reserved(rule, store, size) for store in stores):
+        for each in alike:  # Some may fit the quota where all do not.
+            apply_rule([each], rule, stores, purse, placed=placed)
+        return
+    granted = [store for store in stores if store in paid or purse.pay(rule, store, size)]
     missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
     new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
     new += [
         Lock(rule.id, lock.store, lock.account, True) for lock in old if lock.store > 0 and lock.store not in granted
     ]
-    file.locks = file.locks.difference(old).union(new)
+    _set_locks(alike, file.locks.difference(old).union(new))
 
 
-def release(file: File, rules: Collection[int]) -> None:
+def release(alike: list[File], rules: Collection[int]) -> None:
     if rules:
-        file.locks = frozenset(lock for lock in file.locks if lock.rule not in rules)
+        _set_locks(alike, frozenset(lock for lock in alike[0].locks if lock.rule not in rules))
+
+
+def _set_locks(alike: list[File], locks: frozenset[Lock]) -> None:
+    for file in alike:
+        file.locks = locks
