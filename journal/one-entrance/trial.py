@@ -1,4 +1,4 @@
-"""Times the ways to hold files and to keep counters. From the repository's root: python -m journal.one-entrance.trial"""
+"""Times ways to hold files and to keep counters. Run: python -m journal.one-entrance.trial"""
 
 import asyncio
 import random

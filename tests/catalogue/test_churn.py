@@ -30,7 +30,8 @@ from kestrel.model.node import NodeConfig
 from kestrel.runner.process import run
 if os.environ.get("WITHOUT_HOLD"):
     files.SQL.hold = "SELECT $1::bigint[]"
-run(sys.argv[1], importlib.import_module("kestrel.daemons." + sys.argv[1]).main, NodeConfig.from_environment(os.environ))
+role = sys.argv[1]
+run(role, importlib.import_module("kestrel.daemons." + role).main, NodeConfig.from_environment(os.environ))
 """
 # Judges each decision to delete as it commits, with none of the product's code.
 WATCH = [
