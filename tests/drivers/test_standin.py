@@ -1,9 +1,12 @@
 """What tests and benchmarks rely on in the stand-in itself."""
 
 import asyncio
+import ssl
 import time
 import zlib
 from datetime import UTC, datetime
+from http.client import HTTPSConnection
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -112,3 +115,14 @@ async def test_processes_that_share_a_port_share_the_files_and_the_fault(driver,
         set_fault(site.state, "unmounted")
         assert set(await asyncio.gather(*(driver.stat(site.store, path) for path in paths))) == {None}
         assert sorted(event.path for event in read_log(site.state)) == sorted(paths)
+
+
+def test_a_connection_outlasts_the_limit_on_one_request_s_headers(sites, issuer):
+    connection = HTTPSConnection(
+        urlsplit(sites["new"].store.url).netloc, context=ssl.create_default_context(cafile=issuer.identity.ca_file)
+    )
+    for _ in range(200):
+        connection.request("HEAD", "/data/a", headers={"X-Padding": "x" * 8000})
+        with connection.getresponse() as response:
+            assert response.status == 403
+    connection.close()

@@ -68,7 +68,8 @@ class Connection(Wire):
         super().on_header(name, value)
 
     def on_headers_complete(self) -> None:
-        request, self.in_head = self.message, False
+        self.end_head()
+        request = self.message
         request.method = self._parser.get_method().decode()
         request.keep_alive = self._parser.should_keep_alive()
         path, _, request.query = request.target.partition("?")

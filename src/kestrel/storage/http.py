@@ -80,7 +80,7 @@ class _Connection(Wire):
 
     def on_headers_complete(self) -> None:
         if (status := self._parser.get_status_code()) >= 200:
-            self.in_head = False
+            self.end_head()
             self.message.status = status
             self.message.complete = self._bodiless
             self.message.reusable = self._parser.should_keep_alive()

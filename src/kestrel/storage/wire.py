@@ -123,14 +123,17 @@ class Wire(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
+            self._head_bytes += len(data) if self.in_head else 0
             self.feed(data)
-            self._head_bytes = self._head_bytes + len(data) if self.in_head else 0
             if self._head_bytes > _LONGEST_HEAD:
                 raise httptools.HttpParserError("the headers are too long")
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._cause = f"the peer does not speak HTTP/1.1 ({error})"
             self.abort()
         self._wake()
+
+    def end_head(self) -> None:
+        self.in_head, self._head_bytes = False, 0
 
     def on_header(self, name: bytes, value: bytes) -> None:
         headers, name = self.message.headers, name.lower()
