@@ -65,8 +65,11 @@ async def _found(database_url):
 
 
 @contextmanager
-def running_api(database_url, folder):
-    """Yields an Http signed in as root. The log is folder/api.log, and the authority folder/authority."""
+def running_api(database_url, folder, prelude=""):
+    """Yields an Http signed in as root. The process runs the code in `prelude` first.
+
+    The folder gets api.log, api.pid and the certificate authority.
+    """
     with ThreadPoolExecutor(1) as thread:  # A test may have an event loop in this thread.
         thread.submit(asyncio.run, _found(database_url)).result()
     identity = Authority(folder / "authority").issue(folder / "api-tls")
@@ -79,7 +82,8 @@ def running_api(database_url, folder):
         "KESTREL_TLS_KEY": str(identity.key_file),
     }
     with (folder / "api.log").open("w") as log:
-        process = subprocess.Popen([sys.executable, "-c", _SERVE], env=environment, stderr=log)
+        process = subprocess.Popen([sys.executable, "-c", prelude + _SERVE], env=environment, stderr=log)
+    (folder / "api.pid").write_text(str(process.pid))
     try:
         wait_for_port(port, process)
         yield Http(f"https://127.0.0.1:{port}", identity.ca_file).log_in("root", ROOT_PASSWORD)
