@@ -54,12 +54,13 @@ def main():
     parser.add_argument("--failover-after", default="3s", help="1h leaves failover to Patroni's lease")
     parser.add_argument("--only", default="", help="only the faults whose names hold this text")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--dir", help="keep the cluster's logs here")
     options = parser.parse_args()
     rng, gaps = random.Random(options.seed), defaultdict(list)
     settings = {"catalogue.failover_after": options.failover_after}
     with (
         tempfile.TemporaryDirectory() as folder,
-        Cluster(folder, settings, grid="[stores.ONE]", ha=True) as cluster,
+        Cluster(options.dir or folder, settings, grid="[stores.ONE]", ha=True) as cluster,
         Probe(cluster.database_url, writers=4, row_bytes=1500) as probe,
     ):
         nodes = Nodes(cluster)
@@ -73,7 +74,7 @@ def main():
             nodes.settle()
             probe.wait_for_writes()
             gaps[name].append(probe.longest_gap(started))
-            print(f"{name}: {gaps[name][-1]:.1f} s", file=sys.stderr)
+            print(f"{time.strftime('%X')} {primary}, {standby}: {name}: {gaps[name][-1]:.1f} s", file=sys.stderr)
         lost, discarded = probe.lost(), cluster.log("supervisor").count("lacks writes")
     for name, seconds in sorted(gaps.items()):
         print(

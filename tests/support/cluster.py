@@ -135,7 +135,7 @@ class Cluster:
         options = {"target_session_attrs": "primary", "connect_timeout": 5, "autocommit": True, "row_factory": dict_row}
         with psycopg.connect(self.database_url, **options) as connection:
             cursor = connection.execute(statement, parameters)
-            return cursor.fetchall() if cursor.description else []
+            return cursor.fetchall() if cursor.description is not None else []
 
     # Its stores.
 

@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 
-from kestrel.launcher.ha.consensus import Consensus
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
@@ -16,13 +15,7 @@ class Nodes:
 
     def settle(self, timeout=120):
         """Waits until all three are in step, and returns the primary, the synchronous standby and the other."""
-
-        async def settled():
-            await asyncio.wait_for(wait_until_redundant(self._node, NODE_NAMES), timeout)
-            async with self._node.session() as session:
-                return await Consensus(session, self._node.group).view()
-
-        view = asyncio.run(settled())
+        view = asyncio.run(asyncio.wait_for(wait_until_redundant(self._node, NODE_NAMES), timeout))
         [spare] = set(NODE_NAMES) - {view.leader, view.synchronous}
         return view.leader, view.synchronous, spare
 

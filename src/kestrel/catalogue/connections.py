@@ -1,8 +1,9 @@
 """A pool of connections to the primary. A connection in any doubt is dropped, never reused."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from typing import NoReturn
 from weakref import WeakSet
 
 import asyncpg
@@ -11,6 +12,7 @@ from asyncpg.connect_utils import SessionAttribute
 
 from kestrel.catalogue.migrate import UnknownSchema, check_schema
 from kestrel.catalogue.primary import CONNECT_TIMEOUT, Lookout, servers_in
+from kestrel.model.errors import ServiceUnavailable
 
 SESSION = {
     # A frozen process must not keep what it holds.
@@ -48,6 +50,7 @@ class Pool:
         self._opening: set[asyncio.Timeout] = set()
         self._open: WeakSet[asyncpg.Connection] = WeakSet()
         self._database: int | None = None
+        self.on_estranged: Callable[[str], object] = lambda reason: None  # Told why no call can succeed any more.
 
     async def connect(self) -> asyncpg.Connection:
         """A new connection, outside the pool's count."""
@@ -65,14 +68,16 @@ class Pool:
         return connection
 
     async def recognise(self, connection: asyncpg.Connection) -> None:
-        """Refuses a schema that this version does not know. A process whose catalogue is no longer the same ends."""
+        """Refuses a schema that this version does not know, and a catalogue that is no longer the one it was."""
         try:
             await check_schema(connection)
         except UnknownSchema as error:
-            raise error if self._database is None else SystemExit(error.message) from None
+            if self._database is None:
+                raise
+            self._estrange(error.message)
         database = await connection.fetchval("SELECT oid FROM pg_database WHERE datname = current_database()")
-        if self._database not in (None, database):  # The ids that it remembers may come to mean other things.
-            raise SystemExit("The catalogue has been restored from a backup, so this process must start afresh.")
+        if self._database not in (None, database):  # The ids that this process remembers may now mean other things.
+            self._estrange("The catalogue has been restored from a backup, so this process must start afresh.")
         self._database = database
 
     @asynccontextmanager
@@ -114,6 +119,10 @@ class Pool:
                 )
             finally:
                 self._opening.discard(deadline)
+
+    def _estrange(self, reason: str) -> NoReturn:
+        self.on_estranged(reason)
+        raise ServiceUnavailable(reason)
 
     def _leave_old_primary(self) -> None:
         """Whoever is waiting for it fails now, rather than at a deadline, and tries again."""

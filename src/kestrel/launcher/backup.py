@@ -1,6 +1,7 @@
 """Backups of the catalogue, and restoring one under a cluster that may be running."""
 
 import asyncio
+import hashlib
 import os
 import shutil
 from contextlib import closing, suppress
@@ -18,11 +19,13 @@ from kestrel.catalogue.transaction import Tx
 from kestrel.launcher import binaries
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.files import write_private
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected
 from kestrel.model.accounts import ROOT
 from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
 
+_CHECKSUMS = "SHA256SUMS"  # pg_restore loads a table whose file is cut short without a word.
 _JOBS = "--jobs=4"
 
 
@@ -33,6 +36,7 @@ async def back_up(url: str, folder: Path) -> None:
     draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
     try:
         await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
+        write_private(draft / _CHECKSUMS, _checksums(draft))
         draft.rename(folder)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
@@ -40,8 +44,10 @@ async def back_up(url: str, folder: Path) -> None:
 
 async def restore(plan: Plan, directory: Directory, folder: Path) -> str:
     """Loads the backup beside the catalogue, and swaps the two in one step. Returns the old database's new name."""
-    if not (folder / "toc.dat").is_file():
+    if not (folder / _CHECKSUMS).is_file():
         raise LaunchError(f"{folder} is not a folder that `kestrel backup` made.")
+    if damaged := set((folder / _CHECKSUMS).read_text().splitlines()) - set(_checksums(folder).splitlines()):
+        raise LaunchError(f"{folder / min(damaged).split()[-1]} is damaged or missing, so nothing was changed.")
     if not plan.catalogue or not plan.founding:
         raise LaunchError("Restore on a machine that has a catalogue node.")
     url = plan.catalogue.url(directory)
@@ -118,6 +124,14 @@ async def _run(program: str, url: str, *options: str) -> None:
     _, errors = await child.communicate()
     if child.returncode:
         raise LaunchError(f"{program} failed, and nothing was changed:\n{errors.decode(errors='replace').strip()}")
+
+
+def _checksums(folder: Path) -> str:
+    lines = []
+    for path in sorted(folder.glob("*.dat*")):
+        with path.open("rb") as file:
+            lines.append(f"{hashlib.file_digest(file, 'sha256').hexdigest()}  {path.name}\n")
+    return "".join(lines)
 
 
 def _with_database(url: str, name: str) -> str:

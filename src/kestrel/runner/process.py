@@ -13,7 +13,7 @@ from collections.abc import Callable, Coroutine
 import uvloop
 
 from kestrel.catalogue import workers
-from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context
 from kestrel.runner.logs import start_logging
@@ -39,7 +39,20 @@ async def _serve(role: str, main: Main, config: NodeConfig) -> None:
     assert this
     for signum in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signum, this.cancel)
-    await attend(Context(role, config), main)
+    context = Context(role, config)
+    reasons: list[str] = []
+
+    def give_up(reason: str) -> None:
+        if not reasons:
+            reasons.append(reason)
+            this.cancel()
+
+    context.db.pool.on_estranged = give_up
+    try:
+        await attend(context, main)
+    finally:
+        if reasons:  # Whoever supervises this process starts it again, with the code that is installed by then.
+            raise KestrelError(reasons[0])
 
 
 async def attend(context: Context, main: Main) -> None:
