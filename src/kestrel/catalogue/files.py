@@ -106,12 +106,13 @@ class _Changes:
         for dataset in file.datasets - before.datasets:
             rows[SQL.add_contents] += [(id_, dataset) for id_ in ids]
 
-    def _queue_for(self, need: Need, before: File) -> Queue:
+    def _queue_for(self, need: Need, before: File, file: File) -> Queue:
         due = need.due
         if need.job in FIRST_LOOK:
             due = before.seen_at + FIRST_LOOK[need.job]
         repair = need.job is Job.COPY and (before.lost or before.at(need.store, ReplicaState.AVAILABLE))
-        return Queue(need.job, need.store, Urgency.REPAIR if repair else self._urgency, need.rule, need.account, due)
+        urgency, sources = Urgency.REPAIR if repair else self._urgency, file.holders if need.rule else ()
+        return Queue(need.job, need.store, urgency, need.rule, need.account, due, sources)
 
     async def write(self) -> None:
         tx = self._tx
@@ -124,7 +125,7 @@ class _Changes:
             self._count(tallies(file), len(sizes), sum(sizes.values()))
             if wanted := needs(file):
                 for need in wanted - needs(before):
-                    queued[self._queue_for(need, before)] |= sizes
+                    queued[self._queue_for(need, before, file)] |= sizes
             if before.state is file.state and file.lost != before.lost:
                 tx.events += [Event("file.lost" if file.lost else "file.recovered", id_) for id_ in sizes]
         for statement, rows in self._rows.items():

@@ -2,12 +2,14 @@
 
 import json
 from collections.abc import Collection
+from datetime import UTC, datetime
 
 import asyncpg
 
 from kestrel.catalogue.drift import Drift
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Gate, Retry, Tx
+from kestrel.decisions.closures import Closures, closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
@@ -23,22 +25,28 @@ UNPLACED = "Some copies could not be placed within the quota."
 
 async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
     """Invariant: a rule is OK only if, in one snapshot, nothing beneath it is pending and every lock is met."""
-    return {row["id"]: _progress(row, tx.grid) for row in await tx.rows(SQL.progress, list(rules), STUCK_AFTER)}
+    return {row["id"]: progress for row, progress in await _read(tx, rules)}
 
 
-def _progress(row: asyncpg.Record, grid: Grid) -> Progress:
+async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
+    closed = closures(tx.grid, datetime.now(UTC))
+    rows = await tx.rows(SQL.progress, list(rules), STUCK_AFTER, list(closed.unwritable), list(closed.unreadable))
+    return [(row, _progress(row, tx.grid, closed)) for row in rows]
+
+
+def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
     count, size = [0] * len(LockStatus), [0] * len(LockStatus)
     for status, files, bytes_ in row["locks"]:
         count[status], size[status] = files, bytes_
     ok, replicating, lost, unplaced = count
-    failing = min(replicating, row["failing"] or 0)
+    failing = min(replicating, (row["failing"] or 0) + (row["hindered"] or 0))
     error = None
     if lost:
         error = "Some files are lost: no good copy of them is left."
     elif unplaced:
         error = row["shortfall"] or UNPLACED
     elif failing:
-        error = row["failure"]
+        error = closed.cause(row["hindered_at"], row["hindered_from"]) or row["failure"]
     stuck = lost + unplaced + failing
     drifts = (Drift(grid, store, tape, json.loads(attributes)) for store, tape, attributes in row["drifts"])
     pending = row["pending"] or any(drift.concerns(row["clauses"], row["weight"], row["stores"]) for drift in drifts)
@@ -54,8 +62,7 @@ async def announce(tx: Tx, limit: int) -> int:
     if not (ids := list({rule for rules in stirred for rule in rules})):
         return 0
     changed, finished = [], []
-    for row in await tx.rows(SQL.progress, ids, STUCK_AFTER):
-        progress = _progress(row, tx.grid)
+    for row, progress in await _read(tx, ids):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
                 finished.append(row["id"])

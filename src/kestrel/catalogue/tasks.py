@@ -18,7 +18,7 @@ class Remainder(NamedTuple):
     task: int
     files: list[int]
     delay: float = 0.0
-    failed: bool = False
+    failures: int = 0  # To add to its attempts.
     error: str | None = None
     blamed: int | None = None
 
@@ -35,7 +35,7 @@ async def enqueue(tx: Tx, queued: Mapping[Queue, Mapping[int, int]]) -> None:
         ids = list(sizes)
         for start in range(0, len(ids), TASK_FILES):
             part = ids[start : start + TASK_FILES]
-            rows.append((*queue, _array(part), sum(map(sizes.__getitem__, part))))
+            rows.append((*queue[:-1], _array(queue.sources), _array(part), sum(map(sizes.__getitem__, part))))
         if queue.due is None:
             tx.wakes.add(queue.job)
     await tx.for_all(SQL.enqueue, rows)
@@ -48,11 +48,10 @@ async def claim(tx: Tx, job: Job, worker: int, room: int, in_flight: Mapping[int
 
 
 async def settle(tx: Tx, worker: int, remainders: list[Remainder]) -> list[None]:
+    """Copy tasks are not claimed, and are settled as worker 0."""
     if done := [remainder.task for remainder in remainders if not remainder.files]:
         await tx.execute(SQL.finish, worker, done)
-    rows = [
-        (worker, task, _array(files), *rest) for task, files, *rest in remainders if isinstance(files, list) and files
-    ]
+    rows = [(worker, left.task, _array(left.files), *left[2:]) for left in remainders if left.files]
     postponed = await tx.for_all(SQL.postpone, rows)
     tx.stirred.update(row["rule"] for row in postponed if row["rule"] and row["attempts"])
     return [None] * len(remainders)

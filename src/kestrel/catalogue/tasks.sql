@@ -1,15 +1,15 @@
 -- name: enqueue
-INSERT INTO tasks (job, store, urgency, rule, account, due, files, bytes)
-SELECT job, store, urgency, rule, account, coalesce(due, now()), files::bigint[], bytes
-FROM unnest($1::task_job[], $2::int[], $3::smallint[], $4::bigint[], $5::int[], $6::timestamptz[], $7::text[], $8::bigint[])
-    new (job, store, urgency, rule, account, due, files, bytes);
+INSERT INTO tasks (job, store, urgency, rule, account, due, sources, files, bytes)
+SELECT job, store, urgency, rule, account, coalesce(due, now()), sources::int[], files::bigint[], bytes
+FROM unnest($1::task_job[], $2::int[], $3::smallint[], $4::bigint[], $5::int[], $6::timestamptz[], $7::text[], $8::text[],
+    $9::bigint[]) new (job, store, urgency, rule, account, due, sources, files, bytes);
 
 -- name: claim
 -- Hops through the index from store to store, so idle stores cost nothing and a long queue is not read.
 WITH RECURSIVE waiting (store) AS (
-    SELECT min(store) FROM tasks WHERE job = $1 AND holder IS NULL
+    SELECT min(store) FROM tasks WHERE job = $1 AND job <> 'copy' AND holder IS NULL
     UNION ALL
-    SELECT (SELECT min(store) FROM tasks WHERE job = $1 AND holder IS NULL AND store > waiting.store)
+    SELECT (SELECT min(store) FROM tasks WHERE job = $1 AND job <> 'copy' AND holder IS NULL AND store > waiting.store)
     FROM waiting WHERE store IS NOT NULL),
 rooms AS (
     SELECT store, $3::int - coalesce(($5::int[])[array_position($4::int[], store)], 0) AS room
@@ -18,7 +18,7 @@ heads AS (
     SELECT head.id, room, sum(size) OVER (PARTITION BY store ORDER BY urgency, due, head.id) - size AS ahead
     FROM rooms, LATERAL (
         SELECT id, urgency, due, cardinality(files) AS size FROM tasks
-        WHERE job = $1 AND holder IS NULL AND store = rooms.store AND urgency IN (0, 1, 2) AND due <= now()
+        WHERE job = $1 AND job <> 'copy' AND holder IS NULL AND store = rooms.store AND urgency IN (0, 1, 2) AND due <= now()
         ORDER BY urgency, due LIMIT greatest(room, 0)) head)
 UPDATE tasks SET holder = $2 WHERE id = ANY(ARRAY(
     SELECT id FROM tasks WHERE id = ANY(ARRAY(SELECT id FROM heads WHERE ahead < room)) AND coalesce(holder, 0) = 0
@@ -31,9 +31,11 @@ DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::big
 -- name: postpone
 UPDATE tasks t SET holder = NULL, files = new.files::bigint[], due = now() + make_interval(secs => delay),
     bytes = (t.bytes::numeric * cardinality(new.files::bigint[]) / cardinality(t.files))::bigint,
-    attempts = attempts + failed::int, error = new.error, blamed = new.blamed
-FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::boolean[], $6::text[], $7::int[])
-    new (worker, id, files, delay, failed, error, blamed)
+    attempts = attempts + failures,
+    error = CASE WHEN failures > 0 OR attempts = 0 THEN new.error ELSE t.error END,
+    blamed = CASE WHEN failures > 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END
+FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::int[], $6::text[], $7::int[])
+    new (worker, id, files, delay, failures, error, blamed)
 WHERE t.id = new.id AND coalesce(t.holder, 0) = new.worker
 RETURNING t.rule, t.attempts;
 

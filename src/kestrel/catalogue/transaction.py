@@ -26,6 +26,9 @@ class Gate(IntEnum):
     LINKS = 3
     ACCOUNT = 4
     SINGLETON = 5
+    SPACE = 20
+    EVICTION = 21
+    LOANS = 22
 
 
 class Tx:

@@ -56,6 +56,10 @@ class Reaper:
         obstacle = Later("No other copy can be checked now.", delay=5)
         for witness in sparing.witnesses(file, doomed, grid):
             store = grid.stores[witness.store]
+            if store.down and store.sick_reading_since:
+                wait = max(2, min(600, (file.seen_at - store.sick_reading_since).total_seconds() / 3))
+                obstacle = Later(f"Its witness at {store.name} is down.", delay=wait, blamed=store.id)
+                continue
             if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
                 obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
                 continue

@@ -69,6 +69,7 @@ def needs(file: File) -> set[Need]:
     found = {Need(Job.REAP, replica.store, replica.incarnation, replica.keep_until) for replica in spare(file)}
     has_source = False
     supplied = set()
+    attempted = set()
     for replica in file.replicas:
         if replica.state is ReplicaState.AVAILABLE:
             has_source = True
@@ -78,12 +79,17 @@ def needs(file: File) -> set[Need]:
             found.add(Need(Job.ARCHIVE, replica.store, replica.incarnation))
         elif replica.state is ReplicaState.UPLOADING:
             found.add(Need(Job.UPLOAD, replica.store, replica.incarnation))
+        elif replica.state is ReplicaState.COPYING:
+            attempted.add(replica.store)
     if has_source:
         for lock in file.locks:
             if lock.store > 0 and lock.store not in supplied:
                 found.add(Need(Job.COPY, lock.store, rule=lock.rule, account=lock.account))
+                attempted.discard(lock.store)
     elif file.state is DidState.REGISTERED:
         found.update(Need(Job.RESCUE, replica.store) for replica in file.replicas if replica.state in DISCARDED)
+    if attempted:  # No rule's task will come to these attempts, should their mover die.
+        found.update(Need(Job.COPY, store) for store in attempted)
     return found
 
 

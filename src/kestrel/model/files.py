@@ -80,6 +80,11 @@ class File(Struct, array_like=True, gc=False):
         return [replica for replica in self.replicas if replica.state is ReplicaState.AVAILABLE]
 
     @property
+    def holders(self) -> tuple[int, ...]:
+        """The stores at which it is available, in order."""
+        return tuple(sorted([replica.store for replica in self.replicas if replica.state is ReplicaState.AVAILABLE]))
+
+    @property
     def lost(self) -> bool:
         return self.state is DidState.REGISTERED and not self.available
 

@@ -28,6 +28,7 @@ class Grid:
         self.version = version
         self.keys = keys  # Oldest first.
         self.stores = {store.id: store for store in stores}
+        self.down = [store.id for store in self.stores.values() if store.down]
         self.index = StoreIndex(self.stores.values())
         self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}

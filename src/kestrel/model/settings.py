@@ -84,6 +84,16 @@ OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that thos
 UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")
 
+RECALLS_AT_ONCE = _define(
+    "transfer.recalls", "4000", parse_positive, "Files that one mover may be recalling from one tape store."
+)
+RELOCATE_AFTER = _define(
+    "transfer.relocate_after",
+    "12h",
+    parse_period,
+    "How long a store may be sick before unfinished copies go elsewhere.",
+)
+
 DELETION_PAUSED = _define("deletion.paused", "false", parse_flag, "Stops all expiry, erasure and deletion.")
 RESTORED_AT = _define(
     "deletion.restored_at", "never", parse_moment, "The last restore or import. Older dark files wait for an operator."

@@ -32,6 +32,11 @@ class Store:
     def site(self) -> str:
         return self.attributes.get("site", self.name)
 
+    @property
+    def down(self) -> bool:
+        """Both breakers have tripped. It gets nothing but pings."""
+        return self.sick_reading_since is not None and self.sick_writing_since is not None
+
     def in_downtime(self, now: datetime) -> bool:
         return self.down_from is not None and self.down_from <= now and (not self.down_until or now < self.down_until)
 

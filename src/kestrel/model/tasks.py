@@ -32,6 +32,7 @@ class Queue(NamedTuple):
     rule: int | None = None
     account: int | None = None
     due: datetime | None = None
+    sources: tuple[int, ...] = ()  # For copies: the stores that have the files.
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,3 +55,7 @@ class Later(Exception):
     def __init__(self, reason: str, *, delay: float | None = None, blamed: int | None = None) -> None:
         super().__init__(reason)
         self.reason, self.delay, self.blamed = reason, delay, blamed
+
+
+class Obstructed(Later):
+    """Trying again will not help until something changes, so its rule is stuck at once."""

@@ -12,8 +12,9 @@ from kestrel.catalogue.tasks import Remainder
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import File
-from kestrel.model.tasks import Job, Later, Task
+from kestrel.model.tasks import STUCK_AFTER, Job, Later, Obstructed, Task
 from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 
@@ -34,12 +35,14 @@ class Worker:
             context.db, lambda tx, done: tasks.settle(tx, context.worker, done), pace=0.05
         )
         self._next_sweep = 0.0
+        self._breakers = Breakers(context)
         self._wake = context.wakeups.listen(job)
 
     async def run(self) -> None:
         try:
             await self._context.repeat(self._claim, every=0.5, woken_by=self._wake, pace=self._pace)
         finally:
+            self._breakers.close()
             for running in self._running.values():
                 running.cancel()
 
@@ -54,12 +57,14 @@ class Worker:
             self._next_sweep = time.monotonic() + 1
             await workers.forget_silent(tx)
             await tasks.free_orphans(tx, self._job, self._context.worker, self._running)
-        return await tasks.claim(tx, self._job, self._context.worker, self._room, +self._in_flight)
+        down = dict.fromkeys(tx.grid.down, self._room)  # Their tasks wait as they are.
+        return await tasks.claim(tx, self._job, self._context.worker, self._room, {**+self._in_flight, **down})
 
     async def _work(self, task: Task) -> None:
         try:
             outcomes = await asyncio.gather(*(self._attempt(task, id_) for id_ in task.files))
-            await self._settle(remainder_of(task, dict(zip(task.files, outcomes, strict=True))))
+            left = {id_: later for id_, later in zip(task.files, outcomes, strict=True) if later}
+            await self._settle(remainder_of(task.id, task.attempts, left))
         except ServiceUnavailable as error:
             log.warning("%s", error.message)
         finally:
@@ -67,7 +72,10 @@ class Worker:
 
     async def _attempt(self, task: Task, id_: int) -> Later | None:
         try:
-            return await outcome_of(self._handle(task, id_))
+            later = await outcome_of(self._handle(task, id_))
+            if later and later.blamed and later.delay is None:
+                self._breakers.doubt(later.blamed)
+            return later
         finally:
             self._in_flight[task.store] -= 1
             if self._in_flight[task.store] == self._room // 2:
@@ -89,14 +97,14 @@ async def outcome_of(work: Awaitable[None]) -> Later | None:
     return None
 
 
-def remainder_of(task: Task, outcomes: dict[int, Later | None]) -> Remainder:
-    left = {id_: later for id_, later in outcomes.items() if later}
+def remainder_of(task: int, attempts: int, left: dict[int, Later]) -> Remainder:
     if not left:
-        return Remainder(task.id, [])
-    backoff = min(LONGEST_BACKOFF, 0.5 * 2 ** min(task.attempts, 20)) * random.uniform(0.75, 1)
+        return Remainder(task, [])
+    backoff = min(LONGEST_BACKOFF, 0.5 * 2 ** min(attempts, 20)) * random.uniform(0.75, 1)
     delay = min(backoff if later.delay is None else later.delay for later in left.values())
-    telling = min(left.values(), key=lambda later: later.delay is not None)
-    return Remainder(task.id, list(left), delay, telling.delay is None, telling.reason, telling.blamed)
+    telling = min(left.values(), key=lambda later: (not isinstance(later, Obstructed), later.delay is not None))
+    failures = max(1, STUCK_AFTER - attempts) if isinstance(telling, Obstructed) else int(telling.delay is None)
+    return Remainder(task, list(left), delay, failures, telling.reason, telling.blamed)
 
 
 def looker(context: Context) -> Batcher[int, File | None]:

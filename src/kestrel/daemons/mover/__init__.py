@@ -1,0 +1,47 @@
+"""The mover: schedules and drives third-party copies to the stores that it has leased, and checks each one."""
+
+from kestrel.catalogue import leases
+from kestrel.daemons.mover.copier import Copier
+from kestrel.daemons.mover.flows import Backlog
+from kestrel.daemons.mover.intake import Intake
+from kestrel.daemons.mover.ledger import Ledger
+from kestrel.daemons.mover.recalls import Recalls
+from kestrel.daemons.mover.scheduler import Scheduler
+from kestrel.daemons.mover.tenancy import Tenancy
+from kestrel.daemons.mover.upkeep import Upkeep
+from kestrel.model.tasks import Job
+from kestrel.runner.breakers import Breakers
+from kestrel.runner.context import Context
+from kestrel.runner.process import together
+
+
+async def main(context: Context) -> None:
+    repeat, listen = context.repeat, context.wakeups.listen
+    breakers = Breakers(context)
+    backlog = Backlog(context)
+    scheduler = Scheduler(context, backlog)
+    ledger = Ledger(context, breakers)
+    copier = Copier(context, scheduler, backlog, ledger)
+    recalls = Recalls(context, backlog, breakers)
+    intake = Intake(context, backlog)
+    tenancy = Tenancy(context, backlog, scheduler, intake, ledger)
+    upkeep = Upkeep(context, backlog, scheduler, breakers)
+    scheduler.on_start, backlog.on_ready, backlog.on_tape = copier.start, scheduler.offer, recalls.offer
+    try:
+        await together(
+            repeat(tenancy.renew, every=0.5, woken_by=listen(leases.QUEUE), pace=0.05),
+            repeat(tenancy.borrow, every=1, woken_by=scheduler.short_of_slots, pace=0.1),
+            repeat(intake.take_arrivals, every=1, woken_by=listen(Job.COPY), pace=0.01),
+            repeat(intake.survey, every=1, woken_by=intake.unsurveyed),
+            repeat(intake.fetch_files, every=1, woken_by=backlog.hunger, pace=0.01),
+            repeat(intake.refresh_standings, every=1),
+            repeat(upkeep.watch, every=0.25),
+            repeat(upkeep.review, every=1, woken_by=backlog.to_review, pace=0.1),
+            repeat(copier.make_room, every=1, woken_by=copier.out_of_room, pace=0.2),
+            repeat(recalls.admit, every=1, woken_by=recalls.wake, pace=0.05),
+            repeat(lambda: ledger.judge(backlog.stores), every=1, woken_by=ledger.news, pace=0.05),
+            repeat(ledger.publish, every=2),
+        )
+    finally:
+        for part in (scheduler, recalls, breakers):
+            part.close()

@@ -1,0 +1,171 @@
+"""Drives one copy: commits its path, has the destination pull the file, checks it there, and records the result."""
+
+import asyncio
+import time
+from functools import partial
+
+from kestrel.catalogue import replicas, space, transfers
+from kestrel.catalogue.replicas import Observation, Verdict
+from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.transfers import NoRoom, Request, Transfer
+from kestrel.daemons.mover.flows import Backlog, Flow
+from kestrel.daemons.mover.ledger import Ledger, Mishap, Side
+from kestrel.daemons.mover.scheduler import Copy, Lane, Scheduler
+from kestrel.decisions.fairness import BYTES_LIKE_A_FILE, cost_of
+from kestrel.decisions.routing import route
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import READ_DIRECTLY
+from kestrel.model.tasks import Later, Obstructed
+from kestrel.model.units import format_size
+from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.context import Context
+from kestrel.runner.worker import outcome_of
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification.checks import MISSING, fault_of
+
+SMOOTHING = 0.2
+WAIT_FOR_ROOM = 0.5
+SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
+
+
+class Copier:
+    def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
+        self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
+        self._begin: Batcher[Request, Transfer | NoRoom | None] = batched_writes(
+            context.db, lambda tx, requests: transfers.begin(tx, context.worker, requests)
+        )
+        self._record = batched_writes(context.db, replicas.record, pace=0.02)
+        self._suspect = batched_writes(context.db, _suspect, pace=0.05)
+        self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
+        self._hopeless: set[int] = set()  # Caches with nothing more to evict.
+        self.out_of_room = asyncio.Event()
+
+    def start(self, copy: Copy) -> None:
+        copy.task = asyncio.create_task(self._run(copy))
+
+    async def _run(self, copy: Copy) -> None:
+        later = await outcome_of(self._move(copy))
+        self._scheduler.end(copy)
+        self._backlog.finish(copy.opened, copy.file, later)
+        for follower in copy.followers:
+            self._backlog.make_ready(follower, copy.file)
+
+    async def _move(self, copy: Copy) -> None:
+        assert copy.lane
+        while transfer := await self._begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
+            if isinstance(transfer, NoRoom):
+                raise self._no_room(copy.opened.flow, copy.file, transfer.bytes)
+            file, replica, orphaned = transfer
+            if not orphaned:
+                return await self._copy(copy, file, replica)
+            try:
+                fault = await fault_of(self._context, file, replica)
+            except StorageError as error:
+                self._ledger.failed(copy.lane, file.id, Mishap(str(error), Side.DESTINATION))
+                raise
+            await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.GOOD, "adopted"))
+
+    async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
+        flow, grid = copy.opened.flow, self._context.db.grid
+        if len(sources := file.holders) > 1:
+            current = route(grid, file.seen_at, replica.store, sources, flow.standing)
+            if not current.tape:
+                self._scheduler.choose_source(copy, current.sources)
+        lane, began = copy.lane, time.monotonic()
+        assert lane
+        source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
+        try:
+            async with asyncio.timeout(None) as copy.deadline:
+                mishap = await self._pull(copy, lane, file, source, replica)
+        except TimeoutError:
+            mishap = Mishap("The copy was stopped.", None)
+        copy.deadline = None
+        if mishap:
+            self._ledger.failed(lane, file.id, mishap)
+        else:
+            self._measure(copy, lane, file, began)
+        self._scheduler.free_slot(copy)
+        if mishap:
+            await self._record(Observation(file.id, replica, Verdict.FAULTY))
+            if mishap.suspect:
+                await self._suspect((file.id, lane.source))
+            blamed = lane.store if mishap.side is Side.DESTINATION else lane.source
+            raise Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0)
+        if not await self._record(Observation(file.id, replica, Verdict.GOOD, f"from {grid.stores[lane.source].name}")):
+            raise Later("Another mover took this copy over.", delay=0.25)
+
+    async def _pull(self, copy: Copy, lane: Lane, file: File, source: Replica, replica: Replica) -> Mishap | None:
+        """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
+        stores = self._context.db.grid.stores
+        origin, destination = stores[source.store], stores[replica.store]
+        complaint = None
+        try:
+            progress = partial(self._progress, copy, lane)
+            await self._context.driver.copy(origin, file.path(source), destination, file.path(replica), progress)
+        except StorageError as error:
+            if error.store == origin.id:
+                side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
+                return Mishap(str(error), side, suspect=True)
+            if error.store == destination.id and error.kind in SILENT:
+                return Mishap(str(error), Side.DESTINATION)
+            complaint = error
+        try:
+            fault = await fault_of(self._context, file, replica)
+        except StorageError as error:
+            return Mishap(str(complaint or error), Side.DESTINATION)
+        if not fault:
+            return None
+        text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")
+        if complaint and complaint.store == destination.id:
+            return Mishap(text, Side.DESTINATION)
+        return await self._find_side(file, source, text, claimed_success=not complaint)
+
+    async def _find_side(self, file: File, source: Replica, text: str, *, claimed_success: bool) -> Mishap:
+        """Asks the source directly. If it serves us the right bytes, a wrong copy is the destination's fault."""
+        grid = self._context.db.grid
+        read = file.bytes <= grid[READ_DIRECTLY]
+        try:
+            fault = await fault_of(self._context, file, source, read=read)
+        except StorageError:
+            return Mishap(text, Side.SOURCE)
+        if fault:
+            text = f"The source at {grid.stores[source.store].name} is wrong: {fault}."
+            return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)
+        if read and claimed_success:
+            return Mishap(text, Side.DESTINATION)
+        return Mishap(text, Side.EITHER, suspect=claimed_success)
+
+    def _progress(self, copy: Copy, lane: Lane, done: int) -> None:
+        now = copy.heard_at = lane.heard_at = time.monotonic()
+        lane.window.advanced(now, (done - copy.done) / BYTES_LIKE_A_FILE)
+        copy.done = done
+
+    def _measure(self, copy: Copy, lane: Lane, file: File, began: float) -> None:
+        now = lane.heard_at = time.monotonic()
+        lane.window.advanced(now, cost_of(max(0, file.bytes - copy.done)))
+        pace = (now - began) / cost_of(file.bytes)
+        lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)
+        self._ledger.succeeded(lane, file.bytes, now)
+
+    def _no_room(self, flow: Flow, file: int, size: int) -> Later:
+        """The flow rests, so that a long backlog is not looked through again and again."""
+        store = self._context.db.grid.stores[flow.key.store]
+        flow.resumes_at = time.monotonic() + WAIT_FOR_ROOM
+        if store.cache and size <= (store.capacity or 0):
+            self._wanted.setdefault(store.id, {})[file] = size
+            self.out_of_room.set()
+            if store.id not in self._hopeless:
+                return Later(f"{store.name} is making room.", delay=WAIT_FOR_ROOM, blamed=store.id)
+        reason = f"{store.name} is full: it has no room for {format_size(size)} more."
+        return Obstructed(reason, delay=2 * WAIT_FOR_ROOM, blamed=store.id)
+
+    async def make_room(self) -> None:
+        wanted, self._wanted = self._wanted, {}
+        for store, sizes in wanted.items():
+            hopeful = await self._context.db.run(partial(space.make_room, store=store, wanted=sum(sizes.values())))
+            (self._hopeless.discard if hopeful else self._hopeless.add)(store)
+
+
+async def _suspect(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:
+    await replicas.suspect(tx, pairs)
+    return [None] * len(pairs)

@@ -1,0 +1,231 @@
+"""The queued copies at a mover's stores, in memory. The catalogue has the truth, so this may be lost at any time."""
+
+import asyncio
+import heapq
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from functools import partial
+from typing import NamedTuple
+
+from kestrel.catalogue import tasks
+from kestrel.catalogue.tasks import Remainder
+from kestrel.decisions.routing import Obstacle, Route, route
+from kestrel.model.tasks import Later
+from kestrel.model.transfers import Standing, Ticket
+from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.context import Context
+from kestrel.runner.worker import remainder_of
+
+READ_AHEAD = 50  # Files that a flow keeps ready, beyond twice those in flight.
+FIRST_REVIEW = 1.0
+REROUTED = Later("Its route has changed.", delay=0)
+
+
+class FlowKey(NamedTuple):
+    store: int
+    rule: int | None
+    urgency: int
+    sources: tuple[int, ...]
+
+
+@dataclass(eq=False, slots=True)
+class Flow:
+    """One rule's copies to one store from one set of sources. It runs or waits as a whole."""
+
+    key: FlowKey
+    standing: Standing | None
+    route: Route
+    gone: bool  # Its rule has ended and released its locks.
+    waiting: deque[Ticket] = field(default_factory=deque)
+    ready: deque[tuple["Opened", int]] = field(default_factory=deque)  # Files that can start at once.
+    tickets: int = 0  # In any stage.
+    running: int = 0
+    resumes_at: float = 0.0
+    review_at: float = 0.0
+    review_every: float = FIRST_REVIEW
+    alive: bool = True  # False once its store has gone to another mover.
+
+    @property
+    def length(self) -> int:
+        """About how many files have yet to start."""
+        return len(self.ready) + (len(self.waiting) * self.waiting[0].size if self.waiting else 0)
+
+
+@dataclass(eq=False, slots=True)
+class Opened:
+    """A ticket whose files have been handed out."""
+
+    flow: Flow
+    ticket: Ticket
+    unfinished: int
+    left: dict[int, Later] = field(default_factory=dict)
+    on_finish: Callable[[int], None] | None = None  # Told of each file.
+
+
+class Backlog:
+    def __init__(self, context: Context) -> None:
+        self._db = context.db
+        self.on_ready: Callable[[Flow], None] = lambda flow: None
+        self.on_tape: Callable[[Flow], None] = lambda flow: None
+        self.stores: set[int] = set()
+        self.flows: dict[FlowKey, Flow] = {}
+        self.by_rule: dict[int | None, set[Flow]] = defaultdict(set)
+        self.hindered: set[Flow] = set()
+        self.hungry: set[Flow] = set()  # Their next tickets lack their files.
+        self.changed_rules: set[int] = set()  # They have become hindered, or are no longer.
+        self.used_rules: set[int | None] = set()  # They have had copies since their standings were last read.
+        self.hunger, self.to_review = asyncio.Event(), asyncio.Event()
+        self._known: dict[int, Flow] = {}  # By task.
+        self._postponed: list[tuple[float, int, Ticket]] = []
+        self._settle: Batcher[Remainder, None] = batched_writes(
+            context.db, lambda tx, done: tasks.settle(tx, 0, done), limit=2000, pace=0.1
+        )
+
+    def knows(self, ticket: Ticket) -> bool:
+        return ticket.id in self._known
+
+    def add(self, tickets: Iterable[Ticket], standings: dict[int, Standing]) -> None:
+        """Tickets that are known already are ignored, so a task may be read any number of times."""
+        gained = set()
+        for ticket in tickets:
+            if ticket.id in self._known or ticket.store not in self.stores:
+                continue
+            key = FlowKey(ticket.store, ticket.rule, ticket.urgency, ticket.sources)
+            flow = self._known[ticket.id] = self.flows.get(key) or self._new_flow(key, standings.get(key.rule or 0))
+            flow.tickets += 1
+            self._queue(flow, ticket)
+            gained.add(flow)
+        for flow in gained:
+            self.feed(flow)
+
+    def _new_flow(self, key: FlowKey, standing: Standing | None) -> Flow:
+        flow = self.flows[key] = Flow(key, standing, Route(), gone=key.rule is not None and standing is None)
+        self.by_rule[key.rule].add(flow)
+        self.reroute(flow)
+        return flow
+
+    def _queue(self, flow: Flow, ticket: Ticket) -> None:
+        if ticket.wait > 0:
+            heapq.heappush(self._postponed, (time.monotonic() + ticket.wait, ticket.id, ticket))
+        else:
+            flow.waiting.append(ticket)
+
+    def release_due(self, now: float) -> None:
+        while self._postponed and self._postponed[0][0] <= now:
+            ticket = heapq.heappop(self._postponed)[2]
+            self._known[ticket.id].waiting.append(ticket)
+            self.feed(self._known[ticket.id])
+
+    def hasten(self, stores: set[int]) -> None:
+        """What failed at these stores need not sit out its back-off, now that they are well."""
+        self._postponed = sorted(
+            (0 if ticket.store in stores or ticket.blamed in stores else due, id_, ticket)
+            for due, id_, ticket in self._postponed
+        )
+
+    def reroute(self, flow: Flow) -> None:
+        """Call it when the grid or the rule has changed."""
+        old, new = flow.route, route(self._db.grid, datetime.now(UTC), flow.key.store, flow.key.sources, flow.standing)
+        flow.route = new
+        if new.obstacle is not old.obstacle:
+            if flow.key.rule and flow.tickets:
+                self.changed_rules.add(flow.key.rule)
+            waits = new.obstacle in (Obstacle.CLOSED, Obstacle.SICK)
+            flow.review_at, flow.review_every = time.monotonic() + waits * FIRST_REVIEW, FIRST_REVIEW
+            (self.hindered.add if new.obstacle else self.hindered.discard)(flow)
+            if new.obstacle and not waits:
+                self.to_review.set()
+        if (new.sources, new.tape) != (old.sources, old.tape) and (new.tape or not new.sources):
+            self.put_back(flow, REROUTED)
+        self.feed(flow)
+
+    def feed(self, flow: Flow) -> None:
+        """Keeps a few of the flow's files ready, and tells the scheduler of them."""
+        if not flow.route.sources or not flow.alive:
+            return
+        if flow.route.tape:
+            if flow.waiting:
+                self.on_tape(flow)
+        else:
+            self.read_ahead(flow)
+        if flow.ready:
+            self.on_ready(flow)
+
+    def read_ahead(self, flow: Flow) -> None:
+        while flow.waiting and len(flow.ready) < READ_AHEAD + 2 * flow.running and not flow.route.tape:
+            if (files := flow.waiting[0].files) is None:
+                self.hungry.add(flow)
+                self.hunger.set()
+                return
+            if opened := self.open(flow, flow.waiting.popleft(), files):
+                flow.ready.extend((opened, file) for file in files)
+
+    def open(self, flow: Flow, ticket: Ticket, files: Collection[int]) -> Opened | None:
+        """For a ticket taken from `waiting`. Each of its files must then be finished."""
+        if not files:
+            self.retire(flow, ticket)
+            return None
+        return Opened(flow, ticket, len(files))
+
+    def make_ready(self, opened: Opened, file: int) -> None:
+        flow = opened.flow
+        if flow.alive and flow.route.sources and (opened.on_finish or not flow.route.tape):
+            flow.ready.append((opened, file))
+            self.on_ready(flow)
+        else:
+            self.finish(opened, file, REROUTED)
+
+    def put_back(self, flow: Flow, why: Later) -> None:
+        while flow.ready:
+            self.finish(*flow.ready.popleft(), why)
+
+    def finish(self, opened: Opened, file: int, later: Later | None) -> None:
+        if later:
+            opened.left[file] = later
+        if opened.on_finish:
+            opened.on_finish(file)
+        opened.unfinished -= 1
+        if not opened.unfinished and opened.flow.alive:
+            remainder = remainder_of(opened.ticket.id, opened.ticket.attempts, opened.left)
+            self._settle(remainder).add_done_callback(partial(self._settled, opened.flow, opened.ticket, remainder))
+
+    def _settled(self, flow: Flow, ticket: Ticket, remainder: Remainder, saving: asyncio.Future[None]) -> None:
+        if saving.exception():
+            ticket.wait = 1  # It is looked at again as it was.
+        elif remainder.files:
+            ticket.bytes = ticket.bytes * len(remainder.files) // ticket.size
+            ticket.files, ticket.size, ticket.wait = remainder.files, len(remainder.files), remainder.delay
+            ticket.attempts += remainder.failures
+            ticket.blamed = remainder.blamed
+        else:
+            return self.retire(flow, ticket)
+        if flow.alive:
+            self._queue(flow, ticket)
+            self.feed(flow)
+
+    def retire(self, flow: Flow, ticket: Ticket) -> None:
+        """For a ticket whose task is gone."""
+        if flow.alive:
+            del self._known[ticket.id]
+            flow.tickets -= 1
+            if not flow.tickets:
+                self._forget(flow)
+
+    def _forget(self, flow: Flow) -> None:
+        flow.alive = False
+        del self.flows[flow.key]
+        self.hindered.discard(flow)
+        self.by_rule[flow.key.rule].remove(flow)
+        if not self.by_rule[flow.key.rule]:
+            del self.by_rule[flow.key.rule]
+
+    def give_up(self, stores: set[int]) -> None:
+        self.stores -= stores
+        for flow in [flow for flow in self.flows.values() if flow.key.store in stores]:
+            self._forget(flow)
+            self.put_back(flow, Later("Another mover has taken the store over.", delay=0))
+        self._known = {id_: flow for id_, flow in self._known.items() if flow.alive}
+        self._postponed = sorted(entry for entry in self._postponed if entry[1] in self._known)

@@ -1,0 +1,96 @@
+"""Keeps the backlog in step with the catalogue."""
+
+import asyncio
+import time
+from functools import partial
+from itertools import islice
+
+from kestrel.catalogue import backlog
+from kestrel.catalogue.transaction import Tx
+from kestrel.daemons.mover.flows import Backlog
+from kestrel.model.transfers import Ticket
+from kestrel.runner.context import Context
+
+PAGE = 1000
+SURVEY_EVERY = 20.0  # A failover can reuse transaction ids, and so hide a few arrivals until the next survey.
+SURVEY_SHARE = 0.02  # Of the time, at most.
+START = (0, 0, 0)
+
+
+class Intake:
+    def __init__(self, context: Context, queued: Backlog) -> None:
+        self._db, self._backlog = context.db, queued
+        self._snapshot: str | None = None
+        self._polling = asyncio.Lock()
+        self._new_stores: set[int] = set()
+        self._next_survey = 0.0
+        self.unsurveyed = asyncio.Event()
+
+    def take_on(self, stores: set[int]) -> None:
+        self._backlog.stores |= stores
+        self._new_stores |= stores
+        self.unsurveyed.set()
+
+    async def take_arrivals(self) -> None:
+        async with self._polling:
+            if self._backlog.stores:
+                self._snapshot = await self._db.peek(self._arrivals)
+            else:
+                self._snapshot = None
+
+    async def _arrivals(self, tx: Tx) -> str:
+        tickets, snapshot = await backlog.arrivals(tx, self._backlog.stores, self._snapshot)
+        await self._add(tx, tickets)
+        return snapshot
+
+    async def survey(self) -> None:
+        """Reads all the tasks of new stores, and now and then of every store."""
+        began = time.monotonic()
+        routine = began > self._next_survey
+        if not (stores := set(self._backlog.stores if routine else self._new_stores)):
+            return
+        self._new_stores -= stores
+        try:
+            await self.take_arrivals()  # So that whatever the survey is too early for will count as an arrival.
+            position: backlog.Position | None = START
+            while position:
+                position = await self._db.peek(partial(self._page, stores, position))
+        except BaseException:
+            self._new_stores |= stores
+            raise
+        if routine:
+            self._next_survey = began + max(SURVEY_EVERY, (time.monotonic() - began) / SURVEY_SHARE)
+
+    async def _page(self, stores: set[int], after: backlog.Position, tx: Tx) -> backlog.Position | None:
+        tickets, position = await backlog.survey(tx, stores, after, PAGE)
+        await self._add(tx, tickets)
+        return position
+
+    async def _add(self, tx: Tx, tickets: list[Ticket]) -> None:
+        if tickets := [ticket for ticket in tickets if not self._backlog.knows(ticket)]:
+            self._backlog.add(tickets, await backlog.standings(tx, {t.rule for t in tickets if t.rule}))
+
+    async def fetch_files(self) -> None:
+        flows = list(self._backlog.hungry)
+        tickets = [t for flow in flows for t in islice(flow.waiting, 2 + flow.running // 20) if t.files is None]
+        if tickets:
+            listed = await self._db.peek(lambda tx: backlog.files_of(tx, (ticket.id for ticket in tickets)))
+            for ticket in tickets:
+                ticket.files = listed.get(ticket.id, [])
+        self._backlog.hungry.difference_update(flows)
+        for flow in flows:
+            self._backlog.feed(flow)
+
+    async def refresh_standings(self) -> None:
+        """Notices the removal of a rule, or a change to it, within a second of its next copy."""
+        rules, self._backlog.used_rules = self._backlog.used_rules, set()
+        ids = [rule for rule in rules if rule and rule in self._backlog.by_rule]
+        standings = await self._db.peek(lambda tx: backlog.standings(tx, ids)) if ids else {}
+        for rule in ids:
+            for flow in list(self._backlog.by_rule.get(rule, ())):
+                if flow.standing and flow.standing != standings.get(rule):
+                    flow.standing = standings.get(rule) or flow.standing._replace(ended=True)
+                    flow.gone = rule not in standings
+                    self._backlog.reroute(flow)
+                elif rule not in standings:
+                    flow.gone = True

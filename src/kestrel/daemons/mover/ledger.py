@@ -1,0 +1,108 @@
+"""What the copies' outcomes add up to: totals for each link, load for each store, and evidence for the breakers."""
+
+import asyncio
+import logging
+import time
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from enum import Enum, auto
+from functools import partial
+from typing import NamedTuple
+
+from kestrel.catalogue import health, traffic
+from kestrel.catalogue.health import Direction
+from kestrel.catalogue.traffic import Totals
+from kestrel.daemons.mover.scheduler import Lane
+from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
+from kestrel.runner.breakers import Breakers
+from kestrel.runner.context import Context
+
+log = logging.getLogger(__name__)
+
+UNTRIED_FOR = 60.0  # A breaker that no copy has tested for so long is reset, or an idle store would stay sick for ever.
+
+
+class Side(Enum):
+    SOURCE = auto()
+    DESTINATION = auto()
+    EITHER = auto()
+    FILE = auto()  # The source lacks this one file, which says nothing about the store or the link.
+
+
+class Mishap(NamedTuple):
+    text: str
+    side: Side | None  # None if we stopped the copy ourselves.
+    suspect: bool = False  # The source's replica should be read.
+
+
+class Ledger:
+    def __init__(self, context: Context, breakers: Breakers) -> None:
+        self._db, self._breakers = context.db, breakers
+        self.copied: Counter[int] = Counter()  # By destination, until the load is next published.
+        self.news = asyncio.Event()
+        self._totals: dict[tuple[int, int], Totals] = defaultdict(Totals)
+        self._evidence: dict[tuple[int, Direction], Evidence] = {}
+        self._complaints: dict[tuple[int, Direction], str] = {}
+
+    def succeeded(self, lane: Lane, size: int, now: float) -> None:
+        totals = self._totals[lane.source, lane.store]
+        totals.files += 1
+        totals.bytes += size
+        self.copied[lane.store] += 1
+        self._breakers.heard(lane.source, now)
+        self._breakers.heard(lane.store, now)
+        if self._evidence:
+            for end in ((lane.source, Direction.READING), (lane.store, Direction.WRITING)):
+                if evidence := self._evidence.get(end):
+                    evidence.succeeded()
+
+    def failed(self, lane: Lane, file: int, mishap: Mishap) -> None:
+        if mishap.side is None:
+            return
+        now, totals = time.monotonic(), self._totals[lane.source, lane.store]
+        totals.failed += 1
+        totals.error = mishap.text
+        if mishap.side is Side.FILE:
+            return self._breakers.doubt(lane.source)  # A store that has lost its mount lacks every file.
+        lane.window.failed(now)
+        for store, direction, peer, innocent in (
+            (lane.source, Direction.READING, lane.store, Side.DESTINATION),
+            (lane.store, Direction.WRITING, lane.source, Side.SOURCE),
+        ):
+            if mishap.side is not innocent:
+                self._breakers.doubt(store)
+                evidence = self._evidence.setdefault((store, direction), Evidence(now))
+                evidence.failed(now, file, peer if mishap.side is Side.EITHER else None)
+                self._complaints[store, direction] = mishap.text
+        self.news.set()
+
+    async def judge(self, leased: Collection[int]) -> None:
+        """Trips and resets the breakers of stores that answer. Those that do not are the business of `Breakers`."""
+        now = time.monotonic()
+        for store in self._db.grid.stores.values():
+            if (store.sick_reading_since is None) != (store.sick_writing_since is None):
+                self._evidence.setdefault((store.id, health.tripped(store)), Evidence(now))
+        for (id_, direction), evidence in list(self._evidence.items()):
+            store_now = self._db.grid.stores.get(id_)
+            untried = now - evidence.failed_at > UNTRIED_FOR
+            if store_now is None or store_now.down:
+                pass
+            elif direction in health.tripped(store_now):
+                if evidence.streak < CONVINCING and not (untried and id_ in leased):
+                    evidence.forgive()
+                    continue
+                await self._db.run(partial(health.reset, id_=id_, direction=direction))
+                await self._db.refresh_grid()
+            elif evidence.damning:
+                sickness = self._complaints[id_, direction]
+                log.warning("%s fails too many copies: %s", store_now.name, sickness)
+                await self._db.run(partial(health.trip, id_=id_, direction=direction, sickness=sickness))
+                await self._db.refresh_grid()
+            elif evidence.streak < REMEMBERED and not untried:
+                continue
+            del self._evidence[id_, direction]
+
+    async def publish(self) -> None:
+        totals, self._totals = self._totals, defaultdict(Totals)
+        if totals:
+            await self._db.run(lambda tx: traffic.add(tx, totals))

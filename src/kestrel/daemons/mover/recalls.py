@@ -1,0 +1,196 @@
+"""Brings files back from tape before they are copied. A request holds one rule's files, which tend to share tapes."""
+
+import asyncio
+import contextlib
+from collections import Counter, defaultdict
+from functools import partial
+
+from kestrel.catalogue import replicas, transfers
+from kestrel.daemons.mover.flows import Backlog, Flow, Opened
+from kestrel.decisions import pacing
+from kestrel.decisions.fairness import FairQueue, cost_of, path_of
+from kestrel.model.files import ReplicaState
+from kestrel.model.settings import RECALLS_AT_ONCE
+from kestrel.model.tasks import Later
+from kestrel.model.transfers import Ticket
+from kestrel.runner.breakers import Breakers
+from kestrel.runner.context import Context
+from kestrel.runner.wakeups import wait_for
+from kestrel.runner.worker import looker, outcome_of
+from kestrel.storage.errors import StorageError
+
+REQUEST_FILES = 500
+HOLD_SECONDS = 6 * 3600
+FIRST_POLL, LONGEST_POLL = 0.1, 30.0
+WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
+
+
+class Recalls:
+    """Admits requests fairly, while each tape store has room for more."""
+
+    def __init__(self, context: Context, backlog: Backlog, breakers: Breakers) -> None:
+        self._context, self._backlog, self._breakers = context, backlog, breakers
+        self._look = looker(context)
+        self._queues: dict[int, FairQueue[Flow]] = defaultdict(FairQueue)
+        self._open: dict[int, Counter[int]] = defaultdict(Counter)  # Files, by tape store and account.
+        self._running: set[asyncio.Task[None]] = set()
+        self.wake = asyncio.Event()
+
+    def offer(self, flow: Flow) -> None:
+        assert flow.standing
+        self._queues[flow.route.sources[0]].add(path_of(flow.standing, flow))
+        self.wake.set()
+
+    async def admit(self) -> None:
+        most = self._context.db.grid[RECALLS_AT_ONCE]
+        for store, queue in self._queues.items():
+            counts, passed_over = self._open[store], []
+            while queue and counts.total() < most:
+                flow = queue.head()
+                if not (flow.waiting and flow.standing and _recalls_from(flow, store)):
+                    queue.pop()
+                elif not pacing.fits(counts[flow.standing.account], counts.total(), most):
+                    passed_over.append(path_of(flow.standing, flow))
+                    queue.pop()
+                else:
+                    tickets = _take(flow, min(REQUEST_FILES, most // 8))
+                    queue.charge(sum(t.size * cost_of(t.bytes / t.size) for t in tickets))
+                    self._start(store, flow.standing.account, flow, tickets)
+            for path in passed_over:
+                queue.add(path)
+
+    def _start(self, store: int, account: int, flow: Flow, tickets: list[Ticket]) -> None:
+        size = sum(ticket.size for ticket in tickets)
+
+        def ended(task: asyncio.Task[None]) -> None:
+            self._running.discard(task)
+            self._open[store] -= Counter({account: size})
+            self.wake.set()
+
+        self._open[store][account] += size
+        self._running.add(task := asyncio.create_task(self._recall(store, flow, tickets)))
+        task.add_done_callback(ended)
+
+    async def _recall(self, store: int, flow: Flow, tickets: list[Ticket]) -> None:
+        request = _Request(self._context, self._backlog, flow, store)
+        later = await outcome_of(self._prepare(request, flow, tickets))
+        if tickets:  # They could not be opened.
+            await asyncio.sleep(1)
+            flow.waiting.extend(tickets)
+        if later := later or await outcome_of(request.follow()):
+            self._breakers.doubt(store)
+        request.abandon(later or WITHDRAWN)
+        await outcome_of(request.end())
+        self._backlog.feed(flow)
+
+    async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
+        """Files that are no longer wanted, or that have reached a disk meanwhile, are not recalled."""
+        left = await self._context.db.run(partial(transfers.review, tickets=tickets))
+        ids = [id_ for ids in left.values() for id_ in ids]
+        found = dict(zip(ids, await asyncio.gather(*map(self._look, ids)), strict=True))
+        while tickets:
+            ticket = tickets.pop()
+            if opened := self._backlog.open(flow, ticket, left[ticket.id]):
+                for id_ in left[ticket.id]:
+                    file = found[id_]
+                    there = file.at(request.store, ReplicaState.AVAILABLE) if file and file.bytes else []
+                    request.add(opened, id_, file.path(there[0]) if file and there else None)
+
+    def close(self) -> None:
+        for task in self._running:
+            task.cancel()
+
+
+def _recalls_from(flow: Flow, store: int) -> bool:
+    return flow.alive and flow.route.tape and flow.route.sources == (store,)
+
+
+def _take(flow: Flow, files: int) -> list[Ticket]:
+    tickets = [flow.waiting.popleft()]
+    while flow.waiting and (files := files - tickets[-1].size) >= flow.waiting[0].size:
+        tickets.append(flow.waiting.popleft())
+    return tickets
+
+
+class _Request:
+    """One stage request. Each file is copied as soon as it is on disk and then released, as the buffer may be small."""
+
+    def __init__(self, context: Context, backlog: Backlog, flow: Flow, store: int) -> None:
+        self._context, self._backlog, self._flow, self.store = context, backlog, flow, store
+        self._id: str | None = None
+        self._awaited: dict[str, list[tuple[Opened, int]]] = defaultdict(list)  # By path.
+        self._staged: dict[int, str] = {}  # The paths of the files that are on disk and not yet copied.
+        self._used: list[str] = []
+        self._changed = asyncio.Event()
+
+    def add(self, opened: Opened, file: int, path: str | None) -> None:
+        """Without a path there is nothing to wait for."""
+        opened.on_finish = self._finished
+        if path:
+            self._awaited[path].append((opened, file))
+        else:
+            self._backlog.make_ready(opened, file)
+
+    def _finished(self, file: int) -> None:
+        if path := self._staged.pop(file, None):
+            self._used.append(path)
+            self._changed.set()
+
+    async def follow(self) -> None:
+        if not self._awaited:
+            return
+        tape, store = self._context.tape, self._context.db.grid.stores[self.store]
+        id_ = await self._stage()
+        pause = FIRST_POLL
+        while self._staged or (self._awaited and _recalls_from(self._flow, self.store)):
+            self._changed.clear()
+            self._backlog.used_rules.add(self._flow.key.rule)
+            if used := self._used:
+                self._used = []
+                await tape.release(store, id_, used)
+            arrived = bool(self._awaited) and await self._poll(id_)
+            pause = FIRST_POLL if arrived or used else min(LONGEST_POLL, pause * 1.3)
+            await asyncio.sleep(FIRST_POLL)
+            await wait_for(self._changed, pause - FIRST_POLL)
+
+    async def _stage(self) -> str:
+        tape, stores = self._context.tape, self._context.db.grid.stores
+        id_ = self._id = await tape.stage(stores[self.store], list(self._awaited), HOLD_SECONDS)
+        tasks = {opened.ticket.id for waiters in self._awaited.values() for opened, _ in waiters}
+        for store, earlier in await self._context.db.run(lambda tx: transfers.note_recall(tx, tasks, self.store, id_)):
+            if store in stores and not stores[store].down:
+                with contextlib.suppress(StorageError):  # Its holds then run out by themselves.
+                    await tape.forget(stores[store], earlier)
+        return id_
+
+    async def _poll(self, id_: str) -> bool:
+        store = self._context.db.grid.stores[self.store]
+        if (states := await self._context.tape.poll(store, id_)) is None:
+            raise Later(f"{store.name} has forgotten the recall.", delay=1)
+        ended = [path for path in self._awaited if path in states and (states[path].on_disk or states[path].error)]
+        failed = []
+        for path in ended:
+            for opened, file in self._awaited.pop(path):
+                if error := states[path].error:
+                    failed.append((file, store.id))
+                    self._backlog.finish(
+                        opened, file, Later(f"{store.name} cannot recall it: {error}", blamed=store.id)
+                    )
+                else:
+                    self._staged[file] = path
+                    self._backlog.make_ready(opened, file)
+        if failed:
+            await self._context.db.run(lambda tx: replicas.suspect(tx, failed))
+        return bool(ended)
+
+    def abandon(self, why: Later) -> None:
+        while self._awaited:
+            for opened, file in self._awaited.popitem()[1]:
+                self._backlog.finish(opened, file, why)
+
+    async def end(self) -> None:
+        store = self._context.db.grid.stores[self.store]
+        if self._id and not store.down:
+            if self._used:
+                await self._context.tape.release(store, self._id, self._used)
+            await self._context.tape.forget(store, self._id)

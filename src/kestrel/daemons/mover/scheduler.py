@@ -1,0 +1,293 @@
+"""Decides which copy starts next. It does no I/O.
+
+Each link has a lane for each urgency, with a fair queue of flows and a window of its own. Lanes compete for the slots
+of the two stores at their ends.
+"""
+
+import asyncio
+import heapq
+import math
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from itertools import count
+
+from kestrel.daemons.mover.flows import Backlog, Flow, Opened
+from kestrel.decisions import balancing, pacing
+from kestrel.decisions.fairness import FairQueue, cost_of, path_of
+from kestrel.decisions.pacing import Window
+from kestrel.model.tasks import Urgency
+from kestrel.runner.context import Context
+
+REPAIR_WEIGHT = 4
+TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
+FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
+MOST_IDLE_LANES = 20_000
+
+
+@dataclass(eq=False, slots=True)
+class Gate:
+    """The slots at one end of a store."""
+
+    active: int = 0
+    bulk: int = 0
+    peak: int = 0  # The most that were active since the last loan.
+    borrowed: int = 0
+    next_trial: float = 0.0
+    paused: bool = False
+    waiting: set["Lane"] = field(default_factory=set)
+    shares: Counter[tuple[int, int]] = field(default_factory=Counter)  # Copies by urgency and account.
+
+
+@dataclass(eq=False, slots=True)
+class Lane:
+    source: int
+    store: int
+    urgency: int
+    window: Window
+    outlet: Gate
+    inlet: Gate
+    heard_at: float
+    queue: FairQueue[Flow] = field(default_factory=FairQueue)
+    active: int = 0
+    turn: int = 0  # When it last started a copy.
+    pace: float | None = None  # Seconds that a copy takes, for each unit of cost.
+
+
+@dataclass(eq=False, slots=True)
+class Copy:
+    opened: Opened
+    file: int
+    share: tuple[int, int]
+    lane: Lane | None = None  # None once its slot is free.
+    task: asyncio.Task[None] | None = None
+    deadline: asyncio.Timeout | None = None  # Set while it talks to the stores.
+    heard_at: float = -math.inf  # Its last progress.
+    done: int = 0  # Bytes.
+    followers: list[Opened] = field(default_factory=list)  # Other tasks that want the same file at the same store.
+
+
+class Scheduler:
+    def __init__(self, context: Context, backlog: Backlog) -> None:
+        self._db, self._backlog = context.db, backlog
+        self.on_start: Callable[[Copy], None] = lambda copy: None
+        self.movers = 1
+        self.copies: dict[tuple[int, int], Copy] = {}  # By store and file.
+        self.inlets: dict[int, Gate] = defaultdict(Gate)
+        self.outlets: dict[int, Gate] = defaultdict(Gate)
+        self.busy: set[Lane] = set()
+        self.short_of_slots = asyncio.Event()
+        self.recovered: dict[int, float] = {}  # When each store's breaker was last reset.
+        self._lanes: dict[tuple[int, int, int], Lane] = {}
+        self._stirred: set[Lane] = set()
+        self._resting: set[Lane] = set()
+        self._resting_flows: set[Flow] = set()
+        self._turns = count(1)
+        self._dispatching: asyncio.Handle | None = None
+
+    def offer(self, flow: Flow) -> None:
+        """The flow has files ready."""
+        assert flow.standing
+        path = path_of(flow.standing, flow)
+        lanes = [self._lane(source, flow) for source in flow.route.sources]
+        for lane in lanes:
+            lane.queue.add(path)
+        self.stir(lanes)
+
+    def _lane(self, source: int, flow: Flow) -> Lane:
+        key = source, flow.key.store, flow.key.urgency
+        if key not in self._lanes:
+            now = time.monotonic()
+            lately_sick = any(now - self.recovered.get(end, -math.inf) < TRIAL_EVERY for end in key[:2])
+            window = Window(now, pacing.GENTLE_LIMIT if lately_sick else pacing.FIRST_LIMIT)
+            self._lanes[key] = Lane(*key, window, self.outlets[source], self.inlets[flow.key.store], now)
+        return self._lanes[key]
+
+    def stir(self, lanes: Iterable[Lane]) -> None:
+        self._stirred.update(lanes)
+        if self._stirred and not self._dispatching:
+            self._dispatching = asyncio.get_running_loop().call_later(0.001, self._dispatch)
+
+    def reopen(self, gate: Gate) -> None:
+        if gate.waiting:
+            self.stir(gate.waiting)
+            gate.waiting.clear()
+
+    def _dispatch(self) -> None:
+        now = time.monotonic()
+        lanes, self._stirred, self._dispatching = self._stirred, set(), None
+        heap = [(*self._rank(lane), id(lane), lane) for lane in lanes if self._may_start(lane, now)]
+        heapq.heapify(heap)
+        while heap:
+            lane = heapq.heappop(heap)[-1]
+            if not self._may_start(lane, now):
+                continue
+            rank = self._rank(lane)
+            if not heap or rank <= heap[0][:3]:  # Its rank may have worsened while others started.
+                self._start(lane, now)
+                if not self._may_start(lane, now):
+                    continue
+                rank = self._rank(lane)
+            heapq.heappush(heap, (*rank, id(lane), lane))
+
+    @staticmethod
+    def _rank(lane: Lane) -> tuple[float, int, int]:
+        """When slots are short, the next goes to the account with the fewest for its weight."""
+        standing = lane.queue.head().standing
+        assert standing
+        weight = standing.share * (REPAIR_WEIGHT if lane.urgency == Urgency.REPAIR else 1)
+        return lane.inlet.shares[lane.urgency, standing.account] / weight, lane.active, lane.turn
+
+    def _may_start(self, lane: Lane, now: float) -> bool:
+        """If not, it notes what the lane is waiting for."""
+        queue = lane.queue
+        while queue and not self._suits(queue.head(), lane, now):
+            queue.pop()
+        if not queue:
+            return False
+        if lane.active >= lane.window.limit:
+            lane.window.pressed = True
+            return False
+        if gate := self._closed_gate(lane, now):
+            gate.waiting.add(lane)
+            if gate is lane.outlet and self.movers > 1:
+                self.short_of_slots.set()
+            return False
+        if now < lane.window.resumes_at:
+            self._resting.add(lane)
+            return False
+        return True
+
+    def _suits(self, flow: Flow, lane: Lane, now: float) -> bool:
+        sources = flow.route.sources
+        if not flow.ready or lane.source not in sources:
+            return False
+        if now < flow.resumes_at:
+            self._resting_flows.add(flow)
+            return False
+        if len(sources) == 1 or lane.pace is None:
+            return True
+        rivals = [self._lane(source, flow) for source in sources]
+        best = min(rivals, key=lambda rival: self._pace(rival, now) or math.inf)
+        if pacing.worth_using(self._pace(lane, now), self._pace(best, now), flow.length / best.window.limit):
+            return True
+        assert flow.standing
+        best.queue.add(path_of(flow.standing, flow))
+        self.stir([best])
+        return False
+
+    @staticmethod
+    def _pace(lane: Lane, now: float) -> float:
+        """Zero if it has not been measured. A lane that is failing is as slow as can be."""
+        return math.inf if lane.window.limit == 1 or now < lane.window.resumes_at else lane.pace or 0.0
+
+    def _closed_gate(self, lane: Lane, now: float) -> Gate | None:
+        stores = self._db.grid.stores
+        if lane.source not in stores or lane.store not in stores:
+            return lane.inlet
+        source, destination = stores[lane.source], stores[lane.store]
+        allowance = balancing.standing_share(source.max_outbound, self.movers) + lane.outlet.borrowed
+        for gate, cap, sick in (
+            (lane.inlet, destination.max_inbound, destination.sick_writing_since),
+            (lane.outlet, min(allowance, source.max_outbound), source.sick_reading_since),
+        ):
+            held = gate.bulk if lane.urgency == Urgency.BULK else lane.active
+            if gate.paused or not pacing.fits(held, gate.active, cap):
+                return gate
+            if sick and (gate.active or now < gate.next_trial):
+                return gate
+        return None
+
+    def _start(self, lane: Lane, now: float) -> None:
+        flow = lane.queue.head()
+        assert flow.standing
+        opened, file = flow.ready.popleft()
+        if leader := self.copies.get((lane.store, file)):
+            leader.followers.append(opened)
+        else:
+            lane.queue.charge(cost_of(opened.ticket.bytes / opened.ticket.size))
+            copy = self.copies[lane.store, file] = Copy(opened, file, (lane.urgency, flow.standing.account))
+            self._occupy(copy, lane, now)
+            self._backlog.used_rules.add(flow.key.rule)
+            self.on_start(copy)
+        self._backlog.read_ahead(flow)
+
+    def _occupy(self, copy: Copy, lane: Lane, now: float) -> None:
+        if not lane.active:
+            if now - lane.heard_at > pacing.EPOCH:
+                lane.window.restart_epoch(now)
+            lane.heard_at = now
+            self.busy.add(lane)
+        copy.lane, lane.turn = lane, next(self._turns)
+        self._count(copy, lane, 1)
+        lane.outlet.peak = max(lane.outlet.peak, lane.outlet.active)
+        lane.inlet.next_trial = lane.outlet.next_trial = now + TRIAL_EVERY
+
+    @staticmethod
+    def _count(copy: Copy, lane: Lane, change: int) -> None:
+        lane.active += change
+        copy.opened.flow.running += change
+        lane.inlet.shares[copy.share] += change
+        if not lane.inlet.shares[copy.share]:
+            del lane.inlet.shares[copy.share]
+        for gate in (lane.inlet, lane.outlet):
+            gate.active += change
+            if lane.urgency == Urgency.BULK:
+                gate.bulk += change
+
+    def free_slot(self, copy: Copy) -> None:
+        if lane := copy.lane:
+            copy.lane = None
+            self._count(copy, lane, -1)
+            if not lane.active:
+                self.busy.discard(lane)
+            self.stir([lane])
+            self.reopen(lane.inlet)
+            self.reopen(lane.outlet)
+
+    def choose_source(self, copy: Copy, sources: Iterable[int]) -> None:
+        """Moves the copy to the fastest source that has a slot, and away from the one at which it last failed."""
+        now, first, shunned = time.monotonic(), copy.lane, copy.opened.ticket.blamed
+        assert first
+        self.free_slot(copy)
+        lanes = [self._lane(source, copy.opened.flow) for source in sources]
+        usable = [first] + [
+            lane
+            for lane in lanes
+            if (lane.active < lane.window.limit or first.source == shunned) and not self._closed_gate(lane, now)
+        ]
+        self._occupy(copy, min(usable, key=lambda lane: (lane.source == shunned, self._pace(lane, now))), now)
+
+    def end(self, copy: Copy) -> None:
+        self.free_slot(copy)
+        del self.copies[copy.opened.flow.key.store, copy.file]
+
+    def tick(self, now: float) -> None:
+        """Wakes what waits for a time to come."""
+        self.stir(self._resting)
+        self._resting.clear()
+        for gate in (*self.inlets.values(), *self.outlets.values()):
+            self.reopen(gate)
+        for flow in [flow for flow in self._resting_flows if flow.resumes_at <= now]:
+            self._resting_flows.remove(flow)
+            self._backlog.feed(flow)
+
+    def resume_gently(self, stores: set[int], now: float) -> None:
+        self.recovered.update(dict.fromkeys(stores, now))
+        for lane in self._lanes.values():
+            if lane.source in stores or lane.store in stores:
+                lane.window, lane.pace = Window(now, pacing.GENTLE_LIMIT), None
+
+    def forget_idle(self, now: float) -> None:
+        idle = [lane for lane in self._lanes.values() if not lane.active and not lane.queue]
+        idle.sort(key=lambda lane: -lane.heard_at)
+        for position, lane in enumerate(idle):
+            if position >= MOST_IDLE_LANES or now - lane.heard_at > FORGET_AFTER:
+                del self._lanes[lane.source, lane.store, lane.urgency]
+
+    def close(self) -> None:
+        self.on_start = lambda copy: None
+        for copy in self.copies.values():
+            if copy.task:
+                copy.task.cancel()

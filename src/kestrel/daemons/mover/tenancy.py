@@ -1,0 +1,126 @@
+"""A mover's leases on destinations, and its loans of slots at sources."""
+
+import asyncio
+import logging
+import time
+
+from kestrel.catalogue import leases
+from kestrel.catalogue.leases import Roll, Wish
+from kestrel.daemons.mover.flows import Backlog
+from kestrel.daemons.mover.intake import Intake
+from kestrel.daemons.mover.ledger import Ledger
+from kestrel.daemons.mover.scheduler import Scheduler
+from kestrel.decisions import balancing
+from kestrel.runner.context import Context
+
+log = logging.getLogger(__name__)
+
+BALANCE_EVERY = 2.0
+SMOOTHING = 0.3
+ABSENCE = 2.0  # After we were out of touch for so long, the other movers may have been too.
+GRACE = 1.5
+DRAIN_TIME = 0.3
+RETRY_HANDOVER = 30.0
+LOAN_MEMORY = 0.9  # A loan shrinks slowly, so that the next burst finds it there.
+
+
+class Tenancy:
+    def __init__(
+        self, context: Context, backlog: Backlog, scheduler: Scheduler, intake: Intake, ledger: Ledger
+    ) -> None:
+        self._db, self._me = context.db, context.worker
+        self._backlog, self._scheduler, self._intake, self._ledger = backlog, scheduler, intake, ledger
+        self._movers: list[int] = []
+        self._loads: dict[int, float] = {}
+        self._kept_until: dict[int, float] = {}
+        self._wishes: dict[int, Wish] = {}
+        self._renewed_at = self._balanced_at = time.monotonic()
+        self._trusted_from = 0.0
+
+    async def renew(self) -> bool:
+        roll = await self._db.peek(lambda tx: leases.roll(tx, self._me))
+        now = time.monotonic()
+        if now - self._renewed_at > ABSENCE:
+            self._trusted_from = now + GRACE
+        self._renewed_at = now
+        self._follow(roll)
+        if self._me not in roll.movers or now < self._trusted_from:
+            return False
+        self._movers, self._scheduler.movers = roll.movers, len(roll.movers)
+        due = now - self._balanced_at > BALANCE_EVERY
+        if due:
+            await self._publish_loads(now)
+        if roll.leased < len(self._db.grid.stores) or (due and len(roll.movers) > 1):
+            return await self._balance(roll.movers)
+        return False
+
+    def _follow(self, roll: Roll) -> None:
+        ours = set(roll.ours)
+        if lost := self._backlog.stores - ours:
+            self._backlog.give_up(lost)
+            log.info("gave up %d stores", len(lost))
+        if gained := ours - self._backlog.stores:
+            self._intake.take_on(gained)
+            log.info("took on %d stores", len(gained))
+
+    async def _publish_loads(self, now: float) -> None:
+        elapsed, self._balanced_at = now - self._balanced_at, now
+        copied, changed = self._ledger.copied, {}
+        for store in (copied.keys() | self._loads.keys()) & self._backlog.stores:
+            rate = copied[store] / elapsed
+            changed[store] = round(rate + (1 - SMOOTHING) * (self._loads.get(store, rate) - rate), 2)
+        copied.clear()
+        self._loads = {store: load for store, load in changed.items() if load > 0.1}
+        if changed and len(self._movers) > 1:
+            await self._db.run(lambda tx: leases.publish_loads(tx, self._me, changed))
+
+    async def _balance(self, movers: list[int]) -> bool:
+        """Gives the stores of dead movers to live ones, and some of ours to movers with less to do."""
+        rows = await self._db.peek(leases.everything)
+        holders = {lease.store: lease.mover for lease in rows}
+        plan = balancing.assign(self._db.grid.stores, rows, movers)
+        orphans = [store for store in plan if holders.get(store) not in movers]
+        now = time.monotonic()
+        gifts = [s for s in plan if holders.get(s) == self._me != plan[s] and now > self._kept_until.get(s, 0)]
+        try:
+            changes = [(store, holders.get(store), plan[store]) for store in orphans + await self._drain(gifts)]
+            if changes:
+                await self._db.run(lambda tx: leases.hand_over(tx, changes))
+                self._backlog.give_up({store for store, holder, _ in changes if holder == self._me})
+        finally:
+            for store in gifts:
+                self._scheduler.inlets[store].paused = False
+                self._scheduler.reopen(self._scheduler.inlets[store])
+        return bool(changes)
+
+    async def _drain(self, stores: list[int]) -> list[int]:
+        """Those of the stores whose copies have all ended. Long copies are not thrown away for the sake of balance."""
+        give_up = time.monotonic() + DRAIN_TIME
+        for store in stores:
+            self._scheduler.inlets[store].paused = True
+        while stores and (busy := {store for store, _ in self._scheduler.copies}.intersection(stores)):
+            if time.monotonic() > give_up:
+                self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
+                return [store for store in stores if store not in busy]
+            await asyncio.sleep(0.02)
+        return stores
+
+    async def borrow(self) -> None:
+        """Asks for slots at the sources where our standing share is too small, and returns those we no longer use."""
+        scheduler, stores = self._scheduler, self._db.grid.stores
+        wishes = {}
+        for id_, gate in scheduler.outlets.items():
+            if id_ in stores and scheduler.movers > 1 and (gate.peak or gate.waiting or gate.borrowed):
+                standing = balancing.standing_share(stores[id_].max_outbound, scheduler.movers)
+                use = 2 * gate.peak + 4 if gate.waiting else gate.peak * 5 // 4
+                wanted = max(use - standing, int(gate.borrowed * LOAN_MEMORY))
+                if (wish := Wish(wanted, max(gate.borrowed, gate.active - standing))) != (0, 0):
+                    wishes[id_] = wish
+            gate.peak = gate.active
+        if not wishes and not self._wishes:
+            return
+        granted = await self._db.run(lambda tx: leases.borrow(tx, self._me, self._movers, wishes))
+        for id_ in wishes.keys() | self._wishes.keys():
+            scheduler.outlets[id_].borrowed = granted.get(id_, 0)
+            scheduler.reopen(scheduler.outlets[id_])
+        self._wishes = wishes

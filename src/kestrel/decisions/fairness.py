@@ -1,0 +1,74 @@
+"""A hierarchical fair queue, and the path that a rule's work takes through it."""
+
+from collections.abc import Hashable, Sequence
+from heapq import heappop, heappush, heapreplace
+from itertools import count
+from typing import Any, Generic, TypeVar, cast
+
+from kestrel.model.transfers import Standing
+
+T = TypeVar("T", bound=Hashable)
+Path = Sequence[tuple[Hashable, float]]  # The key and the weight at each level.
+
+BYTES_LIKE_A_FILE = 1 << 20  # So many bytes cost a store about as much as one more file.
+_arrivals = count()
+
+
+def cost_of(size: float) -> float:
+    return 1 + size / BYTES_LIKE_A_FILE
+
+
+def path_of(standing: Standing, work: Hashable) -> Path:
+    """Accounts share by their weights, an account's activities equally, and an activity's rules by priority."""
+    return (standing.account, standing.share), (standing.activity, 1), (work, 2.0**standing.priority)
+
+
+class FairQueue(Generic[T]):
+    """Start-time fair queuing at each level. Items are the last keys of their paths, and stay until popped."""
+
+    __slots__ = ("_children", "_clock", "_heap", "_weight", "_weights")
+
+    def __init__(self) -> None:
+        self._heap: list[tuple[float, int, Any, FairQueue[T] | None]] = []
+        self._children: dict[Hashable, FairQueue[T] | None] = {}
+        self._weights: dict[Hashable, float] = {}
+        self._clock = 0.0
+        self._weight = 0.0
+
+    def __bool__(self) -> bool:
+        return bool(self._heap)
+
+    def add(self, path: Path) -> None:
+        """If the item is there, only the weights change."""
+        key, weight = path[0]
+        if key not in self._children:
+            child = self._children[key] = FairQueue[T]() if len(path) > 1 else None
+            heappush(self._heap, (self._clock, next(_arrivals), key, child))
+        self._weight += weight - self._weights.get(key, 0)
+        self._weights[key] = weight
+        if (child := self._children[key]) is not None:
+            child.add(path[1:])
+
+    def head(self) -> T:
+        _, _, key, child = self._heap[0]
+        return cast(T, key) if child is None else child.head()
+
+    def charge(self, cost: float) -> None:
+        """The head has had a turn of this cost."""
+        start, _, key, child = self._heap[0]
+        weight = self._weights[key]
+        if child is not None:
+            child.charge(cost)
+        heapreplace(self._heap, (start + cost / weight, next(_arrivals), key, child))
+        # The clock runs even while only newcomers are served, or an endless stream of them would starve the rest.
+        self._clock = max(self._clock + cost / max(self._weight, weight), self._heap[0][0])
+
+    def pop(self) -> None:
+        """Removes the head."""
+        _, _, key, child = self._heap[0]
+        if child is not None:
+            child.pop()
+        if not child:
+            heappop(self._heap)
+            del self._children[key]
+            self._weight -= self._weights.pop(key)

@@ -1,0 +1,77 @@
+"""How many copies a link may have in flight, and whether a slow link is worth using."""
+
+from enum import Enum, auto
+
+FIRST_LIMIT = 32
+GENTLE_LIMIT = 4  # After a store has been sick.
+FLOOR = 8  # Only failures take a limit below this.
+EPOCH = 0.25  # Seconds, at least, between changes.
+HOLD = 6  # Epochs between experiments.
+GAIN, LOSS = 1.15, 0.9
+LONGEST_REST = 10.0
+RESERVE = 4
+PATIENCE = 4
+
+
+class _Move(Enum):
+    GROW = auto()
+    SHRINK = auto()
+    HOLD = auto()
+
+
+class Window:
+    """Doubles while that raises throughput. Then it tries a smaller limit now and then, and undoes that if it costs."""
+
+    def __init__(self, now: float, limit: int = FIRST_LIMIT) -> None:
+        self.limit = limit
+        self.pressed = False  # Work has waited for the limit in this epoch.
+        self.resumes_at = 0.0
+        self._move, self._held = _Move.GROW, 0
+        self._rate = self._work = self._rest = 0.0
+        self._reports, self._failures, self._since = 0, 0, now
+
+    def restart_epoch(self, now: float) -> None:
+        self._work, self._reports, self._failures, self._since, self.pressed = 0.0, 0, 0, now, False
+
+    def advanced(self, now: float, work: float) -> None:
+        """A copy has finished or reported progress. An epoch lasts until each slot has been heard about once."""
+        self._work += work
+        self._reports += 1
+        self._rest = 0.0
+        if self._reports >= self.limit and now - self._since >= EPOCH:
+            if self.pressed:
+                self._adjust(self._work / (now - self._since))
+            self.restart_epoch(now)
+
+    def _adjust(self, rate: float) -> None:
+        gained = self._move is _Move.GROW and rate > self._rate * GAIN
+        lost = self._move is _Move.SHRINK and rate < self._rate * LOSS
+        self._held += 1
+        if gained or lost or self.limit < FLOOR or (self._held > HOLD and self.limit == FLOOR):
+            self._move, self._held, self.limit = _Move.GROW, 0, 2 * self.limit
+        elif self._held > HOLD:
+            self._move, self._held, self.limit = _Move.SHRINK, 0, max(FLOOR, self.limit * 3 // 4)
+        else:
+            self._move = _Move.HOLD
+        self._rate = rate
+
+    def failed(self, now: float) -> None:
+        """Halves the limit if most copies fail. A link that fails even one at a time rests, for longer each time."""
+        self._failures += 1
+        if self._failures <= self._reports or 2 * self._failures < self.limit:
+            return
+        if self.limit == 1 and now >= self.resumes_at:
+            self._rest = min(LONGEST_REST, max(0.1, 2 * self._rest))
+            self.resumes_at = now + self._rest
+        self.limit, self._move, self._rate = max(1, self.limit // 2), _Move.GROW, 0.0
+        self.restart_epoch(now)
+
+
+def fits(held: int, in_use: int, cap: int) -> bool:
+    """Whether one who holds so many of a store's slots may take another. Some stay free for newcomers."""
+    return held < RESERVE * (cap - in_use)
+
+
+def worth_using(pace: float, best_pace: float, rounds: float) -> bool:
+    """A slow link helps only if its copy would end before the best link had done its `rounds` of the backlog."""
+    return pace <= best_pace * (PATIENCE + rounds)

@@ -1,0 +1,45 @@
+"""Which of its sources a copy may come from now."""
+
+from collections.abc import Iterable
+from datetime import datetime
+from enum import Enum, auto
+from typing import NamedTuple
+
+from kestrel.model.grid import Grid
+from kestrel.model.transfers import Standing
+
+
+class Obstacle(Enum):
+    CLOSED = auto()  # The destination, or every source, is down or switched off.
+    SICK = auto()  # The destination, or every source, answers but fails its copies. It gets only trials.
+    EXCLUDED = auto()  # The rule's source expression allows none of the sources.
+    UNKNOWN = auto()  # No sources are on record.
+    ENDED = auto()
+
+
+class Route(NamedTuple):
+    sources: tuple[int, ...] = ()
+    tape: bool = False  # Its files must be recalled first, from its one source.
+    obstacle: Obstacle | None = None
+
+
+def route(grid: Grid, now: datetime, store: int, sources: Iterable[int], standing: Standing | None) -> Route:
+    """Healthy stores come before sick ones, and then disk before tape."""
+    if standing is None or standing.ended:
+        return Route(obstacle=Obstacle.ENDED)
+    known = [grid.stores[id_] for id_ in sources if id_ in grid.stores]
+    if not known or store not in grid.stores:
+        return Route(obstacle=Obstacle.UNKNOWN)
+    if standing.source_expression:
+        allowed = grid.index.matching(standing.source_expression)
+        if not (known := [source for source in known if source.id in allowed]):
+            return Route(obstacle=Obstacle.EXCLUDED)
+    destination = grid.stores[store]
+    ranks = {s.id: (s.sick_reading_since is not None, s.tape) for s in known if s.readable(now) and not s.down}
+    if not ranks or destination.down or not destination.writable(now):
+        return Route(obstacle=Obstacle.CLOSED)
+    sick, tape = best = min(ranks.values())
+    chosen = tuple(id_ for id_, rank in ranks.items() if rank == best)
+    return Route(
+        chosen[:1] if tape else chosen, tape, Obstacle.SICK if sick or destination.sick_writing_since else None
+    )

@@ -1,0 +1,107 @@
+"""Finds out whether a store is down, trips its breakers if so, and resets them once it answers again."""
+
+import asyncio
+import logging
+import math
+import time
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from kestrel.catalogue import health
+from kestrel.catalogue.health import Direction
+from kestrel.decisions.breakers import probation
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.stores import Store
+from kestrel.runner.context import Context
+from kestrel.storage.errors import StorageError
+
+log = logging.getLogger(__name__)
+
+PING_TIMEOUT = 2.0
+PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely slow can come back.
+PING_EVERY = 0.5
+TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
+
+
+@dataclass(slots=True)
+class _Chart:
+    heard_at: float = -math.inf
+    examined_at: float = -math.inf
+    recovered_at: float = -math.inf
+    probation: float = 0.5
+    visit: asyncio.Task[None] | None = None
+
+
+class Breakers:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._charts: dict[int, _Chart] = defaultdict(_Chart)
+
+    def heard(self, store: int, now: float) -> None:
+        """The store has just done some work, so it is not down, however slowly it answers a ping."""
+        self._charts[store].heard_at = now
+
+    def doubt(self, store: int) -> None:
+        """Examines the store in the background. Whoever finds it down also watches for its return."""
+        chart = self._charts[store]
+        if not chart.visit and time.monotonic() - chart.examined_at > TRUSTED_FOR:
+            chart.visit = asyncio.create_task(self._visit(store, chart))
+
+    def watch(self, stores: Collection[int]) -> None:
+        """Takes on those of the stores that are down, since whoever found that out may have died."""
+        for store in self._context.db.grid.down:
+            if store in stores:
+                self.doubt(store)
+
+    def close(self) -> None:
+        for chart in self._charts.values():
+            if chart.visit:
+                chart.visit.cancel()
+
+    async def _visit(self, id_: int, chart: _Chart) -> None:
+        try:
+            store = self._context.db.grid.stores.get(id_)
+            if store and (store.down or await self._examine(store, chart)):
+                await self._await_return(id_, chart)
+        except ServiceUnavailable as error:
+            log.warning("%s", error.message)
+        finally:
+            chart.visit, chart.examined_at = None, time.monotonic()
+
+    async def _examine(self, store: Store, chart: _Chart) -> bool:
+        # Twice, since the first may have run out of time while this process was paused.
+        problem = await self._ping(store, PING_TIMEOUT)
+        began = time.monotonic()
+        if not problem or not (problem := await self._ping(store, PING_TIMEOUT)) or chart.heard_at > began:
+            return False
+        log.warning("%s is down: %s", store.name, problem)
+        await self._context.db.run(lambda tx: health.trip(tx, store.id, Direction.BOTH, problem))
+        await self._context.db.refresh_grid()
+        return True
+
+    async def _await_return(self, id_: int, chart: _Chart) -> None:
+        db = self._context.db
+        chart.probation = probation(chart.probation, time.monotonic() - chart.recovered_at)
+        answering_since = math.inf
+        while (store := db.grid.stores.get(id_)) and store.down:
+            if await self._ping(store, PATIENT_TIMEOUT):
+                answering_since = math.inf
+            elif time.monotonic() - (answering_since := min(answering_since, time.monotonic())) >= chart.probation:
+                log.info("%s is back", store.name)
+                await db.run(lambda tx: health.reset(tx, id_, Direction.BOTH))
+                await db.refresh_grid()
+                break
+            await asyncio.sleep(PING_EVERY)
+        chart.recovered_at = time.monotonic()
+
+    async def _ping(self, store: Store, timeout: float) -> str | None:
+        """What is wrong with the store, if anything."""
+        try:
+            async with asyncio.timeout(timeout):
+                mounted = await self._context.driver.has_folder(store, store.marker or "")
+        except TimeoutError:
+            return f"it gave no answer in {timeout:g} s."
+        except StorageError as error:
+            return str(error)
+        return None if mounted or not store.marker else "it lacks its marker folder, so it may have lost its mount."
