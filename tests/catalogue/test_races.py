@@ -216,3 +216,13 @@ async def test_bytes_that_were_to_be_deleted_get_a_new_path_if_the_witness_is_lo
     [survivor] = (await rig.file("f")).available
     assert survivor.incarnation != a.incarnation
     assert (rig.sites["A"].root / file.path(survivor)).read_bytes() == b"physics"
+
+
+@pytest.mark.parametrize(("source", "deleted"), [(None, True), ("B", False)])
+async def test_an_unfinished_copy_keeps_only_the_source_that_it_needs(rig, source, deleted):
+    file, (a, b) = await unlocked_copies(rig, "AB")
+    await rig.add_rule("f", "A")
+    await rig.add_rule("f", "C", source_expression=source)
+    await rig.evaluate()
+    [outcome] = await rig.db.run(partial(deletion.commit, intents=[Intent(file, b, (a,))]))
+    assert isinstance(outcome, Warrant) == deleted

@@ -5,12 +5,13 @@ from typing import NamedTuple
 
 from kestrel.catalogue import files, pending
 from kestrel.catalogue.transaction import Tx
-from kestrel.decisions.sparing import needs_witness, spare
+from kestrel.decisions.sparing import is_needed_source, needs_witness, spare, waiting_rules
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED
 from kestrel.model.tasks import Later
 
 WITNESS_VALIDITY = timedelta(seconds=30)
+SOURCES = "SELECT id, source_expression FROM rules WHERE id = ANY($1::bigint[])"
 
 
 class Intent(NamedTuple):
@@ -33,13 +34,21 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
         return [Later("Deletion is paused.", delay=5)] * len(intents)
     async with files.hold(tx, (intent.file.id for intent in intents)) as held:
         awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
+        waiting = {file.id: waiting_rules(file) for file in held.values()}
+        sources = dict(map(tuple, await tx.for_all(SOURCES, [(rule,) for rule in set().union(*waiting.values())])))
         witnessing: set[tuple[int, int]] = set()
-        return [_decide(tx, held.get(intent.file.id), intent, awaited, witnessing) for intent in intents]
+        outcomes = []
+        for intent in intents:
+            id_ = intent.file.id
+            owed = {sources.get(rule) for rule in waiting.get(id_, ())}
+            outcomes.append(_decide(tx, held.get(id_), intent, id_ in awaited, owed, witnessing))
+        return outcomes
 
 
 def _decide(
-    tx: Tx, file: File | None, intent: Intent, awaited: set[int], witnessing: set[tuple[int, int]]
+    tx: Tx, file: File | None, intent: Intent, awaited: bool, owed: set[str | None], witnessing: set[tuple[int, int]]
 ) -> Warrant | Later | None:
+    """`owed` has the source expressions of the file's unfinished copies."""
     if file is None:
         return None
     replica = next((r for r in spare(file) if r.incarnation == intent.replica.incarnation), None)
@@ -50,8 +59,11 @@ def _decide(
         return Later(f"{store.name} is not open for deletion.", delay=5)
     if replica.keep_until and replica.keep_until > file.seen_at:
         return None
-    if file.id in awaited and replica.state is ReplicaState.AVAILABLE:
-        return Later("Pending work may lock it.", delay=0.5)
+    if replica.state is ReplicaState.AVAILABLE:
+        if awaited:
+            return Later("Pending work may lock it.", delay=0.5)
+        if any(is_needed_source(file, replica, expression, tx.grid) for expression in owed):
+            return Later("An unfinished copy needs it as its source.")
     if needs_witness(file):
         vouched = intent.witnesses and all(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses

@@ -10,7 +10,7 @@ from kestrel.model.grid import Grid
 def spare(file: File) -> list[Replica]:
     """The replicas of which any one may go, once its `keep_until` has passed and a witness is found.
 
-    Invariant: never a locked replica, the last available one, or a possible source of an unfinished copy.
+    Invariant: never a locked replica or the last available one, nor any while the file has locks and none is met.
     """
     if file.state is DidState.PROVISIONAL:
         return []
@@ -23,7 +23,8 @@ def spare(file: File) -> list[Replica]:
     if len(available) == 1:
         return discarded
     locked = {lock.store for lock in file.locks if lock.store > 0}
-    if not locked <= {replica.store for replica in available} or len(available) <= _owed_to_stuck_rules(file):
+    none_met = locked and locked.isdisjoint([replica.store for replica in available])
+    if none_met or len(available) <= _owed_to_stuck_rules(file):
         return discarded
     return discarded + [replica for replica in available if replica.store not in locked and not replica.cached_at]
 
@@ -33,6 +34,23 @@ def _owed_to_stuck_rules(file: File) -> int:
     short = {lock.rule for lock in file.locks if lock.store < 0}
     asked = Counter(lock.rule for lock in file.locks if lock.rule in short and not lock.leaving) if short else {}
     return max(asked.values(), default=0)
+
+
+def waiting_rules(file: File) -> set[int]:
+    """The rules that are still owed a copy at a chosen store."""
+    present = {replica.store for replica in file.available}
+    return {lock.rule for lock in file.locks if lock.store > 0 and lock.store not in present}
+
+
+def is_needed_source(file: File, replica: Replica, source_expression: str | None, grid: Grid) -> bool:
+    """Whether an unfinished copy may come from this replica, and from no other that is as good."""
+    allowed = grid.index.matching(source_expression or "*")
+    on_tape = grid.stores[replica.store].tape
+    others = [grid.stores[other.store] for other in file.available if other.store != replica.store]
+    return replica.store in allowed and not any(
+        store.id in allowed and store.readable(file.seen_at) and not store.sick_reading_since and store.tape <= on_tape
+        for store in others
+    )
 
 
 def needs_witness(file: File) -> bool:
