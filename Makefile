@@ -3,7 +3,7 @@
 PYTHON ?= $(firstword $(foreach name,python3 python3.14 python3.13 python3.12 python3.11,\
 	$(shell $(name) -c 'import sys; assert sys.version_info >= (3, 11)' 2>/dev/null && echo $(name))))
 BIN := .venv/bin
-PIP := $(BIN)/python -m pip install --quiet --disable-pip-version-check
+PIP := $(BIN)/python -m pip install --quiet --use-pep517 --disable-pip-version-check
 # A test cluster keeps several cores busy, so there are fewer workers than cores.
 JOBS ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores < 32 ? cores / 4 : 8)))
 PYTEST = $(BIN)/pytest -q -n $(JOBS) --dist loadfile

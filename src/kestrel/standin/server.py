@@ -1,6 +1,7 @@
 """A stand-in process: any number of stores, each on its own port."""
 
 import asyncio
+import contextlib
 import resource
 import signal
 import ssl
@@ -25,7 +26,9 @@ def serve(spec: StandinSpec) -> None:
 async def _serve(spec: StandinSpec) -> None:
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     tls.load_cert_chain(spec.cert_file, spec.key_file)
-    tls.set_ecdh_curve("X25519")  # Where a system prefers P-384, handshakes would dominate a large grid's CPU time.
+    # Where a system prefers P-384, handshakes would dominate a large grid's CPU time.
+    with contextlib.suppress(ssl.SSLError):  # Debian 12's Python does not know the name.
+        tls.set_ecdh_curve("X25519")
     http = Http(spec.ca_file)
     access = Access(spec.issuer, http)
     loop = asyncio.get_running_loop()
