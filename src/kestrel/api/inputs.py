@@ -30,7 +30,7 @@ async def arguments(route: Route, request: web.BaseRequest, path_values: list[st
             _query(request, Input)
         part = "body"
         if route.body:
-            raw = await _body(request, LARGEST_PUBLIC_BODY if route.who is Who.PUBLIC else LARGEST_BODY)
+            raw = await read_body(request, LARGEST_PUBLIC_BODY if route.who is Who.PUBLIC else LARGEST_BODY)
             found["body"] = msgspec.json.decode(raw or b"{}", type=route.body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidObject(f"Cannot accept the {part}: {str(error)[:300]}. Nothing was changed.") from None
@@ -61,7 +61,7 @@ def _list_fields(kind: Any) -> frozenset[str]:
     return frozenset(one.encode_name for one in described.fields if isinstance(one.type, msgspec.inspect.ListType))
 
 
-async def _body(request: web.BaseRequest, limit: int) -> bytes:
+async def read_body(request: web.BaseRequest, limit: int) -> bytes:
     chunks: list[bytes] = []
     size = 0
     while size <= limit and (request.content_length or 0) <= limit:

@@ -2,7 +2,7 @@
 
 import builtins
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from typing import NamedTuple
@@ -59,29 +59,27 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     owners = await dids.scope_owners(tx, (upload.did.scope for upload in uploads))
     budgets = await quotas.budgets(tx, (upload.author.account for upload in uploads), with_held=True)
     free = await planning.free_space(tx)
-    known = {Did(row["scope"], row["name"]): row for row in await tx.for_all(SQL.known, {u.did for u in uploads})}
+    known = await known_names(tx, (upload.did for upload in uploads))
     outcomes: dict[int, Attempt | KestrelError] = {}
     for index, upload in enumerate(uploads):
         try:
             dids.check_scope(owners, upload.did.scope, upload.author)
-            _check(tx, upload, datasets, is_new=upload.did not in known)
+            check(tx, upload, datasets, is_new=upload.did not in known)
             if upload.did not in known:
                 _check_room(tx, upload, budgets[upload.author.account], free)
         except KestrelError as refusal:
             outcomes[index] = refusal
     new = {u.did: u for index, u in reversed(list(enumerate(uploads))) if index not in outcomes and u.did not in known}
-    created = await _register(tx, new)
+    created = await register(tx, new)
     added: dict[int, list[int]] = defaultdict(list)
-    async with files.hold(tx, (row["id"] for row in known.values())) as held:
+    async with files.hold(tx, (id_ for id_, _ in known.values())) as held:
         for file in created.values():
             held.add_new(file)
         for index, upload in enumerate(uploads):
             if index in outcomes:
                 continue
             try:
-                file = created.get(upload.did) or _existing(
-                    held, upload.did, known[upload.did]["id"], known[upload.did]["kind"]
-                )
+                file = created.get(upload.did) or existing(held, upload.did, *known[upload.did])
                 room = None if upload.did in created else (budgets[upload.author.account], free)
                 outcomes[index] = _open(tx, file, upload, datasets, added, room)
             except KestrelError as refusal:
@@ -90,7 +88,12 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     return [outcomes[index] for index in range(len(uploads))]
 
 
-def _check(tx: Tx, upload: Upload, datasets: Entries, *, is_new: bool) -> None:
+async def known_names(tx: Tx, names: Iterable[Did]) -> dict[Did, tuple[int, str]]:
+    """The id and kind of each name that is taken."""
+    return {Did(scope, name): (id_, kind) for id_, scope, name, kind in await tx.for_all(SQL.known, set(names))}
+
+
+def check(tx: Tx, upload: Upload, datasets: Entries, *, is_new: bool) -> None:
     tx.grid.store_named(upload.store)
     if not 0 <= upload.bytes <= LARGEST_FILE:
         raise InvalidObject(f"A file has from 0 bytes to {format_size(LARGEST_FILE)}, not {upload.bytes} bytes.")
@@ -119,7 +122,7 @@ def _check_room(tx: Tx, upload: Upload, budget: Budget, free: dict[int, int]) ->
     budget.charge(store.id, upload.bytes)
 
 
-async def _register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
+async def register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
     rows = [
         (u.early and u.early[0], *did, u.bytes, u.adler32, u.author.account, u.md5, u.guid)
         for did, u in sorted(new.items())
@@ -133,7 +136,7 @@ async def _register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
     return created
 
 
-def _existing(held: files.Held, did: Did, id_: int, kind: str) -> File:
+def existing(held: files.Held, did: Did, id_: int, kind: str) -> File:
     if kind != DidKind.FILE:
         raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {kind}.")
     if id_ not in held or held[id_].state is DidState.ABANDONED:

@@ -1,7 +1,7 @@
 """Types of argument that many commands take."""
 
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import IO, Any
 
 import click
@@ -36,18 +36,24 @@ def checked_duration(text: str) -> str:
     return text
 
 
-def dids_given(arguments: Iterable[Did], file: IO[str] | None) -> list[Did]:
-    """Those on the command line and those in --from-file, each once."""
-    dids = list(arguments)
+def listed_lines(file: IO[str] | None) -> Iterator[tuple[int, str]]:
+    """With their numbers, and without blank lines and comments."""
     try:
         for number, line in enumerate(file or (), start=1):
             if line.strip() and not line.startswith("#"):
-                try:
-                    dids.append(parse_did(line.strip()))
-                except InvalidObject as error:
-                    raise InvalidObject(f"Line {number} of the list: {error.message}") from None
+                yield number, line.strip()
     except UnicodeError:
         raise InvalidObject("The list is not UTF-8 text. Save it as UTF-8.") from None
+
+
+def dids_given(arguments: Iterable[Did], file: IO[str] | None) -> list[Did]:
+    """Those on the command line and those in --from-file, each once."""
+    dids = list(arguments)
+    for number, line in listed_lines(file):
+        try:
+            dids.append(parse_did(line))
+        except InvalidObject as error:
+            raise InvalidObject(f"Line {number} of the list: {error.message}") from None
     if not dids:
         raise click.UsageError("Name at least one DID, or a list of them with --from-file.")
     return list(dict.fromkeys(dids))

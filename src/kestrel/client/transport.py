@@ -82,7 +82,7 @@ class Transport:
     ) -> Any:
         """The decoded answer: a JSON value, a list for a stream of them, or else text.
 
-        `body` is sent as JSON, except that a Path's bytes are sent as they are. None in `query` is left out.
+        `body` is sent as JSON, except that bytes, or a Path's, are sent as they are. None in `query` is left out.
         """
         response = self._authorised(method, path, body, query, timeout, streaming=False)
         match response.headers.get("Content-Type", "").partition(";")[0]:
@@ -143,7 +143,7 @@ class Transport:
                 with body.open("rb") as file:
                     response = self._persist(method, path, file, headers, timeout, streaming)
             else:
-                content = None if body is None else msgspec.json.encode(body)
+                content = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
                 response = self._persist(method, path, content, headers, timeout, streaming)
             if response.status != 401:
                 break

@@ -13,6 +13,7 @@ class Job(StrEnum):
     REAP = "reap"
     UPLOAD = "upload"  # Verify or give up an open upload.
     ARCHIVE = "archive"  # Confirm arrival on tape.
+    CHECK = "check"  # Ask the store for an available replica's size and checksum.
     PROBE = "probe"  # Really read an available replica.
     RESCUE = "rescue"  # Look for good bytes of a lost file.
 

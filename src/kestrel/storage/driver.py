@@ -3,6 +3,8 @@
 import re
 import zlib
 from collections.abc import AsyncIterable, AsyncIterator, Callable
+from datetime import UTC, datetime
+from email.utils import mktime_tz, parsedate_tz
 from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
@@ -26,6 +28,11 @@ class Facts(NamedTuple):
 class Entry(NamedTuple):
     name: str
     bytes: int | None  # None for a folder.
+
+
+class Node(NamedTuple):
+    bytes: int | None  # None for a folder.
+    modified: datetime | None
 
 
 class Driver:
@@ -130,8 +137,12 @@ class Driver:
         return await self._describe(store, path, depth=0) is not None
 
     async def has_folder(self, store: Store, path: str) -> bool:
-        entries = await self._describe(store, path, depth=0)
-        return any(size is None for size in (entries or {}).values())
+        node = await self.describe(store, path)
+        return node is not None and node.bytes is None
+
+    async def describe(self, store: Store, path: str) -> Node | None:
+        """Unlike `stat`, this never makes the store read the file."""
+        return next(iter((await self._describe(store, path, depth=0) or {}).values()), None)
 
     async def list_folder(self, store: Store, path: str) -> list[Entry] | None:
         """The folder's direct entries, by name, or None if it is missing."""
@@ -139,9 +150,9 @@ class Driver:
         if entries is None:
             return None
         own = _clean_path(url_of(store, path))
-        return sorted(Entry(href.rpartition("/")[2], size) for href, size in entries.items() if href != own)
+        return sorted(Entry(href.rpartition("/")[2], node.bytes) for href, node in entries.items() if href != own)
 
-    async def _describe(self, store: Store, path: str, depth: int) -> dict[str, int | None] | None:
+    async def _describe(self, store: Store, path: str, depth: int) -> dict[str, Node] | None:
         url = url_of(store, path)
         headers = {"Authorization": self.session.store_wide(store, "read"), "Depth": str(depth)}
         answer = await self.session.call(store, "PROPFIND", url, headers)
@@ -150,21 +161,27 @@ class Driver:
         if answer.status != 207:
             raise refusal(store, "PROPFIND", url, answer)
         try:
-            return _sizes_by_path(answer)
+            return _nodes_by_path(answer)
         except (ElementTree.ParseError, ValueError) as error:
             message = f"{store.name} sent an unreadable listing of {url}: {error}"
             raise StorageError(message, store=store.id, kind=Failure.OTHER) from None
 
 
-def _sizes_by_path(answer: Answer) -> dict[str, int | None]:
+def _nodes_by_path(answer: Answer) -> dict[str, Node]:
     return {
-        _clean_path(entry.findtext("{DAV:}href", "")): (
+        _clean_path(entry.findtext("{DAV:}href", "")): Node(
             None
             if entry.find(".//{DAV:}collection") is not None
-            else int(entry.findtext(".//{DAV:}getcontentlength", ""))
+            else int(entry.findtext(".//{DAV:}getcontentlength", "")),
+            _moment(entry.findtext(".//{DAV:}getlastmodified", "")),
         )
         for entry in ElementTree.fromstring(answer.body).iter("{DAV:}response")
     }
+
+
+def _moment(text: str) -> datetime | None:
+    parts = parsedate_tz(text)
+    return datetime.fromtimestamp(mktime_tz(parts), UTC) if parts else None
 
 
 def _clean_path(url: str) -> str:

@@ -13,16 +13,16 @@ async def fault_of(context: Context, file: File, replica: Replica, *, read: bool
     """What is wrong with the replica, or None. Stores cache checksums, so only `read` finds rot."""
     store, path = context.db.grid.stores[replica.store], file.path(replica)
     facts = await (context.driver.read_facts(store, path) if read else context.driver.stat(store, path, file.bytes))
-    return fault_in(file, facts)
+    return difference(Facts(file.bytes, file.adler32), facts)
 
 
-def fault_in(file: File, facts: Facts | None) -> str | None:
+def difference(wanted: Facts, facts: Facts | None) -> str | None:
     if facts is None:
         return MISSING
-    if facts != (file.bytes, file.adler32):
+    if facts != wanted:
         return (
             f"the store has {facts.bytes} bytes with adler32 {facts.adler32:08x}, "
-            f"not {file.bytes} bytes with {file.adler32:08x}"
+            f"not {wanted.bytes} bytes with {wanted.adler32:08x}"
         )
     return None
 
