@@ -13,6 +13,14 @@ def at_store(w, store="B"):
 
 
 OWNER_CALLS = {
+    "POST /dids/{scope}/{name}/meta/{key}": lambda w: {"value": "red"},
+    "POST /dids/{scope}/{name}/meta": lambda w: {"meta": {"colour": "red"}},
+    "POST /dids/bulkdidsmeta": lambda w: {"dids": [{"scope": "mei", "name": w.name, "meta": {"colour": "red"}}]},
+    "DELETE /dids/{scope}/{name}/meta": lambda w: (None, {"key": "shade"}),
+    "POST /v1/erasures/{scope}/{name}": lambda w: None,
+    "DELETE /v1/erasures/{scope}/{name}": lambda w: None,
+    "POST /v1/held/erase": lambda w: {"account": "mei"},
+    "POST /v1/held/undo": lambda w: {"account": "mei"},
     "PUT /v1/password": lambda w: {"username": "mei", "old_password": "mei-secret", "password": "mei-secret"},
     "PUT /scopes/{account}/{scope}": lambda w: None,
     "POST /dids": lambda w: [named(w.unused) | {"type": "DATASET"}],

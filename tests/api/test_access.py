@@ -49,7 +49,7 @@ def start_upload(mei, name, store, dataset=None):
 def things_of(mei):
     """A dataset with a rule at A, its file with a spare copy at B, and a loose file whose upload is open."""
     name, file, loose, unused = (secrets.token_hex(6) for _ in range(4))
-    mei.ok("POST", f"/dids/mei/{name}", {"type": "DATASET"})
+    mei.ok("POST", f"/dids/mei/{name}", {"type": "DATASET", "meta": {"shade": "dark"}})
     (rule,) = mei.ok("POST", "/v1/rules", {"rules": [{"did": f"mei:{name}", "where": "A"}]})
     tickets = [start_upload(mei, file, store, f"mei:{name}") for store in "AB"]
     mei.ok("POST", "/v1/uploads/finish", {"attempts": [ticket["attempt"] for ticket in tickets]})

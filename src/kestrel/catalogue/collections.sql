@@ -1,7 +1,8 @@
 -- name: create
 WITH new AS (
     INSERT INTO dids (scope, name, kind, owner, state) VALUES ($1, $2, $3, $4, 'registered')
-    ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id)
+    ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id),
+offered AS (INSERT INTO unmatched (did) SELECT id FROM new WHERE EXISTS (SELECT FROM subscriptions))
 INSERT INTO collections (id, monotonic) SELECT id, $5 FROM new RETURNING id;
 
 -- name: set_status

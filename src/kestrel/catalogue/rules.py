@@ -1,6 +1,7 @@
 """Stating, changing and ending rules. Each takes one short transaction; the evaluator makes the locks."""
 
 from collections.abc import Collection, Iterable, Sequence
+from dataclasses import replace
 from datetime import timedelta
 from typing import NamedTuple
 from uuid import UUID
@@ -25,7 +26,7 @@ from kestrel.model.errors import (
     UnsupportedOperation,
 )
 from kestrel.model.events import Event
-from kestrel.model.files import LIVE, DidKind
+from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.units import LONGEST
@@ -116,6 +117,8 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
                 raise DuplicateRule(f"The account already has this rule on {request.did}: {twin.hex}.", rule=twin.hex)
             check_terms(request.terms, tx.grid)
             check_lifetime(request.lifetime)
+            if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
+                request = replace(request, by_upload=True)
             placer = Placer(request.terms, tx.grid, planning.CHANCE, free)
             subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
             plan = await planning.plan(tx, subject, budgets[request.account], placer)
@@ -131,6 +134,12 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
         await quotas.confirm(tx, budgets, charged)
     return outcomes
+
+
+def _is_for_upload(terms: Terms, file: File, grid: Grid) -> bool:
+    """Rucio's client states this rule between registering a file and writing it."""
+    uploading = (grid.stores[one.store].name for one in file.replicas if one.state is ReplicaState.UPLOADING)
+    return any(terms.clauses == (Clause(1, name),) for name in uploading)
 
 
 async def add_together(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> list[Accepted]:
@@ -168,8 +177,9 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
         tx, ((ids[r.uuid], store, r.account, size) for r, _, plan in accepted for store, size in plan.cost.items())
     )
     await pending.add_walks(tx, (pending.Walk(target.id, ids[request.uuid]) for request, target, _ in accepted))
-    for request, target, _ in accepted:
-        tx.events.append(Event("rule.added", target.id, request.uuid, detail=request.terms.wish, actor=request.actor))
+    for request, target, plan in accepted:
+        detail = f"{request.terms.wish} for {plan.budget.account}"
+        tx.events.append(Event("rule.added", target.id, request.uuid, detail=detail, actor=request.actor))
     await planning.keep_grid(tx)
 
 
@@ -204,11 +214,13 @@ async def take(tx: Tx, uuid: UUID, author: Author) -> Rule:
     return from_row(row)
 
 
-async def set_lifetime(tx: Tx, uuid: UUID, lifetime: timedelta | None, author: Author) -> None:
-    """Counted from now. None keeps the rule for ever."""
+async def set_lifetime(
+    tx: Tx, uuid: UUID, lifetime: timedelta | None, author: Author, *, erases: bool | None = None
+) -> None:
+    """Counted from now. None keeps the rule for ever. A rule that erases goes on doing so, unless `erases` is given."""
     check_lifetime(lifetime)
     rule = await take(tx, uuid, author)
-    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime)
+    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
     detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
 
@@ -223,6 +235,9 @@ async def remove(tx: Tx, uuid: UUID, author: Author) -> None:
 async def expire(tx: Tx, limit: int) -> int:
     due = await tx.column(SQL.due, limit)
     await end(tx, due, "rule.expired")
+    if due:
+        for did, uuid in await tx.rows(SQL.erase_after, due):
+            tx.events.append(Event("erasure.asked", did, uuid, detail="its rule said to delete it by now"))
     return len(due)
 
 

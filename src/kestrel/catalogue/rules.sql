@@ -35,12 +35,25 @@ SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;
 SELECT * FROM rules WHERE uuid = $1 AND ended IS NOT TRUE FOR NO KEY UPDATE;
 
 -- name: set_lifetime
-UPDATE rules SET expires_at = now() + $2::interval, updated_at = now(), erases = erases AND $2 IS NOT NULL
+UPDATE rules SET expires_at = now() + $2::interval, updated_at = now(),
+    erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases)
 WHERE id = $1 RETURNING expires_at;
 
 -- name: due
 SELECT id FROM rules WHERE expires_at <= now() AND NOT locked AND NOT ended
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
+
+-- name: erase_after
+-- A "delete after" erases only if its account still owns the DID.
+WITH asked AS (
+    SELECT DISTINCT ON (did) did, account, uuid FROM rules
+    WHERE id = ANY($1::bigint[]) AND erases AND account IN (SELECT owners(did))),
+scheduled AS (
+    INSERT INTO erasures AS e (did, account, cause, stage, due)
+    SELECT did, account, 'delete after', 'scheduled', now() FROM asked
+    ON CONFLICT (did) DO UPDATE SET cause = excluded.cause, account = excluded.account, due = now()
+    WHERE e.stage = 'scheduled' AND e.due > now())
+SELECT did, uuid FROM asked;
 
 -- name: on_dids
 SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;

@@ -1,16 +1,28 @@
-"""The expirer: ends the rules whose time has come."""
+"""The expirer: ends the rules whose time has come, and carries out erasures."""
 
-from kestrel.catalogue import rules
+from functools import partial
+
+from kestrel.catalogue import erasing, rules
+from kestrel.catalogue.database import Work
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.runner.context import Context
+from kestrel.runner.process import together
 
 BATCH = 500
 
 
 async def expire_rules(tx: Tx) -> bool:
-    return not tx.grid[DELETION_PAUSED] and await rules.expire(tx, BATCH) == BATCH
+    return await rules.expire(tx, BATCH) == BATCH
+
+
+STEPS = (expire_rules, erasing.begin_due, erasing.look_at_waiting, erasing.make_final, erasing.empty_datasets)
+
+
+async def unless_paused(step: Work[bool], tx: Tx) -> bool:
+    return not tx.grid[DELETION_PAUSED] and await step(tx)
 
 
 async def main(context: Context) -> None:
-    await context.repeat(lambda: context.db.run(expire_rules), every=0.5)
+    """Each step has a loop of its own, so that emptying a huge dataset holds up no expiry."""
+    await together(*(context.repeat(partial(context.db.run, partial(unless_paused, s)), every=0.5) for s in STEPS))

@@ -42,6 +42,10 @@ class DataIdentifierNotFound(NotFound):
     pass
 
 
+class KeyNotFound(NotFound):
+    pass
+
+
 class ReplicaNotFound(NotFound):
     pass
 
@@ -91,6 +95,10 @@ class InsufficientAccountLimit(Conflict):
 
 
 class InsufficientTargetRSEs(Conflict):
+    pass
+
+
+class SubscriptionDuplicate(Conflict):
     pass
 
 

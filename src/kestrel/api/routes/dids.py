@@ -1,11 +1,13 @@
 """Makes, fills and closes datasets and containers."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Annotated, Any, Literal
 
 from kestrel.api.call import Call
 from kestrel.api.inputs import MANY, refuse_options
 from kestrel.api.merging import Merged, without_refusals
+from kestrel.api.routes.did_metadata import change_metadata
 from kestrel.api.rucio_forms import Named, Names
 from kestrel.api.rule_forms import RucioRule
 from kestrel.api.table import Input, Who, route
@@ -73,7 +75,9 @@ async def _add(call: Call, wanted: Sequence[tuple[Did, Collection]]) -> None:
     for did, one in wanted:
         refuse_options(one, "rse")
         for rule in one.rules or ():
-            requests += await rule.requests(call, [did])
+            # Uploads make their dataset together with a one-copy rule at their store.
+            by_upload = rule.copies == 1 and any(s.name == rule.rse_expression for s in call.grid.stores.values())
+            requests += [replace(request, by_upload=by_upload) for request in await rule.requests(call, [did])]
     attachments = [_attachment(call, did, one.dids) for did, one in wanted if one.dids]
 
     async def work(tx: Tx) -> None:
@@ -92,9 +96,11 @@ async def _add(call: Call, wanted: Sequence[tuple[Did, Collection]]) -> None:
 
 
 async def _create(tx: Tx, call: Call, did: Did, wanted: Collection) -> None:
-    refuse_options(wanted, "meta", "lifetime")
     monotonic = bool(wanted.statuses and wanted.statuses.monotonic)
     await collections.create(tx, did, DidKind(wanted.type.lower()), call.author, monotonic=monotonic)
+    if wanted.meta or wanted.lifetime is not None:
+        lifetime = {} if wanted.lifetime is None else {"lifetime": wanted.lifetime}
+        await change_metadata(tx, did, (wanted.meta or {}) | lifetime, call.author)
 
 
 def _attachment(call: Call, parent: Did, members: list[Named], ignore_duplicates: bool = False) -> Attachment:

@@ -33,6 +33,11 @@ BEGIN
     RETURN EXISTS (SELECT FROM grid_version WHERE version = $1);
 END $$;
 
+-- The accounts that own a DID: its maker's and its scope's.
+CREATE FUNCTION owners(bigint) RETURNS SETOF integer LANGUAGE sql STABLE AS $$
+    SELECT unnest(ARRAY[d.owner, coalesce(s.account, d.owner)]) FROM dids d LEFT JOIN scopes s ON s.name = d.scope WHERE d.id = $1
+$$;
+
 CREATE TYPE erasure_stage AS ENUM ('scheduled', 'waiting', 'window', 'final');
 
 CREATE TABLE erasures (
@@ -65,7 +70,6 @@ CREATE INDEX metadata_number ON metadata (key, number, did) WHERE number IS NOT 
 
 CREATE TABLE subscriptions (
     id         bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    uuid       uuid NOT NULL DEFAULT gen_random_uuid(),
     account    integer NOT NULL REFERENCES accounts,
     name       text NOT NULL,
     filter     jsonb NOT NULL,
@@ -82,8 +86,11 @@ CREATE TABLE subscriptions (
 );
 
 -- Collections that are new or have new metadata, and that the subscriptions have yet to see.
-CREATE TABLE unmatched (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, did bigint NOT NULL)
-WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000, vacuum_truncate = false);
+CREATE TABLE unmatched (
+    id   bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    did  bigint NOT NULL,
+    anew boolean NOT NULL DEFAULT false  -- Whatever its age, and even if it was matched before.
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000, vacuum_truncate = false);
 
 -- The row outlives its rules, so that a rule which someone removed is not made again.
 CREATE TABLE matches (

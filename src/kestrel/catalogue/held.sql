@@ -1,0 +1,23 @@
+-- name: totals
+SELECT a.name, t.part, t.files, t.bytes FROM totals t JOIN accounts a ON a.id = t.subject
+WHERE t.kind = 'held' AND t.subject BETWEEN $1 AND $2 AND t.files > 0 ORDER BY t.bytes DESC, a.name, t.part;
+
+-- name: owned
+SELECT id FROM dids WHERE (owner, id) > ($1, $2) AND owner <= $1 AND kind = 'file' AND state = 'registered'
+ORDER BY owner, id LIMIT $3;
+
+-- name: held
+SELECT f.id, f.scope || ':' || f.name, copies.store, f.bytes, f.created_at,
+    ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
+    EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= now()))
+FROM dids f,
+    LATERAL (SELECT min(store) AS store FROM replicas WHERE file = f.id AND state = 'available' HAVING count(*) = 1) copies
+WHERE f.id = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
+
+-- name: erase
+INSERT INTO erasures AS e (did, account, person, cause, stage, due)
+SELECT unnest($1::bigint[]), $2, $3, 'held', 'scheduled', now()
+ON CONFLICT (did) DO UPDATE SET cause = 'held', due = now() WHERE e.stage = 'scheduled' AND e.due > now() RETURNING did;
+
+-- name: undo
+DELETE FROM erasures WHERE did = ANY($1::bigint[]) AND cause = 'held' RETURNING did;

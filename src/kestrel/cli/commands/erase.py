@@ -1,0 +1,57 @@
+from typing import Any
+
+import click
+
+from kestrel.cli import cli, connect, output
+from kestrel.cli.arguments import DID
+from kestrel.client import route
+from kestrel.model.erasure import WHAT_GOES
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did
+
+
+@cli.command()
+@click.argument("did", type=DID, metavar="[DID]", required=False)
+@click.option("--undo", is_flag=True, help="Cancel the erasure, and state the rules that it ended again.")
+@click.option("--list", "listing", is_flag=True, help="Only show the erasures under way: yours, or that of the DID.")
+@click.option("--account", help="With --list: whose erasures.")
+def erase(did: Did | None, undo: bool, listing: bool, account: str | None) -> None:
+    """Erase a dataset, container or file for good, last copies included.
+
+    Your rules on it end at once, unless they are locked. The erasure waits for every other rule that covers it. Then
+    comes a window (the setting erasure.window) in which you can undo it.
+    """
+    if (listing and undo) or (not listing and (account or not did)):
+        raise click.UsageError("Give a DID to erase, a DID and --undo, or --list.")
+    client = connect()
+    if listing or not did:
+        query = {"did": str(did)} if did else {"account": account or client.whoami()}
+        output.listing(
+            client.stream("GET", "/v1/erasures", query=query),
+            ["did", "cause", "stage", "next step", "waits for"],
+            lambda one: [one["did"], one["cause"], one["stage"], output.when(one["due"]), "; ".join(one["waits_for"])],
+            empty="Nothing is being erased.",
+        )
+    elif undo:
+        _undo(did)
+    else:
+        output.show(client.post(route("v1", "erasures", *did)), _describe)
+
+
+def _describe(erasure: dict[str, Any]) -> None:
+    did = erasure["did"]
+    for rule in erasure["ended_rules"]:
+        output.say(f"Ended rule {rule}.")
+    if erasure["waits_for"]:
+        output.say(f"The erasure of {did} waits for:\n" + "\n".join(f"  {one}" for one in erasure["waits_for"]))
+    else:
+        output.say(f"{did} will be erased for good {output.when(erasure['due'])}, at {erasure['due']}.")
+    output.say(f"{WHAT_GOES[DidKind(erasure['type'])]}\nTo undo it: kestrel erase {did} --undo")
+
+
+def _undo(did: Did) -> None:
+    undone = connect().delete(route("v1", "erasures", *did))
+    lines = [f"{did} will not be erased." if undone["cancelled"] else f"{did} was not being erased."]
+    output.show(undone, "\n".join(lines + [f"Rule {rule} is back." for rule in undone["restored_rules"]]))
+    for refusal in undone["refused_rules"]:
+        output.warn(f"Could not state again the rule for {refusal}")

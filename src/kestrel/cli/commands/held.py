@@ -1,0 +1,75 @@
+from collections.abc import Callable
+from typing import Any
+
+import click
+
+from kestrel.cli import cli, connect, output
+
+
+def selecting(command: Callable[..., None]) -> Callable[..., None]:
+    command = click.option("--store", help="Only those at this store.")(command)
+    command = click.option("--account", help="Whose files, if not yours.")(command)
+    return click.argument("pattern", metavar="[PATTERN]", default="*")(command)
+
+
+def _selection(pattern: str, account: str | None, store: str | None) -> dict[str, Any]:
+    return {"pattern": pattern, "account": account or connect().whoami(), "store": store}
+
+
+@cli.group()
+def held() -> None:
+    """Review and erase last copies that no rule wants.
+
+    They count against their owner's uploads. A PATTERN is matched against SCOPE:NAME, and * stands for any text.
+    """
+
+
+@held.command("list")
+@click.option("--account", help="Only this account's.")
+def list_totals(account: str | None) -> None:
+    """Total the held copies by account and store."""
+    output.listing(
+        connect().get("/v1/held", account=account),
+        ["account", "store", "files", "size"],
+        lambda one: [one["account"], one["store"], one["files"], output.size(one["bytes"])],
+        empty="No copies are held.",
+    )
+
+
+@held.command()
+@selecting
+def files(pattern: str, account: str | None, store: str | None) -> None:
+    """List an account's held files."""
+    output.listing(
+        connect().stream("GET", "/v1/held/files", query=_selection(pattern, account, store)),
+        ["file", "store", "size", "made", "erasing", "datasets"],
+        lambda one: [
+            *(one["did"], one["store"], output.size(one["bytes"]), output.when(one["created_at"]), one["erasing"]),
+            ", ".join(one["datasets"]),
+        ],
+        empty="No copies are held.",
+    )
+
+
+@held.command()
+@selecting
+@click.option("--yes", is_flag=True, help="Erase them. Without this, only say how many there are.")
+@click.option("--undo", is_flag=True, help="Cancel the erasure of those that are still in their window.")
+def erase(pattern: str, account: str | None, store: str | None, yes: bool, undo: bool) -> None:
+    """Erase held files in bulk, with the usual window in which to undo it."""
+    client, selection = connect(), _selection(pattern, account, store)
+    if undo or yes:
+        found = client.stream("POST", f"/v1/held/{'undo' if undo else 'erase'}", selection)
+    else:
+        found = client.stream("GET", "/v1/held/files", query=selection)
+    count = size = 0
+    for file in found:
+        count, size = count + 1, size + file["bytes"]
+    what = f"{output.plural(count, 'held file')} ({output.size(size)})"
+    if undo:
+        text = f"Cancelled the erasure of {what}."
+    elif yes:
+        text = f"Erasing {what}. To follow it: kestrel erase --list\nTo undo it, repeat this command with --undo."
+    else:
+        text = f"Would erase {what}. Nothing was changed: add --yes, or review them with `kestrel held files`."
+    output.show({"files": count, "bytes": size, "changed": undo or yes}, text)

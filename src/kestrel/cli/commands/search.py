@@ -1,0 +1,44 @@
+import re
+
+import click
+
+from kestrel.cli import cli, connect, output
+from kestrel.client import route
+
+_CONDITION = re.compile(r"([^<>=!]+)(<=|>=|!=|[<>=])(.*)")
+_SUFFIXES = {"=": "", "!=": ".ne", "<": ".lt", "<=": ".lte", ">": ".gt", ">=": ".gte"}
+
+
+@cli.command()
+@click.argument("pattern", metavar="SCOPE[:PATTERN]")
+@click.argument("conditions", metavar="[CONDITION...]", nargs=-1)
+@click.option(
+    "--type",
+    "kind",
+    type=click.Choice(["collection", "dataset", "container", "file", "all"]),
+    default="collection",
+    show_default=True,
+)
+def search(pattern: str, conditions: tuple[str, ...], kind: str) -> None:
+    """Find data by name and metadata.
+
+    For example: kestrel search 'demo:run*' stream=muon 'energy>=13'. In names and values, * stands for any text.
+    """
+    scope, _, name = pattern.partition(":")
+    wanted = {"name": name or "*"}
+    for text in conditions:
+        if not (found := _CONDITION.fullmatch(text)):
+            raise click.UsageError(f"{text!r} is not a condition: write a key, one of = != < <= > >=, and a value.")
+        if (key := found[1].strip() + _SUFFIXES[found[2]]) in wanted:
+            raise click.UsageError(f"{text!r} repeats a condition on {found[1]}.")
+        wanted[key] = found[3].strip()
+    query = {"type": kind, "long": True, "filters": repr([wanted])}
+    output.listing(
+        (
+            {"did": f"{scope}:{one['name']}", "type": one["did_type"], "files": one["length"], "bytes": one["bytes"]}
+            for one in connect().stream("GET", route("dids", scope, "dids", "search"), query=query)
+        ),
+        ["did", "type", "files", "size"],
+        lambda one: [one["did"], one["type"].lower(), one["files"], output.size(one["bytes"])],
+        empty="Nothing matches.",
+    )

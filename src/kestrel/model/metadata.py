@@ -1,0 +1,68 @@
+"""Metadata keys, and the conditions that a search puts on them."""
+
+import re
+from typing import NamedTuple
+
+import msgspec
+
+from kestrel.model.errors import InvalidObject, UnsupportedOperation
+
+LARGEST_VALUE = 2000  # Bytes of JSON. More would not fit in an index.
+MOST_KEYS = 200
+MOST_CONDITIONS = 100
+_KEY = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_-]{0,99}")
+_RELATIONS = {"": "=", "ne": "<>", "gt": ">", "gte": ">=", "lt": "<", "lte": "<="}
+_SYNONYMS = {"did_type": "type", "created_after": "created_at.gte", "created_before": "created_at.lte"}
+BUILT_IN = (
+    "name",
+    "type",
+    "account",
+    "bytes",
+    "length",
+    "adler32",
+    "md5",
+    "guid",
+    "created_at",
+    "is_open",
+    "monotonic",
+)
+_RESERVED = (*BUILT_IN, *_SYNONYMS, "scope", "expired_at", "purge_replicas")
+
+
+class Condition(NamedTuple):
+    key: str
+    relation: str  # As in SQL.
+    value: str
+
+
+def encoded(key: str, value: object) -> str:
+    """The JSON of a value that may be stored under this key."""
+    _check_key(key)
+    if key in _RESERVED:
+        raise UnsupportedOperation(f"Kestrel does not support setting the metadata key {key!r}.")
+    text = msgspec.json.encode(value)
+    if len(text) > LARGEST_VALUE or b"\\u0000" in text:
+        raise InvalidObject(f"The value of {key} may have {LARGEST_VALUE:,} bytes, and no NUL.")
+    return text.decode()
+
+
+def as_text(value: object) -> str:
+    return value if isinstance(value, str) else msgspec.json.encode(value).decode()
+
+
+def condition(key: str, value: object) -> Condition:
+    """From Rucio's form, in which the key may end in .gt, .gte, .lt, .lte or .ne."""
+    name, _, suffix = _SYNONYMS.get(key, key).partition(".")
+    _check_key(name)
+    if suffix not in _RELATIONS:
+        raise InvalidObject(f"{key!r} is not a filter: a key may end in .gt, .gte, .lt, .lte or .ne.")
+    if not isinstance(value, str | int | float) or not (text := as_text(value)).isprintable():
+        raise InvalidObject(f"The filter on {name} needs printable text, a number, true or false.")
+    if name in _RESERVED and name not in BUILT_IN:
+        raise UnsupportedOperation(f"Kestrel does not support searching by {name!r}.")
+    return Condition(name, _RELATIONS[suffix], text)
+
+
+def _check_key(key: str) -> None:
+    if not _KEY.fullmatch(key):
+        raise InvalidObject(f"{key[:120]!r} is not a metadata key: use up to 100 letters, digits, _ and -.")
