@@ -59,7 +59,10 @@ def round_trip(cluster, folder, name, sizes, options):
 @click.option("--delay", default="0ms", help="The store's distance.")
 def main(small, large, large_size, parallel, delay):
     options = ["--parallel", parallel] if parallel else []
-    with tempfile.TemporaryDirectory() as name, Cluster(Path(name) / "cluster", grid=GRID.format(delay=delay)) as cluster:
+    with (
+        tempfile.TemporaryDirectory() as name,
+        Cluster(Path(name) / "cluster", grid=GRID.format(delay=delay)) as cluster,
+    ):
         times = [timed(cluster, "status") for _ in range(20)]
         wall, cpu = (statistics.median(column) for column in zip(*times, strict=True))
         click.echo(f"status, median of 20: {wall:.3f} s   client CPU {cpu:.3f} s")

@@ -169,5 +169,7 @@ def test_the_shell_completes_commands(cluster):
 def test_daily_commands_load_nothing_of_the_server(cluster):
     command = [sys.executable, "-X", "importtime", "-m", "kestrel", "status"]
     imports = subprocess.run(command, env=cluster.environment, capture_output=True, text=True, check=True).stderr
-    assert "urllib3" in imports
-    assert [name for name in ("aiohttp", "asyncpg", "kestrel.launcher", "cryptography") if name in imports] == []
+    assert "http.client" in imports
+    assert [
+        name for name in ("aiohttp", "asyncpg", "kestrel.launcher", "cryptography", "pycurl") if name in imports
+    ] == []

@@ -6,7 +6,7 @@ from typing import IO, Any
 
 import click
 
-from kestrel.client.crew import WORKERS
+from kestrel.client.records import WORKERS
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did, parse_did
 from kestrel.model.units import parse_duration, parse_size

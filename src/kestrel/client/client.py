@@ -10,15 +10,20 @@ from uuid import uuid4
 
 import msgspec
 
-from kestrel.client.crew import WORKERS, Crew, Watcher
-from kestrel.client.download import Download, Downloaded
-from kestrel.client.naming import name_files
 from kestrel.client.profile import Profile, find_profile
-from kestrel.client.records import File, FileReplicas, Placement, Rule, RuleProgress
+from kestrel.client.records import (
+    WORKERS,
+    Downloaded,
+    File,
+    FileReplicas,
+    Placement,
+    Rule,
+    RuleProgress,
+    Uploaded,
+    Watcher,
+)
 from kestrel.client.session import session_beside
-from kestrel.client.stores import Facts
 from kestrel.client.transport import Transport, error_named, route
-from kestrel.client.upload import Upload, Uploaded
 from kestrel.model.errors import DataIdentifierAlreadyExists, DuplicateRule, InvalidObject, RuleNotFound
 from kestrel.model.names import Did, parse_did
 
@@ -68,6 +73,11 @@ class Client(Transport):
         watcher: Watcher | None = None,
     ) -> Uploaded:
         """Puts files and folders into the dataset, which is made if need be and gets a one-copy rule at the store."""
+        # Loaded late, here and in `download`, so that other commands start sooner.
+        from kestrel.client.crew import Crew
+        from kestrel.client.naming import name_files
+        from kestrel.client.upload import Upload
+
         dataset = _did(dataset)
         files = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden)
         if not files:
@@ -97,6 +107,10 @@ class Client(Transport):
         watcher: Watcher | None = None,
     ) -> Downloaded:
         """Fetches every file beneath the DIDs, only from the stores `where`, and from those near `site` first."""
+        from kestrel.client.crew import Crew
+        from kestrel.client.download import Download
+        from kestrel.client.stores import Facts
+
         files = {_did(file.did): Facts(file.bytes, int(file.adler32, 16)) for did in dids for file in self.files(did)}
         Path(to).mkdir(parents=True, exist_ok=True)
         crew = Crew(workers, watcher)

@@ -4,21 +4,12 @@ import math
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from typing import Protocol
 
+from kestrel.client.records import Watcher
 from kestrel.model.names import Did
 
-WORKERS = 8
 BATCH_FILES = 200
 BATCH_BYTES = 64 << 20
-
-
-class Watcher(Protocol):
-    """Is told of progress, from several threads. `size` is negative when bytes turn out to have been wasted."""
-
-    def expect(self, files: int, size: int) -> None: ...
-
-    def advance(self, files: int = 0, size: int = 0) -> None: ...
 
 
 class Stopped(Exception):

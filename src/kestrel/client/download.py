@@ -3,14 +3,14 @@
 import secrets
 import time
 from collections.abc import Mapping
-from contextlib import closing
-from dataclasses import dataclass, field
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import msgspec
 
 from kestrel.client.crew import Crew, Meter
 from kestrel.client.naming import local_paths
+from kestrel.client.records import Downloaded
 from kestrel.client.stores import Facts, StoreFailure, Stores, facts_of
 from kestrel.client.transport import Transport
 from kestrel.model.errors import KestrelError
@@ -23,17 +23,6 @@ class Source(msgspec.Struct):
     store: str
     tape: bool
     url: str
-
-
-@dataclass
-class Downloaded:
-    paths: dict[Did, Path]
-    fetched: list[Did] = field(default_factory=list)
-    skipped: list[Did] = field(default_factory=list)  # Already in the folder, with the right checksum.
-    failed: dict[Did, str] = field(default_factory=dict)
-    on_tape: set[Did] = field(default_factory=set)  # Those of the failed that a recall would mend.
-    reported: set[tuple[Did, str]] = field(default_factory=set)  # Replicas found missing or damaged, by store.
-    size: int = 0  # Of the files fetched.
 
 
 class Download:
@@ -52,6 +41,7 @@ class Download:
         self._preference = {"where": where, "site": site}
         self._stores = Stores(api.profile.ca_file)
         self._result = Downloaded({did: folder / path for did, path in local_paths(files).items()})
+        self._folders: set[Path] = set()  # Those known to exist.
         self._silent: set[str] = set()  # Stores that gave no answer when last asked.
 
     def run(self) -> Downloaded:
@@ -133,16 +123,18 @@ class Download:
 
     def _fetch(self, did: Did, url: str, meter: Meter) -> bool:
         path, facts = self._result.paths[did], self._files[did]
-        path.parent.mkdir(parents=True, exist_ok=True)
+        if path.parent not in self._folders:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._folders.add(path.parent)
         partial = path.with_name(f".kestrel-{secrets.token_hex(8)}.part")
-        try:
+        with ExitStack() as unless_saved:
             with partial.open("xb") as file:
-                whole = self._stores.get(url, file, facts.size, meter) == facts
-            if whole:
-                partial.replace(path)
-            return whole
-        finally:
-            partial.unlink(missing_ok=True)
+                unless_saved.callback(partial.unlink)
+                if self._stores.get(url, file, facts.size, meter) != facts:
+                    return False
+            partial.replace(path)
+            unless_saved.pop_all()
+            return True
 
     def _report(self, suspects: list[tuple[Did, str]]) -> None:
         if new := set(suspects) - self._result.reported:

@@ -1,11 +1,16 @@
-"""What the client's calls return."""
+"""What the client's calls take and return."""
 
 from collections.abc import Mapping
 from datetime import datetime
 from email.utils import parsedate_to_datetime
-from typing import Any, Self
+from pathlib import Path
+from typing import Any, Protocol, Self
 
-from msgspec import Struct
+from msgspec import Struct, field
+
+from kestrel.model.names import Did
+
+WORKERS = 8  # Files moved at once, by default.
 
 
 class File(Struct):
@@ -72,3 +77,30 @@ class Rule(Struct):
             created_at=parsedate_to_datetime(rule["created_at"]),
             expires_at=rule["expires_at"] and parsedate_to_datetime(rule["expires_at"]),
         )
+
+
+class Uploaded(Struct):
+    sent: list[Did] = field(default_factory=list)  # Verified at the store.
+    skipped: list[Did] = field(default_factory=list)  # Already there.
+    pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
+    failed: dict[Did, str] = field(default_factory=dict)
+    names_taken: list[Did] = field(default_factory=list)  # Those of the failed that a new name would mend.
+    size: int = 0  # Of the files sent.
+
+
+class Downloaded(Struct):
+    paths: dict[Did, Path]
+    fetched: list[Did] = field(default_factory=list)
+    skipped: list[Did] = field(default_factory=list)  # Already in the folder, with the right checksum.
+    failed: dict[Did, str] = field(default_factory=dict)
+    on_tape: set[Did] = field(default_factory=set)  # Those of the failed that a recall would mend.
+    reported: set[tuple[Did, str]] = field(default_factory=set)  # Replicas found missing or damaged, by store.
+    size: int = 0  # Of the files fetched.
+
+
+class Watcher(Protocol):
+    """Is told of progress, from several threads. `size` is negative when bytes turn out to have been wasted."""
+
+    def expect(self, files: int, size: int) -> None: ...
+
+    def advance(self, files: int = 0, size: int = 0) -> None: ...

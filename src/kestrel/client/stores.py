@@ -1,21 +1,32 @@
-"""Moves bytes between local files and the signed URLs of stores. The API's token never goes to a store."""
+"""Moves bytes between local files and the signed URLs of stores. The API's token never goes to a store.
+
+It uses libcurl, which works outside Python's global lock, so that threads really do move files side by side.
+"""
 
 import ssl
+import threading
 import zlib
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
+from http.client import responses
 from pathlib import Path
 from typing import IO, NamedTuple
 
-import urllib3
-from urllib3.exceptions import HTTPError, MaxRetryError
-
-from kestrel.client.transport import CONNECTIONS, cause_of, trusting
+import pycurl
 
 CHUNK = 1 << 20
-# A store that hangs shows in the TLS handshake. One that is merely busy may take its time over a file.
-TIMEOUT = urllib3.Timeout(connect=5, read=30)
-REDIRECTS = urllib3.Retry(total=None, connect=0, read=0, other=0, status=0, redirect=5)
+OPTIONS = {
+    pycurl.PROTOCOLS: pycurl.PROTO_HTTP | pycurl.PROTO_HTTPS,
+    pycurl.CONNECTTIMEOUT: 5,  # Includes the TLS handshake, which is where a hung store shows.
+    pycurl.LOW_SPEED_LIMIT: 1,
+    pycurl.LOW_SPEED_TIME: 30,  # A store that is merely busy may take its time over a file.
+    pycurl.FOLLOWLOCATION: True,
+    pycurl.MAXREDIRS: 5,
+    pycurl.MAXCONNECTS: 32,
+    pycurl.NOSIGNAL: True,
+    pycurl.PROXY: "",  # As for the API, a web proxy in the environment is not used.
+    pycurl.BUFFERSIZE: CHUNK,
+    pycurl.UPLOAD_BUFFERSIZE: CHUNK,
+}
 
 Moved = Callable[[int], object]
 
@@ -33,67 +44,108 @@ class StoreFailure(Exception):
         self.status = status
 
 
+class _Tally:
+    def __init__(self, moved: Moved) -> None:
+        self.facts = Facts(0, zlib.adler32(b""))
+        self._moved = moved
+
+    def add(self, chunk: bytes | bytearray) -> None:
+        self.facts = Facts(self.facts.size + len(chunk), zlib.adler32(chunk, self.facts.adler32))
+        self._moved(len(chunk))
+
+
 def facts_of(path: Path, read: Moved) -> Facts:
-    size, adler32 = 0, zlib.adler32(b"")
+    tally = _Tally(read)
     with path.open("rb", buffering=0) as file:
         while chunk := file.read(CHUNK):
-            size, adler32 = size + len(chunk), zlib.adler32(chunk, adler32)
-            read(len(chunk))
-    return Facts(size, adler32)
+            tally.add(chunk)
+    return tally.facts
 
 
-class _Body:
-    """The first `size` bytes of a file, from the start each time, since a store may redirect the request."""
+class _Exchange:
+    """One request's callbacks. libcurl cannot carry an exception, so one is kept and raised afterwards."""
 
-    def __init__(self, path: Path, size: int, moved: Moved) -> None:
-        self._path, self._size, self._moved = path, size, moved
+    def __init__(self, receive: Callable[[bytes], bool], send: Callable[[int], bytes]) -> None:
+        self._receive, self._send = receive, send
+        self.error: Exception | None = None
+        self.declined = False
 
-    def __iter__(self) -> Iterator[bytes]:
-        with self._path.open("rb", buffering=0) as file:
-            left = self._size
-            while left:
-                if not (chunk := file.read(min(left, CHUNK))):
-                    raise StoreFailure("the local file shrank while it was being sent", 400)
-                yield chunk
-                left -= len(chunk)
-                self._moved(len(chunk))
+    def write(self, chunk: bytes) -> int:
+        try:
+            self.declined = not self._receive(chunk)
+        except Exception as error:
+            self.error = error
+        return 0 if self.error or self.declined else len(chunk)
+
+    def read(self, most: int) -> bytes | int:
+        try:
+            return self._send(most)
+        except Exception as error:
+            self.error = error
+            return pycurl.READFUNC_ABORT
 
 
 class Stores:
     def __init__(self, ca_file: str | None) -> None:
-        context = trusting(ca_file)
-        context.load_default_certs(ssl.Purpose.SERVER_AUTH)  # A private cluster may still use public stores.
-        self._pool = urllib3.PoolManager(num_pools=64, maxsize=CONNECTIONS, ssl_context=context, timeout=TIMEOUT)
+        # A wheel's libcurl does not know where this system keeps its authorities.
+        system = ssl.get_default_verify_paths()
+        trust = {pycurl.CAINFO: ca_file or system.cafile, pycurl.CAPATH: system.capath}
+        self._options = OPTIONS | {option: path for option, path in trust.items() if path}
+        self._handles: dict[int, pycurl.Curl] = {}  # By thread. Each keeps its connections.
 
     def put(self, url: str, path: Path, size: int, moved: Moved) -> None:
-        with _as_failures():
-            response = self._pool.request(
-                "PUT", url, body=_Body(path, size, moved), headers={"Content-Length": str(size)}, retries=REDIRECTS
-            )
-        if response.status not in (200, 201, 204):
-            raise StoreFailure(f"it answered {response.status} {response.reason}", response.status)
+        with path.open("rb", buffering=0) as file:
+
+            def send(most: int) -> bytes:
+                chunk = file.read(most)
+                moved(len(chunk))
+                return chunk
+
+            def rewind(offset: int, origin: int) -> int:
+                """A store may redirect the request to one of its data servers."""
+                moved(-file.tell() + file.seek(offset, origin))
+                return pycurl.SEEKFUNC_OK
+
+            options = {pycurl.UPLOAD: True, pycurl.INFILESIZE_LARGE: size, pycurl.SEEKFUNCTION: rewind}
+            self._perform(url, options, _Exchange(lambda _: True, send))
 
     def get(self, url: str, into: IO[bytes], most: int, moved: Moved) -> Facts:
         """Stops reading once more than `most` bytes have come."""
-        size, adler32 = 0, zlib.adler32(b"")
-        with _as_failures():
-            response = self._pool.request("GET", url, preload_content=False, decode_content=False, retries=REDIRECTS)
-            with response:
-                if response.status != 200:
-                    raise StoreFailure(f"it answered {response.status} {response.reason}", response.status)
-                while size <= most and (chunk := response.read(CHUNK)):
-                    into.write(chunk)
-                    size, adler32 = size + len(chunk), zlib.adler32(chunk, adler32)
-                    moved(len(chunk))
-        return Facts(size, adler32)
+        tally = _Tally(moved)
+        waiting = bytearray()  # TLS delivers 16 KiB at a time, which is too little to be worth handing over the lock.
+
+        def flush() -> None:
+            into.write(waiting)
+            tally.add(waiting)
+            waiting.clear()
+
+        def receive(chunk: bytes) -> bool:
+            waiting.extend(chunk)
+            if len(waiting) >= CHUNK:
+                flush()
+            return tally.facts.size <= most
+
+        self._perform(url, {pycurl.HTTPGET: True}, _Exchange(receive, lambda _: b""))
+        flush()
+        return tally.facts
 
     def close(self) -> None:
-        self._pool.clear()
+        for handle in self._handles.values():
+            handle.close()
 
-
-@contextmanager
-def _as_failures() -> Iterator[None]:
-    try:
-        yield
-    except HTTPError as error:
-        raise StoreFailure(cause_of(error.reason or error if isinstance(error, MaxRetryError) else error)) from None
+    def _perform(self, url: str, options: Mapping[int, object], exchange: _Exchange) -> None:
+        if not (handle := self._handles.get(threading.get_ident())):
+            handle = self._handles[threading.get_ident()] = pycurl.Curl()
+            options = {**self._options, **options}
+        request = {pycurl.URL: url, pycurl.WRITEFUNCTION: exchange.write, pycurl.READFUNCTION: exchange.read}
+        for option, value in {**options, **request}.items():
+            handle.setopt(option, value)
+        try:
+            handle.perform()
+        except pycurl.error:
+            if exchange.error:
+                raise exchange.error from None
+            if not exchange.declined:
+                raise StoreFailure(handle.errstr() or "the connection broke") from None
+        if (status := handle.getinfo(pycurl.RESPONSE_CODE)) not in (200, 201, 204):
+            raise StoreFailure(f"it answered {status} {responses.get(status, '')}".rstrip(), status)

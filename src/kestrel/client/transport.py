@@ -6,24 +6,21 @@ import threading
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 from urllib.parse import quote_plus, urlencode
 
 import msgspec
-import urllib3
-from urllib3.exceptions import ConnectTimeoutError, HTTPError, NewConnectionError, ReadTimeoutError, SSLError
 
 from kestrel import __version__
+from kestrel.client.connections import BROKEN, Absent, Body, Reply, Server, trusting
 from kestrel.client.profile import Profile
 from kestrel.client.session import load_session, save_session
 from kestrel.model import errors
 from kestrel.model.errors import CannotAuthenticate, InvalidObject, KestrelError, ServiceUnavailable
 
-CONNECT_TIMEOUT = 3.0  # Includes the TLS handshake, which is where a hung server shows on a new connection.
 ANSWER_TIMEOUT = 10.0  # Doubles with each miss, so that a slow call ends up being waited for.
 PATIENCE = 60.0  # Long enough for the catalogue to fail over.
 ABSENCE = 4.0  # Long enough for a killed API to be restarted, if no URL even accepts a connection.
-CONNECTIONS = 32
 TRY_AGAIN = (429, 502, 503, 504)
 
 
@@ -32,27 +29,20 @@ def route(*parts: object) -> str:
     return "".join(f"/{quote_plus(str(part))}" for part in parts)
 
 
-def trusting(ca_file: str | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise InvalidObject(f"Cannot read the certificate authority in {ca_file}: {error.strerror}.") from None
-
-
 class Transport:
     """Safe to share between threads. Every call may be sent twice, which the API makes harmless."""
 
     def __init__(self, profile: Profile, *, session_file: Path | None = None, patience: float = PATIENCE) -> None:
         """The token is kept in `session_file`, so that the next process need not log in."""
-        for url in profile.urls or ("",):
-            if not url.startswith(("https://", "http://")):
-                raise InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
+        tls = trusting(profile.ca_file)
+        self._servers = {url: Server(url, tls) for url in profile.urls or ("",)}
+        if profile.token and not (profile.token.isascii() and profile.token.isprintable()):
+            raise InvalidObject("That is not a token: a token is one line of ASCII.")
         self.profile = profile
         self.patience = patience
         self._session_file = session_file
         self._session = load_session(session_file, profile)
         self._logging_in = threading.Lock()
-        self._pool = urllib3.PoolManager(maxsize=CONNECTIONS, ssl_context=trusting(profile.ca_file), retries=False)
 
     @property
     def url(self) -> str:
@@ -85,13 +75,13 @@ class Transport:
         `body` is sent as JSON, except that bytes, or a Path's, are sent as they are. None in `query` is left out.
         """
         response = self._authorised(method, path, body, query, timeout, streaming=False)
-        match response.headers.get("Content-Type", "").partition(";")[0]:
+        match response.content_type:
             case "application/json":
-                return msgspec.json.decode(response.data)
+                return msgspec.json.decode(response.read())
             case "application/x-json-stream":
-                return msgspec.json.Decoder().decode_lines(response.data)
+                return msgspec.json.Decoder().decode_lines(response.read())
             case _:
-                return response.data.decode()
+                return response.read().decode()
 
     def stream(
         self,
@@ -103,11 +93,11 @@ class Transport:
         timeout: float = PATIENCE,
     ) -> Iterator[Any]:
         """The values of a long listing as they arrive. One that breaks off raises, and is never silently short."""
-        with self._authorised(method, path, body, query, timeout, streaming=True) as response:
-            try:
-                yield from (msgspec.json.decode(line) for line in response if line.strip())
-            except HTTPError as error:
-                raise ServiceUnavailable("The listing broke off before its end. Ask again.") from error
+        response = self._authorised(method, path, body, query, timeout, streaming=True)
+        try:
+            yield from (msgspec.json.decode(line) for line in response.lines() if line)
+        except BROKEN as error:
+            raise ServiceUnavailable("The listing broke off before its end. Ask again.") from error
 
     def token(self, *, refused: str | None = None) -> str:
         """A token for the API, from a new login if there is none or the present one was `refused`."""
@@ -118,7 +108,8 @@ class Transport:
             return self._session.token
 
     def close(self) -> None:
-        self._pool.clear()
+        for server in self._servers.values():
+            server.close()
 
     def _log_in(self) -> str:
         if self.profile.username is None or self.profile.password is None:
@@ -127,11 +118,11 @@ class Transport:
         response = self._persist("POST", "/v1/login", msgspec.json.encode(credentials), {}, ANSWER_TIMEOUT, False)
         if response.status != 200:
             raise _refusal(response)
-        return str(msgspec.json.decode(response.data)["token"])
+        return str(msgspec.json.decode(response.read())["token"])
 
     def _authorised(
         self, method: str, path: str, body: object, query: Mapping[str, object] | None, timeout: float, streaming: bool
-    ) -> urllib3.BaseHTTPResponse:
+    ) -> Reply:
         if given := {key: value for key, value in (query or {}).items() if value is not None}:
             path = f"{path}?{urlencode(given, doseq=True)}"
         token = None
@@ -155,35 +146,29 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: bytes | IO[bytes] | None,
+        body: Body,
         headers: dict[str, str],
         timeout: float,
         streaming: bool,
-    ) -> urllib3.BaseHTTPResponse:
+    ) -> Reply:
         """Takes the URLs in turn until one gives an answer that is worth believing."""
         headers = headers | {"User-Agent": f"kestrel/{__version__}"}
         if self.profile.account:
-            headers["X-Rucio-Account"] = self.profile.account
-        urls, url = self.profile.urls, self.url
+            headers["X-Rucio-Account"] = quote_plus(self.profile.account)
+        urls, url = list(self._servers), self.url
         started, allowed, tries = time.monotonic(), min(ABSENCE, self.patience), 0
         while True:
             if body is not None and not isinstance(body, bytes):
                 body.seek(0)
             try:
-                response = self._pool.request(
-                    method,
-                    url.rstrip("/") + path,
-                    body=body,
-                    headers=headers,
-                    timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT, read=timeout),
-                    preload_content=not streaming,
-                    redirect=False,
-                )
-            except HTTPError as error:
+                response = self._servers[url].send(method, path, body, headers, timeout)
+                if not streaming or response.status != 200:
+                    response.read()
+            except BROKEN as error:
                 failure = _unreachable(url, error)
-                if not isinstance(error, NewConnectionError):
+                if not isinstance(error, Absent):
                     allowed = self.patience
-                if isinstance(error, ReadTimeoutError) and (tries + 1) % len(urls) == 0:
+                if isinstance(error, TimeoutError) and (tries + 1) % len(urls) == 0:
                     timeout *= 2
             else:
                 if response.status not in TRY_AGAIN:
@@ -203,28 +188,17 @@ class Transport:
             save_session(self._session_file, self._session)
 
 
-def cause_of(error: Exception) -> str:
-    """Why a request got no answer, without the URL that urllib3's own messages quote."""
-    if isinstance(error, NewConnectionError):
-        return getattr(error.__cause__, "strerror", None) or "no connection"
-    if isinstance(error, ReadTimeoutError | ConnectTimeoutError):
-        return "timed out"
-    if isinstance(error, SSLError) and isinstance(error.args[0], ssl.SSLCertVerificationError):
-        return f"its certificate is not trusted ({error.args[0].verify_message})"
-    return "the connection broke"
-
-
-def _unreachable(url: str, error: HTTPError) -> KestrelError:
-    tls = error.args[0] if isinstance(error, SSLError) else None
-    if isinstance(tls, ssl.SSLCertVerificationError):
+def _unreachable(url: str, error: Exception) -> KestrelError:
+    if isinstance(error, ssl.SSLCertVerificationError):
         return InvalidObject(
-            f"Cannot use {url}: {cause_of(error)}. To name a private authority: kestrel login URL --ca-file FILE"
+            f"The certificate of {url} is not trusted: {error.verify_message.rstrip('.')}. "
+            "To name a private authority: kestrel login URL --ca-file FILE"
         )
-    if isinstance(tls, ssl.SSLError) and tls.reason == "WRONG_VERSION_NUMBER":
+    if isinstance(error, ssl.SSLError) and error.reason == "WRONG_VERSION_NUMBER":
         return InvalidObject(f"{url} does not speak TLS.")
-    if isinstance(error, ValueError):
-        return InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
-    return ServiceUnavailable(f"Kestrel is not answering at {url}: {cause_of(error)}. It is safe to try again.")
+    cause = "timed out" if isinstance(error, TimeoutError) else "the connection broke"
+    cause = error.strerror or cause if isinstance(error, Absent) else cause
+    return ServiceUnavailable(f"Kestrel is not answering at {url}: {cause}. It is safe to try again.")
 
 
 class _Refusal(msgspec.Struct):
@@ -233,9 +207,9 @@ class _Refusal(msgspec.Struct):
     details: dict[str, Any] = {}
 
 
-def _refusal(response: urllib3.BaseHTTPResponse) -> KestrelError:
+def _refusal(response: Reply) -> KestrelError:
     try:
-        refusal = msgspec.json.decode(response.data, type=_Refusal)
+        refusal = msgspec.json.decode(response.read(), type=_Refusal)
     except msgspec.DecodeError:
         fallback = ServiceUnavailable if response.status in TRY_AGAIN else KestrelError
         return fallback(f"The server answered {response.status} {response.reason}, and not as Kestrel does.")

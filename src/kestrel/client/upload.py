@@ -3,11 +3,11 @@
 import time
 from collections.abc import Mapping
 from contextlib import closing
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from kestrel.client.crew import BATCH_FILES, Crew, Meter
+from kestrel.client.records import Uploaded
 from kestrel.client.stores import Facts, StoreFailure, Stores, facts_of
 from kestrel.client.transport import Transport
 from kestrel.model.errors import ServiceUnavailable
@@ -16,16 +16,6 @@ from kestrel.model.names import Did
 TRIES = 3
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 SILENCES = 12  # Writes in a row with no answer, after which the store counts as away.
-
-
-@dataclass
-class Uploaded:
-    sent: list[Did] = field(default_factory=list)  # Verified at the store.
-    skipped: list[Did] = field(default_factory=list)  # Already there.
-    pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
-    failed: dict[Did, str] = field(default_factory=dict)
-    names_taken: list[Did] = field(default_factory=list)  # Those of the failed that a new name would mend.
-    size: int = 0  # Of the files sent.
 
 
 class Upload:
