@@ -1,6 +1,7 @@
 """The cluster's settings. They are kept in the catalogue, so that every process on every machine sees the same."""
 
 import difflib
+import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -39,6 +40,12 @@ def parse_positive(text: str) -> int:
     if not (text.isdecimal() and len(text) < 10 and int(text) > 0):
         raise InvalidObject(f"{text!r} is not a whole number from 1 to 999999999.")
     return int(text)
+
+
+def parse_share(text: str) -> float:
+    if not re.fullmatch(r"(100|\d?\d(\.\d+)?)%", text):
+        raise InvalidObject(f"{text!r} is not a percentage from 0% to 100%.")
+    return float(text[:-1]) / 100
 
 
 def parse_period(text: str) -> timedelta | None:
@@ -114,3 +121,9 @@ READ_DIRECTLY = _define(
 
 AUDIT_GRACE = _define("audit.grace", "3d", parse_duration, "How old a dump must be, and how far apart two must be.")
 AUDIT_EVERY = _define("audit.every", "7d", parse_period, "How often dumps are collected from the stores, or never.")
+AUDIT_DARK_SHARE = _define(
+    "audit.dark_share", "5%", parse_share, "With more of a store's files dark, their clean-up waits for an operator."
+)
+SCRUB_EVERY = _define("scrub.every", "30d", parse_period, "How long the scrubber takes over all replicas, or never.")
+SCRUB_FILES = _define("scrub.files_per_day", "500000", parse_positive, "The most replicas that it checks at a store.")
+SCRUB_BYTES = _define("scrub.bytes_per_day", "1TB", parse_size, "The most that it has really read at a store.")
