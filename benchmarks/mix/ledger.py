@@ -63,12 +63,13 @@ class Ledger:
         written, deleted = self._written[store], self._deleted[store]
         stays = [(written[path], deleted.get(path, NEVER)) for path in self._paths[store].get(name, ())]
         stays = [(came, left) for came, left in stays if came < locked_until + OLDEST and left > since]
-        if promised < NEVER and not any(came <= promised + CLOCKS and left >= locked_until for came, left in stays):
+        lasting = [came for came, left in stays if left >= locked_until - CLOCKS]
+        if min(lasting, default=NEVER) > promised + CLOCKS:
             self.breaches.append(f"P1/P3/P4: {name} was promised at {store} at {promised:.2f} s, and stayed {stays}")
-        elif stays and max(left for _, left in stays) < locked_until - CLOCKS:
+        elif stays and not lasting:
             self.breaches.append(f"P4: {name} was locked at {store} until {locked_until:.2f} s, and stayed {stays}")
-        lasting = [came for came, left in stays if came >= since - CLOCKS and left >= locked_until - CLOCKS]
-        return min(lasting, default=NEVER), max((left for _, left in stays), default=NEVER)
+        copied = min((came for came in lasting if came >= since - CLOCKS), default=NEVER)  # An older one is no copy.
+        return copied, max((left for _, left in stays), default=NEVER)
 
     def _follow(self, rule, name, due, promised, verified):
         came, left = self._stay(rule.store, name, due, rule.expires, promised)

@@ -165,7 +165,7 @@ class Load:
         found = await self.post(self.accounts.draw(self.chance), "/replicas/list", body, counted, _listings)
         file = found[0] if len(found) == 1 else None
         right = file and (file.name, file.bytes, int(file.adler32, 16)) == (name, *synthetic.facts(name))
-        if not right or not all(map(file.rses.get, homes)):
+        if not right or not all(file.rses.get(store) for store in homes if store != self.hung):
             self.seen.breaches.append(f"P2: {name} is at {', '.join(homes)}, and a look-up gave {found}")
         elif keep:
             paths = {store: urls[0].partition(PREFIX)[2] for store, urls in file.rses.items()}

@@ -30,6 +30,8 @@ def play(run_file, start, directory, parts, all_parts):
     specs = {name: store.spec(directory, plan.options) for name, store in plan.standins.items()} if plan else {}
     hung = specs.get(scenario.hung)
     asyncio.run(_lose(scenario.losses, specs))
+    if time.time() > start:
+        raise ValueError("The time to start has passed.")
     with ProcessPoolExecutor(max(len(parts), cores // 2, 1), multiprocessing.get_context("spawn")) as pool:
         loads = [pool.submit(load.play, run_file, start, part, all_parts) for part in parts]
         try:

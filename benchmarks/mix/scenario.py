@@ -210,7 +210,7 @@ class _Drawing:
         ]
 
     def _popular(self):
-        """Enough of each size that every rule finds one which its store does not have."""
+        """A tenth of the catalogue up to a million files, and at least twice what the rules use at one time."""
         needed = 2 * RULES * self.shape.k * (self.shape.lifetime + OLDEST)
         count = max(needed, min(self.shape.files / 10, 1e6) / FILES_A_RULE)
         sizes = [s for s, share in zip(SIZES, size_shares(), strict=True) for _ in range(10 + round(count * share))]
@@ -228,12 +228,13 @@ class _Drawing:
             account, store = self.accounts.draw(self.chance), self.stores.draw(self.chance)
             if number % SHARING == 0:
                 account, store = big_rule.account, big_rule.store
-            for _ in range(100_000):
-                dataset = datasets[size].draw(self.chance)
+            for tries in itertools.count():
+                if tries < 1000:
+                    dataset = datasets[size].draw(self.chance)
+                else:  # In a small run, a busy store may have them all.
+                    popular.append(dataset := self._dataset(self._name("user", len(popular)), size, self.chance))
                 if store not in dataset.stores and gone_at[dataset.name, store] < at:
                     break
-            else:
-                raise ValueError(f"{store} has every dataset of {size} files. Use more stores or more files.")
             expires = at + self.shape.lifetime
             gone_at[dataset.name, store] = expires + OLDEST + RULE_LIMIT
             yield Rule(secrets.token_hex(16), at, account, SCOPE, dataset.name, store, at, expires, size)

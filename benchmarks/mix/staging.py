@@ -60,8 +60,8 @@ def own_cluster(shape, given, folder, stores_folder, ha):
     with ExitStack() as stack:
         folder = folder or _scratch(stack, None)
         folder.mkdir(parents=True, exist_ok=True)
-        if any(path.name not in ("logs",) for path in folder.iterdir() if path.is_dir()):
-            raise ValueError(f"{folder} is not empty.")
+        if (folder / "cluster").exists():
+            raise ValueError(f"{folder} has a cluster already.")
         (folder / "cluster").mkdir()
         stack.callback(_keep_logs, folder)
         stores = _scratch(stack, stores_folder or folder)

@@ -1,0 +1,122 @@
+"""The mix offers what the specification says, and its judge notices each kind of miss."""
+
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from benchmarks.background import Dataset
+from benchmarks.mix import report, staging
+from benchmarks.mix.__main__ import highest
+from benchmarks.mix.ledger import Ledger
+from benchmarks.mix.records import Change, Evidence, Machine, Seen, Sighting, Upload
+from benchmarks.mix.scenario import OLDEST, Shape, draw
+from kestrel.model.names import replica_path
+
+STORES = [f"S{number:02d}" for number in range(30)]
+
+
+def test_rules_have_the_specified_sizes_and_stores_and_all_need_copies():
+    scenario = draw(Shape(k=50, files=0), STORES)
+    rules = [rule for rule in scenario.rules if int(rule.at) in scenario.shape.window]
+    assert len(rules) == 50 * 300
+    assert sum(rule.files for rule in rules) / len(rules) == pytest.approx(12, rel=0.02)
+    stores = Counter(rule.store for rule in rules)
+    assert stores[STORES[1]] / stores[STORES[5]] == pytest.approx(3, rel=0.15)
+    homes = {dataset.name: dataset.stores for dataset in scenario.popular}
+    turns = defaultdict(list)
+    for rule in scenario.rules:
+        assert rule.store not in homes[rule.dataset]
+        turns[rule.dataset, rule.store].append(rule)
+    assert all(later.at > earlier.expires + OLDEST for each in turns.values() for earlier, later in pairwise(each))
+
+
+def test_a_seed_repeats_the_traffic_under_new_names():
+    first, second = (draw(Shape(k=1, files=0), STORES).rules for _ in range(2))
+    assert [(rule.at, rule.store, rule.files) for rule in first] == [(r.at, r.store, r.files) for r in second]
+    assert not {rule.dataset for rule in first} & {rule.dataset for rule in second}
+
+
+@pytest.mark.parametrize("limit", [0, 1, 7, 10, 137])
+def test_the_search_ends_within_a_tenth_of_the_limit(limit):
+    assert limit / 1.1 <= highest(lambda k: k <= limit, 10) <= limit
+
+
+class Story:
+    """A run in which all went well, until a test rewrites it."""
+
+    def __init__(self):
+        self.scenario = scenario = draw(Shape(k=1, duration=60, files=0, without=("big", "losses")), STORES)
+        self.seen = Seen(lookups={50: [0.001]}, calls=1000, lags=[0.001])
+        self.stores = {store: Evidence([], 0, []) for store in STORES}
+        self.paths = {}
+        healthy = [rule for rule in scenario.expiring if not scenario.needs_hung(rule)]
+        self.rule = next(rule for rule in healthy if rule.files == 1 and rule.at < 45 and rule.expires > 50)
+        for rule in healthy:
+            self.seen.accepted.add(rule.id)
+            self.seen.ok_asked[rule.id] = self.seen.ok_at[rule.id] = rule.complete + 2
+            for name in map(Dataset(rule.dataset, 0, ()).file, range(1 if rule.source else rule.files)):
+                self.paths[rule.id] = path = replica_path("mix", name, 1, 2**40 + len(self.paths))
+                self.stores[rule.store].changes += [
+                    Change(rule.complete + 1, "copy", path),
+                    Change(rule.expires + 1, "delete", path),
+                ]
+                if rule.source:
+                    self.seen.uploads.append(Upload(name, rule.id, rule.complete, rule.complete + 0.2))
+                    self.stores[rule.source].changes.append(Change(rule.complete + 0.1, "put", f"{path[:-1]}f"))
+        self.path, self.changes = self.paths[self.rule.id], self.stores[self.rule.store].changes
+
+    def change(self, op):
+        return next(change for change in self.changes if (change.op, change.path) == (op, self.path))
+
+    def misses(self):
+        ledger = Ledger(self.scenario, [Machine(1, {}, {}, [self.seen], self.stores)])
+        return [condition.name for condition in report.conditions(ledger, []) if not condition.met]
+
+
+PROMISES = "promises kept at the stores"
+COPIES, DELETIONS = (f"no {noun} over 30 s old at the end" for noun in ("copies", "deletions"))
+OLD = replica_path("mix", "old", 1, 1)
+REWRITES = {
+    "nothing": (lambda s: None, []),
+    "a locked replica goes": (lambda s: setattr(s.change("delete"), "time", s.rule.expires - 1), [COPIES, PROMISES]),
+    "a rule is OK before its copy": (lambda s: setattr(s.change("copy"), "time", s.rule.at + 3), [PROMISES]),
+    "a file is damaged": (lambda s: s.stores[s.rule.store].damaged.append(s.path), [PROMISES]),
+    "an old replica is deleted": (lambda s: s.changes.append(Change(9, "delete", OLD)), [PROMISES]),
+    "a deleted one is listed": (lambda s: s.seen.sightings.append(Sighting(99, 99, s.rule.store, s.path)), [PROMISES]),
+    "a copy was there already": (lambda s: setattr(s.change("copy"), "time", 0), [COPIES]),
+    "a copy is never verified": (lambda s: s.seen.ok_at.pop(s.rule.id), [COPIES]),
+    "a deletion is never done": (lambda s: s.changes.remove(s.change("delete")), [DELETIONS]),
+    "a call fails": (lambda s: s.seen.failures.update(["503"]), ["under 0.1% of calls fail"]),
+}
+
+
+@pytest.mark.parametrize("what", REWRITES)
+def test_the_judge_notices_when(what):
+    story, (rewrite, misses) = Story(), REWRITES[what]
+    rewrite(story)
+    assert story.misses() == misses
+
+
+@pytest.mark.slow
+def test_a_run_from_two_machines_keeps_the_promises_and_says_that_it_is_small(start_cluster, tmp_path):
+    sizes = {"k": 1, "duration": 10, "lifetime": 10, "big": 5000, "files": 5000, "stores": 8, "accounts": 50}
+    settings, grid = staging.layout(Shape(**sizes))
+    cluster = start_cluster(settings, grid=grid)
+
+    def mix(*arguments):
+        argv = [sys.executable, "-m", "benchmarks.mix", *map(str, arguments)]
+        return subprocess.Popen(argv, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
+
+    here = "--dir", cluster.dir
+    assert mix(*here, *(f"--{key}={size}" for key, size in sizes.items()), "prepare", tmp_path).wait() == 0
+    play = "play", tmp_path, "--start", time.time() + 20, "--parts", 2
+    assert [each.wait() for each in (mix(*here, *play, "--part", 0), mix(*play, "--part", 1))] == [0, 0]
+    output = mix(*here, "judge", tmp_path).communicate()[0]
+    assert f"pass  {PROMISES}" in output and "pass  kestrel check" in output, output
+    assert "its K does not count: 10 seconds, not 300" in output
+    assert "ms CPU/copy" in output.splitlines()[-1]
