@@ -1,9 +1,10 @@
 """Look-ups and long listings against one API process, over TLS, with 4,000 accounts and every answer checked.
 
-python -m benchmarks.api --files 3000000 --rate 2500 --rate 5000
+python -m benchmarks.api --files 3000000
 """
 
 import asyncio
+import gc
 import itertools
 import json
 import random
@@ -18,8 +19,8 @@ import psutil
 import uvloop
 
 from benchmarks import background
+from benchmarks.mix.wire import Wire, split
 from kestrel.standin import synthetic
-from kestrel.storage.http import Http
 from tests.support.api import running_api
 from tests.support.database import fresh_database, running_server
 
@@ -48,35 +49,55 @@ def cpu_used(pids):
     used.update({role: cpu_seconds(pid) - before[role] for role, pid in pids.items()})
 
 
-async def look_up(root, tokens, dataset, rate, seconds):
-    """Sends on schedule, half for popular files and half for any. Delays count from the scheduled time."""
-    http, slots, delays = Http(root.ca_file), asyncio.Semaphore(CONNECTIONS), []
+class Reader:
+    """Half its look-ups are for popular files, and half for any."""
 
-    async def one(due):
+    def __init__(self, root, tokens, dataset):
+        self._wire, self._host = Wire(Path(root.ca_file).read_text(), 60), split(root.url)[0]
+        self._tokens, self._dataset, self._delays = tokens, dataset, []
+
+    async def _look_up(self, due, counted):
         rank = random.choices(range(len(ZIPF)), cum_weights=ZIPF, k=2)
-        name = dataset.file(rank[0] if random.random() < 0.5 else random.randrange(dataset.files))
+        name = self._dataset.file(rank[0] if random.random() < 0.5 else random.randrange(self._dataset.files))
         body = json.dumps({"dids": [{"scope": "old", "name": name}]}).encode()
-        headers = {"X-Rucio-Auth-Token": tokens[ACCOUNTS[rank[1]]]}
-        async with slots:
-            with await http.send("POST", f"{root.url}/replicas/list", headers, 60, body) as reply:
-                found = json.loads(await reply.read(100_000))
-        if due >= start + WARM_UP:
-            delays.append(time.monotonic() - due)
-        assert (found["name"], found["bytes"], *sorted(found["rses"])) == (
-            name,
-            synthetic.facts(name)[0],
-            *dataset.stores,
-        )
+        token = f"X-Rucio-Auth-Token: {self._tokens[ACCOUNTS[rank[1]]]}\r\n"
+        found = json.loads((await self._wire.send("POST", self._host, "/replicas/list", body, token))[1])
+        if counted:
+            self._delays.append(time.monotonic() - due)
+        assert (found["name"], found["bytes"]) == (name, synthetic.facts(name)[0])
+        assert tuple(sorted(found["rses"])) == self._dataset.stores
 
-    start = time.monotonic()
-    async with asyncio.TaskGroup() as group:
-        for number in range(rate * (seconds + WARM_UP)):
-            if (early := start + number / rate - time.monotonic()) > 0:
-                await asyncio.sleep(max(early, 0.001))
-            group.create_task(one(start + number / rate))
-    await http.close()
-    delays.sort()
-    return f"median {delays[len(delays) // 2] * 1e3:.1f} ms, 99% under {delays[len(delays) * 99 // 100] * 1e3:.1f} ms"
+    async def on_schedule(self, rate, seconds):
+        """Delays count from the scheduled time."""
+        await self._wire.prepare(self._host, CONNECTIONS)
+        slots = asyncio.Semaphore(CONNECTIONS)
+
+        async def one(number):
+            async with slots:
+                await self._look_up(start + number / rate, number >= rate * WARM_UP)
+
+        start = time.monotonic()
+        async with asyncio.TaskGroup() as group:
+            for number in range(rate * (seconds + WARM_UP)):
+                if (early := start + number / rate - time.monotonic()) > 0:
+                    await asyncio.sleep(max(early, 0.001))
+                group.create_task(one(number))
+        return self._summary()
+
+    async def flat_out(self, clients, seconds):
+        """Each client asks again as soon as it is answered."""
+
+        async def client():
+            while (now := time.monotonic()) < start + seconds:
+                await self._look_up(now, now >= start)
+
+        start = time.monotonic() + WARM_UP
+        await asyncio.gather(*(client() for _ in range(clients)))
+        return f"{len(self._delays) / seconds:,.0f} a second, {self._summary()}"
+
+    def _summary(self):
+        middle, slow = (sorted(self._delays)[len(self._delays) * share // 100] * 1e3 for share in (50, 99))
+        return f"median {middle:.1f} ms, 99% under {slow:.1f} ms"
 
 
 def start_listing(root, path, *options):
@@ -86,13 +107,19 @@ def start_listing(root, path, *options):
     return subprocess.Popen(["sh", "-c", count, "sh", *request, root.url + path], stdout=subprocess.PIPE)
 
 
-def measure(root, pids, dataset, rates, seconds, listings):
+def measure(root, pids, dataset, rates, clients, seconds, listings):
     tokens = root.ok("POST", "/v1/tokens", {"accounts": ACCOUNTS})["tokens"]
+
+    async def read(manner, *arguments):
+        return await manner(Reader(root, tokens, dataset), *arguments)
+
     for rate in rates:
         with cpu_used(pids) as used:
-            delays = uvloop.run(look_up(root, tokens, dataset, rate, seconds))
+            delays = uvloop.run(read(Reader.on_schedule, rate, seconds))
         each = ", ".join(f"{role} {cpu / rate / (seconds + WARM_UP) * 1e6:.0f} µs" for role, cpu in used.items())
         print(f"{rate:,} look-ups a second: {delays}; CPU each: {each}", flush=True)
+    for count in clients:
+        print(f"{count} clients flat out: {uvloop.run(read(Reader.flat_out, count, seconds))}", flush=True)
     body = ("-d", '{"dids": [{"scope": "old", "name": "big"}]}')
     metalink = ("-H", "Accept: application/metalink4+xml")
     kinds = {"files": ("/dids/old/big/files",), "replicas": ("/replicas/list", *body)}
@@ -103,7 +130,7 @@ def measure(root, pids, dataset, rates, seconds, listings):
         took = time.monotonic() - began
         print(f"listing {kind}: {took:.1f} s, {dataset.files / took:,.0f} files a second", flush=True)
         listing = start_listing(root, *request)
-        print(f"  1,000 look-ups a second beside it: {uvloop.run(look_up(root, tokens, dataset, 1000, 3))}")
+        print(f"  1,000 look-ups a second beside it: {uvloop.run(read(Reader.on_schedule, 1000, 3))}")
         assert int(listing.communicate()[0]) == dataset.files
     peak = next(line for line in Path(f"/proc/{pids['api']}/status").read_text().splitlines() if "VmHWM" in line)
     print(f"peak memory of the API: {int(peak.split()[1]) // 1024} MiB", flush=True)
@@ -111,11 +138,13 @@ def measure(root, pids, dataset, rates, seconds, listings):
 
 @click.command(help=__doc__)
 @click.option("--files", default=3_000_000, type=click.IntRange(len(ZIPF)))
-@click.option("--rate", "rates", multiple=True, type=int, default=[2500, 5000])
+@click.option("--rates", default="1250 2500", help="Look-ups a second, sent on schedule.")
+@click.option("--clients", default="1 32", help="Numbers of clients that ask flat out.")
 @click.option("--seconds", default=10)
 @click.option("--listings", default="files replicas", help="Any of: files replicas metalink.")
 @click.option("--variant", "variants", multiple=True, default=[""], help="Python that the API runs as it starts.")
-def main(files, rates, seconds, listings, variants):
+def main(files, rates, clients, seconds, listings, variants):
+    gc.disable()  # Its pauses would be counted as the API's.
     dataset = background.Dataset("big", files, ("S0", "S1"))
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -129,7 +158,9 @@ def main(files, rates, seconds, listings, variants):
             print(f"== {variant or 'as shipped'}")
             with running_api(url, folder, Path(variant).read_text() if variant else "") as root:
                 pids = {"api": int((folder / "api.pid").read_text()), "catalogue": catalogue}
-                measure(root, pids, dataset, rates, seconds, listings.split())
+                measure(
+                    root, pids, dataset, map(int, rates.split()), map(int, clients.split()), seconds, listings.split()
+                )
 
 
 if __name__ == "__main__":

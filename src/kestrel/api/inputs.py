@@ -13,11 +13,14 @@ from kestrel.model.units import format_size
 LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
 MOST_ITEMS = 25_000  # Files, DIDs or rules in one call.
+_NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
 
 async def arguments(route: Route, request: web.BaseRequest, path_values: list[str]) -> dict[str, Any]:
     found: dict[str, Any] = {}
+    if "%00" in request.raw_path:
+        raise InvalidObject("The URL holds a NUL character. Nothing was changed.")
     part = "path"
     try:
         for (name, kind), text in zip(route.parameters.items(), path_values, strict=True):
@@ -31,6 +34,9 @@ async def arguments(route: Route, request: web.BaseRequest, path_values: list[st
         part = "body"
         if route.body:
             raw = await read_body(request, LARGEST_PUBLIC_BODY if route.who is Who.PUBLIC else LARGEST_BODY)
+            # Refused here, since in the catalogue it would cost a connection and split a merged batch.
+            if _NUL in raw and _NUL in raw.replace(b"\\\\", b""):
+                raise InvalidObject("The body holds a NUL character. Nothing was changed.")
             found["body"] = msgspec.json.decode(raw or b"{}", type=route.body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidObject(f"Cannot accept the {part}: {str(error)[:300]}. Nothing was changed.") from None

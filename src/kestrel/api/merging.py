@@ -1,7 +1,7 @@
 """Calls about one file or rule share a statement or a transaction with the others that arrive at the same time."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from kestrel.api.call import Call
@@ -17,23 +17,43 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
-class Merged(Generic[Item, Result]):
-    """Work on a list of items that gives a result or a refusal for each."""
+MOST_MERGED = 100  # A larger call goes by itself, so that it does not hold up the small ones.
+A_TURN = 500  # Items of a large call in one transaction.
 
-    def __init__(self, work: BatchWork[Item, Result], *, writes: bool) -> None:
-        self._work, self._writes = work, writes
+
+class Merged(Generic[Item, Result]):
+    """Work on a list of items that gives a result or a refusal for each. `weigh` counts the names in an item."""
+
+    def __init__(
+        self, work: BatchWork[Item, Result], *, writes: bool, weigh: Callable[[Item], int] | None = None
+    ) -> None:
+        self._work, self._writes, self._weigh = work, writes, weigh
 
     def _batcher(self, context: Context) -> Batcher[Item, Result]:
         return batched_writes(context.db, self._work) if self._writes else batched_reads(context.db, self._work)
 
-    def one(self, call: Call, item: Item) -> asyncio.Future[Result]:
+    def one(self, call: Call, item: Item) -> Awaitable[Result]:
+        if self._weigh and self._weigh(item) > MOST_MERGED:
+            return self._apart(call, item)
         return call.shared(self._batcher)(item)
+
+    async def _apart(self, call: Call, item: Item) -> Result:
+        return without_refusals(await self._run(call, [item]))[0]
+
+    async def _run(self, call: Call, items: list[Item]) -> Sequence[Result | Exception]:
+        return await (call.write if self._writes else call.read)(lambda tx: self._work(tx, items))
 
     async def each(self, call: Call, items: Iterable[Item | KestrelError]) -> list[Result | KestrelError]:
         """Each item succeeds or is refused by itself. An item that is a refusal already stays one."""
         given = list(items)
-        started = [self.one(call, item) for item in given if not isinstance(item, KestrelError)]
-        outcomes = iter(await asyncio.gather(*started, return_exceptions=True))
+        sound = [item for item in given if not isinstance(item, KestrelError)]
+        found: list[Result | BaseException] = []
+        if len(sound) <= MOST_MERGED:
+            found += await asyncio.gather(*(self.one(call, item) for item in sound), return_exceptions=True)
+        else:
+            for start in range(0, len(sound), A_TURN):
+                found += await self._run(call, sound[start : start + A_TURN])
+        outcomes = iter(found)
         return [item if isinstance(item, KestrelError) else refusal_or_result(next(outcomes)) for item in given]
 
     async def together(self, call: Call, items: Sequence[Item]) -> list[Result]:

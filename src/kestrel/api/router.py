@@ -1,6 +1,6 @@
 """Finds the route for a raw path. Rucio's client encodes slashes in names, so paths are split before being decoded."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from urllib.parse import unquote_plus
 
@@ -26,8 +26,9 @@ class _Node:
 
 
 class Router:
-    def __init__(self, routes: Iterable[Route]) -> None:
+    def __init__(self, routes: Sequence[Route]) -> None:
         self._root = _Node()
+        self._fixed = {(route.method, route.path): route for route in routes if not route.parameters}
         for route in routes:
             node = self._root
             for segment in (route.method, *route.segments):
@@ -38,11 +39,11 @@ class Router:
 
     def find(self, method: str, raw_path: str) -> tuple[Route, list[str]]:
         """The route, and the values of its parameters."""
+        if fixed := self._fixed.get((method, raw_path)):
+            return fixed, []
         segments = raw_path.strip("/").split("/")
         route = self._root.find([method, *segments])
         if route is None:
             raise NotFound(f"Kestrel does not support {method} {raw_path[:300]}. /openapi.json lists what it does.")
-        if not route.parameters:
-            return route, []
         pairs = zip(route.segments, segments, strict=True)
         return route, [unquote_plus(given) for declared, given in pairs if declared.startswith("{")]

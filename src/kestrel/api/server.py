@@ -63,7 +63,7 @@ class Api:
             return replies.error_reply(error)
         except (asyncpg.DataError, asyncpg.ProgramLimitExceededError) as error:
             log.warning("the catalogue refused a value in %s %s", request.method, request.path, exc_info=error)
-            reason = "A value cannot be stored: it holds a NUL character, or is too large. Nothing was changed."
+            reason = "A number or a text in the request is too large for the catalogue. Nothing was changed."
             return replies.error_reply(InvalidObject(reason))
         except ConnectionError:
             return web.Response(status=400)  # The client has gone.

@@ -6,7 +6,9 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from datetime import UTC, datetime
 from functools import lru_cache
-from typing import NamedTuple
+from operator import attrgetter
+
+from msgspec import Struct
 
 from kestrel.api.call import Call
 from kestrel.api.merging import Merged
@@ -21,14 +23,20 @@ from kestrel.model.stores import Store
 from kestrel.storage.tokens import url_of
 
 AVAILABLE = "available"
-SIGNED_A_TURN = 100  # Signing takes some 50 µs a URL, during which no other call is served.
-_BY_NAME: Merged[list[Did], lookups.Found] = Merged(lookups.by_name, writes=False)
+# Files worked on before other calls get a turn: about a millisecond's worth.
+FILES_A_TURN = 100
+SIGNED_A_TURN = 10
+_ORDER = attrgetter("order")
+_UNAVAILABLE = 1e6  # Added to a rank.
+_BY_NAME: Merged[list[Did], lookups.Found] = Merged(lookups.by_name, writes=False, weigh=len)
 
 
-class Source(NamedTuple):
+class Source(Struct, gc=False):
     store: Store
     state: str  # A ReplicaState, or lookups.HIDDEN.
     path: str
+    url: str  # Unsigned.
+    order: float
 
 
 async def find(call: Call, names: Iterable[Did]) -> lookups.Found:
@@ -63,7 +71,7 @@ class Chooser:
 
     async def pages(self, found: lookups.Found) -> AsyncIterator[list[tuple[Listed, list[Source]]]]:
         async for grid, files in lookups.pages(self._call.context.db, found, with_replicas=True):
-            step = SIGNED_A_TURN if self._signed_for else lookups.PAGE
+            step = SIGNED_A_TURN if self._signed_for else FILES_A_TURN
             for start in range(0, len(files), step):
                 yield self.choose(grid, files[start : start + step])
                 await asyncio.sleep(0)
@@ -83,18 +91,21 @@ class Chooser:
                 if state == AVAILABLE and (store.in_downtime(now) or not (store.can_read or self._switched_off_too)):
                     state = lookups.HIDDEN
                 if state == AVAILABLE or self._all_states:
-                    sources.append(
-                        Source(store, state, path or replica_path(file.scope, file.name, file.id, incarnation))
-                    )
-            # Stores that are as good take turns at being first, which spreads the readers of a popular file.
-            sources.sort(key=lambda source: (source.state != AVAILABLE, rank[source.store.id], random.random()))
+                    # Stores that are as good take turns at being first, which spreads the readers of a popular file.
+                    order = rank[id_] + random.random() + (0 if state == AVAILABLE else _UNAVAILABLE)
+                    if path:
+                        sources.append(Source(store, state, path, url_of(store, path), order))
+                    else:  # Our own paths need no escaping.
+                        path = replica_path(file.scope, file.name, file.id, incarnation)
+                        sources.append(Source(store, state, path, store.url + path, order))
+            sources.sort(key=_ORDER)
             chosen.append((file, sources))
         return chosen
 
     def url(self, source: Source) -> str:
         """Only an available replica is ever signed for."""
         if not self._signed_for or source.state != AVAILABLE:
-            return url_of(source.store, source.path)
+            return source.url
         return signed_for_reading(self._call, source.store, source.path, self._signed_for)
 
 

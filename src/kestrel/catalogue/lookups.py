@@ -1,5 +1,6 @@
 """Finds files with their replicas: by name, many calls to a statement, and beneath collections, a page at a time."""
 
+import asyncio
 import builtins
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -16,7 +17,7 @@ from kestrel.model.names import Did
 
 SQL = statements_beside(__file__)
 
-PAGE = 2000
+PAGE = 1000
 HIDDEN = "hidden"  # Stands for the state of an available replica that an operator has hidden from readers.
 _DATASETS_A_PAGE = 200
 
@@ -70,8 +71,16 @@ async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIter
         for one in found.files:
             one.parents = walk.parents(homes[one.id])
         yield found.grid, found.files
-    while walk.remaining:
-        yield await walk.next_page(db)
+    coming = asyncio.ensure_future(walk.next_page(db))
+    while True:
+        page = await coming
+        if not walk.remaining:
+            yield page
+            return
+        # The catalogue reads the next page while this one is sent. If the reader leaves, its outcome is dropped.
+        coming = asyncio.ensure_future(walk.next_page(db))
+        coming.add_done_callback(lambda task: task.cancelled() or task.exception())
+        yield page
 
 
 async def _datasets_beneath(tx: Tx, collections: Mapping[int, Did]) -> dict[int, list[Did]]:

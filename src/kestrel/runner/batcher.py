@@ -19,7 +19,7 @@ MOST_WAITING = 50_000
 class Batcher(Generic[Item, Result]):
     """`process` returns one result, or one exception, for each item. If it raises, the items are tried apart.
 
-    A lone call starts at once. Under load, batches start at most every `pace` seconds.
+    Calls that come one at a time start at once. Under load, batches start at most every `pace` seconds.
     """
 
     def __init__(
@@ -33,6 +33,7 @@ class Batcher(Generic[Item, Result]):
         self._waiting: list[tuple[Item, asyncio.Future[Result]]] = []
         self._running: set[asyncio.Task[None]] = set()
         self._last_start = 0.0
+        self._crowded = False  # The last batch had company, so waiting is likely to gather more.
         self._timer: asyncio.TimerHandle | None = None
 
     def __call__(self, item: Item) -> asyncio.Future[Result]:
@@ -40,6 +41,7 @@ class Batcher(Generic[Item, Result]):
             raise ServiceUnavailable("This server is overloaded. Nothing was changed; try again shortly.")
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         self._waiting.append((item, future))
+        self._crowded |= bool(self._running)
         if self._timer is None:
             self._schedule()
         return future
@@ -49,13 +51,13 @@ class Batcher(Generic[Item, Result]):
             self._timer.cancel()
             self._timer = None
         if self._waiting and len(self._running) < LANES:
-            gap = max(self._pace, OVERTAKE_AFTER) if self._running else self._pace
+            gap = max(self._pace, OVERTAKE_AFTER) if self._running else self._pace * self._crowded
             start = self._last_start + (0 if len(self._waiting) >= self._limit else gap)
             self._timer = asyncio.get_running_loop().call_at(start, self._start)
 
     def _start(self) -> None:
         batch, self._waiting = self._waiting[: self._limit], self._waiting[self._limit :]
-        self._last_start = asyncio.get_running_loop().time()
+        self._last_start, self._crowded = asyncio.get_running_loop().time(), len(batch) > 1
         task = asyncio.create_task(self._answer(batch))
         self._running.add(task)
         task.add_done_callback(self._finished)
