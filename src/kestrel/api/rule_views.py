@@ -38,6 +38,8 @@ class RuleInfo(msgspec.Struct, kw_only=True):
     created_at: str | None
     updated_at: str | None
     stuck_at: str | None
+    wish: str  # Ours, as is the next: every clause, in words.
+    erases: bool
     ignore_account_limit: bool = False
     ignore_availability: bool = False
     notification: str = "NO"
@@ -88,5 +90,7 @@ def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> R
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),
         updated_at=rucio_date(rule.updated_at),
+        wish=terms.wish,
+        erases=rule.erases,
         stuck_at=rucio_date(rule.stuck_since),
     )

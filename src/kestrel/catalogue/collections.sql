@@ -22,3 +22,10 @@ INSERT INTO links (parent, child) SELECT $1, unnest($2::bigint[]);
 
 -- name: unlink
 DELETE FROM links WHERE parent = $1 AND child = ANY($2::bigint[]) RETURNING child;
+
+-- name: sample
+-- Only as many files are looked up as it takes.
+SELECT f.scope, f.name
+FROM (SELECT file FROM (SELECT DISTINCT file FROM beneath($1) b JOIN contents c ON c.dataset = b.did) c ORDER BY random()) c,
+    LATERAL (SELECT scope, name FROM dids WHERE id = c.file AND state::text = 'registered' OFFSET 0) f
+LIMIT $2;

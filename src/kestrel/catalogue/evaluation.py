@@ -31,6 +31,10 @@ async def evaluate(tx: Tx, *, bulk: bool) -> int:
                 asked[id_].append(piece.rule)
     async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
         coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
+        if any(store.cache for store in tx.grid.stores.values()):
+            held.purging = set(
+                await tx.column(SQL.purging, {lock.rule for file in held.values() for lock in file.locks})
+            )
         alike: dict[Hashable, list[File]] = defaultdict(list)  # The files of a walk mostly get the same locks.
         for file in held.values():
             if file.id in for_every_rule:

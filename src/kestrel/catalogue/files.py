@@ -40,6 +40,7 @@ async def look(tx: Tx, ids: Iterable[int]) -> dict[int, File]:
 class Held(dict[int, File]):
     def __init__(self, found: dict[int, File]) -> None:
         super().__init__(found)
+        self.purging: Collection[int] = ()  # Rules whose released replicas no cache is to keep.
         self.before = {id_: msgspec.structs.replace(file) for id_, file in found.items()}
 
     def add_new(self, file: File) -> None:
@@ -60,7 +61,7 @@ async def hold(tx: Tx, ids: Iterable[int], urgency: Urgency = Urgency.ORDINARY) 
     changes = _Changes(tx, urgency)
     for file in held.values():
         if file != (before := held.before[file.id]):
-            tidy(before, file, tx.grid)
+            tidy(before, file, tx.grid, held.purging)
             changes.add(before, file)
     await changes.write()
 

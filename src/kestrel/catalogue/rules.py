@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import NamedTuple
 from uuid import UUID
 
@@ -254,3 +254,16 @@ async def end(tx: Tx, ids: Collection[int], event: str, actor: str | None = None
     await quotas.cancel_reservations(tx, ids)
     await pending.add_walks(tx, (pending.Walk(row["did"], row["id"], releasing=True) for row in ended))
     tx.events += [Event(event, row["did"], row["uuid"], actor=actor) for row in ended]
+
+
+async def history(tx: Tx, did: int) -> list[tuple[UUID, str, str, datetime, datetime]]:
+    """For each rule that was stated or ended on the DID: its id, account and wish, when it was stated, and when."""
+    stated: dict[UUID, tuple[str, str, datetime]] = {}
+    found = []
+    for uuid, kind, detail, at in await tx.rows(SQL.history, did):
+        if kind == "rule.added":
+            wish, _, account = detail.rpartition(" for ")
+            stated[uuid] = account, wish, at
+        if uuid in stated:
+            found.append((uuid, *stated[uuid], at))
+    return found

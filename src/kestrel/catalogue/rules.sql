@@ -61,3 +61,7 @@ SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;
 -- name: end
 UPDATE rules SET ended = true, updated_at = now(), shortfall = NULL, stuck_since = NULL
 WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE RETURNING id, uuid, did;
+
+-- name: history
+SELECT rule, kind, detail, at FROM events
+WHERE did = $1 AND kind IN ('rule.added', 'rule.removed', 'rule.expired', 'rule.erased') ORDER BY id;

@@ -93,7 +93,7 @@ class Client(Transport):
                 raise InvalidObject(f"Nothing was uploaded: {dataset} is a {kind.lower()}, not a dataset.") from None
             if rule:
                 with suppress(DuplicateRule):
-                    self.add_rule(dataset, where=to)
+                    self.add_rule(dataset, where=to, by_upload=True)
         return Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
 
     def download(
@@ -147,13 +147,13 @@ class Client(Transport):
         self,
         did: Name,
         *,
-        where: str,
-        copies: int = 1,
+        where: str | None = None,
+        copies: int | None = None,
         lifetime: str | None = None,
         dry_run: bool = False,
         **options: object,
     ) -> Placement:
-        """`lifetime` has a unit, as in "180d". The options are those of POST /v1/rules."""
+        """`lifetime` has a unit, as in "180d". The options, such as `sentence`, are those of POST /v1/rules."""
         request = {"did": str(did), "where": where, "copies": copies, "lifetime": lifetime, "id": uuid4().hex} | options
         given = {key: value for key, value in request.items() if value is not None}
         (answer,) = self.post("/v1/rules", {"rules": [given], "dry_run": dry_run})

@@ -31,6 +31,8 @@ class Placement(Struct):
     files: int
     bytes: int  # Of one copy.
     bytes_to_move: int
+    quota_left: dict[str, int | None] = {}  # By limit; None if unlimited.
+    understood: list[str] = []  # What a sentence was taken to mean.
 
 
 class RuleProgress(Struct):
@@ -62,10 +64,24 @@ class Rule(Struct):
     comment: str | None
     created_at: datetime
     expires_at: datetime | None
+    wish: str  # Every clause, in words.
+    erases: bool  # Its expiry erases the DID.
 
     @classmethod
     def from_rucio(cls, rule: Mapping[str, Any]) -> Self:
-        same = ("id", "account", "copies", "state", "bytes", "error", "grouping", "activity", "locked")
+        same = (
+            "id",
+            "account",
+            "copies",
+            "state",
+            "bytes",
+            "error",
+            "grouping",
+            "activity",
+            "locked",
+            "wish",
+            "erases",
+        )
         return cls(
             **{key: rule[key] for key in same},
             did=f"{rule['scope']}:{rule['name']}",

@@ -1,10 +1,10 @@
-"""The evaluator: turns rules and changes of membership into locks, and announces the rules' states."""
+"""The evaluator: turns rules and changes of membership into locks, and applies subscriptions."""
 
 import asyncio
 from collections.abc import Iterable
 from functools import partial
 
-from kestrel.catalogue import drift, evaluation, pending, progress, revision, shortfalls
+from kestrel.catalogue import drift, evaluation, pending, progress, revision, shortfalls, subscriptions
 from kestrel.catalogue.database import Database
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
@@ -32,6 +32,13 @@ async def follow_stores(db: Database) -> bool:
     return bool(pages)
 
 
+async def apply_subscriptions(db: Database) -> bool:
+    if not await db.peek(subscriptions.has_work):
+        return False
+    steps = (subscriptions.match_new, subscriptions.match_existing, subscriptions.make_rules)
+    return any([await db.run(step) for step in steps])
+
+
 async def main(context: Context) -> None:
     db, listen = context.db, context.wakeups.listen
     outlooks: dict[int, shortfalls.Outlook] = {}
@@ -57,4 +64,5 @@ async def main(context: Context) -> None:
         context.repeat(announce, every=1, woken_by=listen(progress.QUEUE), pace=0.2),
         context.repeat(retry_shortfalls, every=2),
         context.repeat(partial(follow_stores, db), every=0.5),
+        context.repeat(partial(apply_subscriptions, db), every=0.5),
     )

@@ -4,7 +4,7 @@ The catalogue compares these before and after each change. So no code adjusts a 
 none can forget to.
 """
 
-from collections.abc import Hashable
+from collections.abc import Collection, Hashable
 from datetime import datetime
 
 from msgspec import Struct
@@ -93,8 +93,11 @@ def needs(file: File) -> set[Need]:
     return found
 
 
-def tidy(before: File, file: File, grid: Grid) -> None:
-    """Completes a change: drops the locks that have been replaced, and marks what has gained or lost its locks."""
+def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) -> None:
+    """Completes a change: drops the locks that have been replaced, and marks what has gained or lost its locks.
+
+    A cache does not keep what the rules in `purging` release.
+    """
     if leaving := [lock for lock in file.locks if lock.leaving]:
         present = {replica.store for replica in file.available}
         waiting = {lock.rule for lock in file.locks if not lock.leaving and lock.store not in present}
@@ -105,5 +108,7 @@ def tidy(before: File, file: File, grid: Grid) -> None:
             continue
         if any(lock.store == replica.store for lock in file.locks):
             file.change(replica, keep_until=None, cached_at=None)
-        elif grid.stores[replica.store].cache and any(lock.store == replica.store for lock in before.locks):
+        elif grid.stores[replica.store].cache and any(
+            lock.store == replica.store and lock.rule not in purging for lock in before.locks
+        ):
             file.change(replica, cached_at=file.seen_at)

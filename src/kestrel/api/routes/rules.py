@@ -8,17 +8,20 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.inputs import MANY
 from kestrel.api.merging import Merged, attempt
+from kestrel.api.plan_views import Placed, placed
 from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named
 from kestrel.api.rule_forms import RucioRule, payer
+from kestrel.api.rule_wording import understood
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue import progress, rules
 from kestrel.catalogue.rules import Accepted
 from kestrel.catalogue.transaction import Tx
-from kestrel.model.errors import KestrelError
+from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.grid import Grid
 from kestrel.model.names import parse_did
 from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, RuleState, Terms
+from kestrel.model.sentences import Sentence, parse_sentence
 from kestrel.model.units import parse_duration
 
 _ADDITIONS: Merged[RuleRequest, Accepted] = Merged(rules.add, writes=True)
@@ -26,8 +29,9 @@ _ADDITIONS: Merged[RuleRequest, Accepted] = Merged(rules.add, writes=True)
 
 class NewRule(Input):
     did: str
-    where: str
-    copies: int = 1
+    sentence: str | None = None  # In place of where, copies and lifetime.
+    where: str | None = None
+    copies: int | None = None
     id: UUID = msgspec.field(default_factory=uuid4)
     lifetime: str | None = None
     grouping: Grouping = Grouping.DATASET
@@ -37,21 +41,22 @@ class NewRule(Input):
     activity: str = DEFAULT_ACTIVITY
     priority: int = 3
     locked: bool = False
+    purge: bool = False
     comment: str | None = None
+    by_upload: bool = False  # The owner's "delete after" ends this rule too.
+
+    def wish(self, grid: Grid) -> Sentence:
+        if self.sentence is None and self.where is not None:
+            clause = Clause(1 if self.copies is None else self.copies, self.where)
+            return Sentence((clause,), None if self.lifetime is None else parse_duration(self.lifetime))
+        if self.sentence is None or (self.where, self.copies, self.lifetime) != (None, None, None):
+            raise InvalidObject("A rule has a `sentence`, or else `where` with its copies and lifetime.")
+        return parse_sentence(self.sentence, grid.index)
 
 
 class NewRules(Input):
     rules: Annotated[list[NewRule], MANY]
     dry_run: bool = False
-
-
-class Placed(msgspec.Struct):
-    id: str | None = None
-    stores: list[str] = []  # This and the figures are empty in the answer to a repeat.
-    files: int = 0
-    bytes: int = 0
-    bytes_to_move: int = 0
-    error: Failure | None = None
 
 
 class RucioRules(RucioRule, kw_only=True):
@@ -82,17 +87,28 @@ async def add_rules(call: Call, body: NewRules) -> list[Placed]:
     """Each rule is accepted or refused by itself."""
     payers = {account: await payer(call, account) for account in {rule.account for rule in body.rules}}
 
+    grid = await call.current_grid() if any(rule.sentence for rule in body.rules) else call.grid
+
     def request(one: NewRule) -> RuleRequest:
-        clauses = (Clause(one.copies, one.where),)
+        clauses, lifetime, erases = one.wish(grid)
         terms = Terms(
-            clauses, one.grouping, one.weight, one.source, one.activity, one.priority, one.locked, comment=one.comment
+            clauses,
+            one.grouping,
+            one.weight,
+            one.source,
+            one.activity,
+            one.priority,
+            one.locked,
+            one.purge,
+            one.comment,
         )
-        lifetime = None if one.lifetime is None else parse_duration(one.lifetime)
-        return RuleRequest(parse_did(one.did), payers[one.account], terms, lifetime, one.id, actor=call.caller.person)
+        marks = {"erases": erases, "by_upload": one.by_upload}
+        did, account = parse_did(one.did), payers[one.account]
+        return RuleRequest(did, account, terms, lifetime, one.id, None, call.caller.person, **marks)
 
     requests = [attempt(request, rule) for rule in body.rules]
     outcomes = await (_try_out(call, requests) if body.dry_run else _ADDITIONS.each(call, requests))
-    return [_placed(call.grid, outcome) for outcome in outcomes]
+    return [await _answer(call, *each) for each in zip(body.rules, requests, outcomes, strict=True)]
 
 
 async def _try_out(call: Call, requests: list[RuleRequest | KestrelError]) -> list[Accepted | KestrelError]:
@@ -101,13 +117,15 @@ async def _try_out(call: Call, requests: list[RuleRequest | KestrelError]) -> li
     return [request if isinstance(request, KestrelError) else next(outcomes) for request in requests]
 
 
-def _placed(grid: Grid, outcome: Accepted | KestrelError) -> Placed:
+async def _answer(
+    call: Call, asked: NewRule, request: RuleRequest | KestrelError, outcome: Accepted | KestrelError
+) -> Placed:
     if isinstance(outcome, KestrelError):
         return Placed(error=Failure.of(outcome))
-    if not (plan := outcome.plan):
-        return Placed(outcome.uuid.hex)
-    stores = sorted(grid.stores[id_].name for id_ in {*(plan.stores or ()), *plan.to_move})
-    return Placed(outcome.uuid.hex, stores, plan.files, plan.bytes, sum(plan.to_move.values()))
+    answer = placed(call.grid, *outcome)
+    if asked.sentence is not None and isinstance(request, RuleRequest):
+        answer.understood = await call.read(lambda tx: understood(tx, request))
+    return answer
 
 
 @route("POST", "/rules", Who.OWNER, status=201)

@@ -85,6 +85,8 @@ CREATE TABLE subscriptions (
     UNIQUE (account, name)
 );
 
+CREATE VIEW live_subscriptions AS SELECT * FROM subscriptions WHERE active AND coalesce(expires_at > now(), true);
+
 -- Collections that are new or have new metadata, and that the subscriptions have yet to see.
 CREATE TABLE unmatched (
     id   bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,

@@ -70,6 +70,7 @@ def _describe(one: Rule) -> None:
         {
             "Rule": one.id,
             "Wants": f"{output.plural(one.copies, 'copy', 'copies')} of {one.did} at {one.where}",
+            "Clauses": None if one.wish == f"{one.copies} of {one.where}" else one.wish,
             "State": one.state,
             "Why": one.error,
             "File copies": f"{one.ok:,} verified, {one.replicating:,} on their way, {one.stuck:,} stuck",
@@ -81,6 +82,7 @@ def _describe(one: Rule) -> None:
             "Comment": one.comment,
             "Made": output.when(one.created_at),
             "Expires": f"{output.when(one.expires_at)}, on {one.expires_at:%F %R} UTC" if one.expires_at else "never",
+            "Then": f"{one.did} is ERASED" if one.erases else None,
         }
     )
     if one.state != "OK":

@@ -1,4 +1,6 @@
+from collections.abc import Callable
 from datetime import timedelta
+from typing import Any
 
 import click
 import msgspec
@@ -6,52 +8,80 @@ import msgspec
 from kestrel.cli import connect, output
 from kestrel.cli.arguments import DID, DURATION_TEXT
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option, wait_and_show
+from kestrel.client.records import Placement
 from kestrel.model.names import Did
+
+
+def term_options(command: Callable[..., None]) -> Callable[..., None]:
+    """The options that adding and changing a rule share."""
+    groupings = click.Choice(["ALL", "DATASET", "NONE"], case_sensitive=False)
+    for option in (
+        timeout_option,
+        click.option("--wait", is_flag=True, help="Wait until the rule is OK."),
+        click.option("--dry-run", is_flag=True, help="Show the stores, the bytes and the quota, and change nothing."),
+        click.option("--comment"),
+        click.option("--purge/--no-purge", default=None, help="Delete released copies even at caches."),
+        click.option("--locked/--unlocked", default=None, help="Protect the rule from removal and expiry."),
+        click.option("--priority", type=click.IntRange(1, 5), help="5 is the most urgent, and 3 the default."),
+        click.option("--activity", help="A label for the kind of work."),
+        click.option("--source", metavar="EXPRESSION", help="Copy only from these stores."),
+        click.option("--weight", metavar="ATTRIBUTE", help="Choose stores in proportion to this attribute."),
+        click.option("--account", help="Whose quota pays, if not yours."),
+        click.option("--grouping", type=groupings, help="What stays together."),
+        click.option("--where", metavar="EXPRESSION", help="The stores, such as 'type=disk&continent=asia'."),
+        click.option("--copies", type=click.IntRange(min=1), help="For a new rule, 1 unless given."),
+    ):
+        command = option(command)
+    return command
+
+
+def check_options(sentence: str | None, wait: bool, timeout: timedelta | None, options: dict[str, Any]) -> None:
+    if options["dry_run"] and wait:
+        raise click.UsageError("A dry run makes nothing to --wait for.")
+    if timeout is not None and not wait:
+        raise click.UsageError("--timeout goes with --wait. To end the rule after some time, use --lifetime.")
+    if sentence is not None and any(options[name] is not None for name in ("where", "copies", "lifetime")):
+        raise click.UsageError("A sentence says the copies, the stores and the lifetime, so give no option for them.")
+
+
+def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout: timedelta | None) -> None:
+    lines = [headline, *(f"  {line}" for line in placed.understood)]
+    if placed.stores:
+        lines.append(f"Stores: {', '.join(placed.stores)}, with {output.size(placed.bytes_to_move)} to move.")
+    if left := [f"{output.size(size)} of {limit}" for limit, size in placed.quota_left.items() if size is not None]:
+        lines.append(f"Quota left: {', '.join(left)}.")
+    text, result = "\n".join(lines), msgspec.structs.asdict(placed)
+    if dry_run or placed.id is None:
+        output.show(result, f"{text}\nNothing was changed.")
+    elif wait:
+        (output.warn if output.wants_json() else output.say)(text)
+        wait_and_show(placed.id, timeout, result)
+    else:
+        output.show(result, f"{text}\nTo follow it: kestrel rule wait {placed.id[:SHORT_ID]}")
 
 
 @rule.command()
 @click.argument("did", type=DID, metavar="DID")
-@click.option("--copies", type=click.IntRange(min=1), default=1, show_default=True)
-@click.option("--where", metavar="EXPRESSION", required=True, help="The stores, such as 'type=disk&continent=asia'.")
+@click.argument("sentence", required=False)
 @click.option("--lifetime", type=DURATION_TEXT, help="End the rule after this long. The last copy stays.")
-@click.option(
-    "--grouping", type=click.Choice(["ALL", "DATASET", "NONE"], case_sensitive=False), help="What stays together."
-)
-@click.option("--account", help="Whose quota pays, if not yours.")
-@click.option("--weight", metavar="ATTRIBUTE", help="Choose stores in proportion to this attribute.")
-@click.option("--source", metavar="EXPRESSION", help="Copy only from these stores.")
-@click.option("--activity", help="A label for the kind of work.")
-@click.option("--priority", type=click.IntRange(1, 5), help="5 is the most urgent, and 3 the default.")
-@click.option("--locked", is_flag=True, help="Protect the rule from removal and expiry.")
-@click.option("--comment")
-@click.option("--dry-run", is_flag=True, help="Show the stores and the bytes, and change nothing.")
-@click.option("--wait", is_flag=True, help="Wait until the rule is OK.")
-@timeout_option
-def add(
-    did: Did,
-    copies: int,
-    where: str,
-    lifetime: str | None,
-    dry_run: bool,
-    wait: bool,
-    timeout: timedelta | None,
-    **options: object,
-) -> None:
-    """Ask for copies of a file, dataset or container."""
-    if dry_run and wait:
-        raise click.UsageError("A dry run makes nothing to --wait for.")
-    if timeout is not None and not wait:
-        raise click.UsageError("--timeout goes with --wait. To end the rule after some time, use --lifetime.")
-    placed = connect().add_rule(did, where=where, copies=copies, lifetime=lifetime, dry_run=dry_run, **options)
-    result = msgspec.structs.asdict(placed)
-    terms = (
-        f"{output.plural(copies, 'copy', 'copies')} of {did} at {', '.join(placed.stores or [where])}, "
-        f"{f'for {lifetime}, ' if lifetime else ''}with {output.size(placed.bytes_to_move)} to move."
-    )
-    if dry_run or placed.id is None:
-        output.show(result | {"id": None}, f"Would keep {terms}\nNothing was changed.")
-    elif wait:
-        (output.warn if output.wants_json() else output.say)(f"Rule {placed.id} keeps {terms}")
-        wait_and_show(placed.id, timeout, result)
+@term_options
+def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, **options: Any) -> None:
+    """Ask for copies of a file, dataset or container.
+
+    Give --where, or a sentence such as "two copies on tape at different sites, one on disk in Asia, delete after
+    180 days". If you own the data, "delete after" erases it; "for 180 days" only ends the rule.
+    """
+    check_options(sentence, wait, timeout, options)
+    if sentence is None and options["where"] is None:
+        raise click.UsageError('Say where: give --where, or a sentence such as "two copies on disk".')
+    placed = connect().add_rule(did, sentence=sentence, **options)
+    if options["dry_run"]:
+        placed.id = None
+    subject = f"Rule {placed.id} keeps" if placed.id else "Would keep"
+    if sentence is None:
+        until = f", for {options['lifetime']}" if options["lifetime"] else ""
+        copies = output.plural(options["copies"] or 1, "copy", "copies")
+        headline = f"{subject} {copies} of {did} at {options['where']}{until}."
     else:
-        output.show(result, f"Rule {placed.id} keeps {terms}\nTo follow it: kestrel rule wait {placed.id[:SHORT_ID]}")
+        headline = f"{subject} {did}:"
+    report(placed, headline, options["dry_run"], wait, timeout)

@@ -1,19 +1,60 @@
-import click
+from datetime import timedelta
+from typing import Any
 
-from kestrel.cli import connect, output
-from kestrel.cli.commands.rule import SHORT_ID, rule
+import click
+import msgspec
+
+from kestrel.cli import connect
+from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option
+from kestrel.cli.commands.rule_add import check_options, report, term_options
 from kestrel.client import route
-from kestrel.model.units import parse_duration
+from kestrel.client.records import Placement
+
+_CLEARING = {"lifetime": "forever", "weight": "none", "source": "none"}
 
 
 @rule.command()
 @click.argument("rule_id", metavar="ID")
-@click.option("--lifetime", metavar="DURATION", required=True, help="Counted from now, or `forever`.")
-def update(rule_id: str, lifetime: str) -> None:
-    """Change a rule."""
+@click.argument("sentence", required=False)
+@click.option("--lifetime", metavar="DURATION", help="Counted from now, or `forever`.")
+@term_options
+def update(rule_id: str, sentence: str | None, wait: bool, timeout: timedelta | None, **options: Any) -> None:
+    """Change a rule. It keeps its id, and new copies are made before old ones go.
+
+    A sentence replaces its copies, stores and lifetime. --weight and --source also take `none`.
+    """
+    check_options(sentence, wait, timeout, options)
+    given = {name: value for name, value in (options | {"sentence": sentence}).items() if value is not None}
+    if given.keys() == {"dry_run"}:
+        raise click.UsageError("Say what to change.")
+    _change(rule_id, given | {name: None for name, word in _CLEARING.items() if given.get(name) == word}, wait, timeout)
+
+
+@rule.command()
+@click.argument("rule_id", metavar="ID")
+@click.argument("expression", required=False)
+@click.option("--where", "--to", "where", metavar="EXPRESSION", help="The same as the argument.")
+@click.option("--dry-run", is_flag=True, help="Show the stores, the bytes and the quota, and change nothing.")
+@click.option("--wait", is_flag=True, help="Wait until the rule is OK.")
+@timeout_option
+def move(
+    rule_id: str, expression: str | None, where: str | None, dry_run: bool, wait: bool, timeout: timedelta | None
+) -> None:
+    """Move a rule's copies to other stores. It keeps its id, and new copies are made before old ones go."""
+    if (expression is None) == (where is None):
+        raise click.UsageError("Name the new stores, once.")
+    change = {"where": expression or where, "dry_run": dry_run}
+    check_options(None, wait, timeout, change)
+    _change(rule_id, change, wait, timeout)
+
+
+def _change(rule_id: str, change: dict[str, Any], wait: bool, timeout: timedelta | None) -> None:
     client = connect()
     rule_id = client.rule_id(rule_id)
-    seconds = None if lifetime == "forever" else round(parse_duration(lifetime).total_seconds())
-    client.put(route("rules", rule_id), {"options": {"lifetime": seconds}})
-    ends = "never ends" if seconds is None else f"ends in {lifetime}"
-    output.show(client.rule(rule_id), f"Rule {rule_id[:SHORT_ID]} {ends}.")
+    placed = msgspec.convert(client.put(route("v1", "rules", rule_id), change), Placement)
+    headline = f"{'Would change' if change['dry_run'] else 'Changed'} rule {rule_id[:SHORT_ID]}."
+    if "lifetime" in change:
+        headline += f" It ends in {change['lifetime']}." if change["lifetime"] else " It never ends."
+        if change["lifetime"] and (now := client.rule(rule_id)).erases:
+            headline += f" Then {now.did} is ERASED."
+    report(placed, headline, change["dry_run"], wait, timeout)
