@@ -91,6 +91,12 @@ OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that thos
 UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")
 
+BULK_WINDOW = _define(
+    "transfer.bulk_window",
+    "256",
+    parse_positive,
+    "Copies of large rules that one mover may have awaiting the catalogue.",
+)
 RECALLS_AT_ONCE = _define(
     "transfer.recalls", "4000", parse_positive, "Files that one mover may be recalling from one tape store."
 )

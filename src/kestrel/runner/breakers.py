@@ -18,7 +18,8 @@ from kestrel.storage.errors import StorageError
 
 log = logging.getLogger(__name__)
 
-PING_TIMEOUT = 2.0
+FIRST_TIMEOUT = 1.0
+PING_TIMEOUT = 3.0
 PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely slow can come back.
 PING_EVERY = 0.5
 TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
@@ -37,6 +38,7 @@ class Breakers:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._charts: dict[int, _Chart] = defaultdict(_Chart)
+        self.suspects: set[int] = set()  # They have missed one ping, and are being given another.
 
     def heard(self, store: int, now: float) -> None:
         """The store has just done some work, so it is not down, however slowly it answers a ping."""
@@ -67,13 +69,17 @@ class Breakers:
         except ServiceUnavailable as error:
             log.warning("%s", error.message)
         finally:
+            self.suspects.discard(id_)
             chart.visit, chart.examined_at = None, time.monotonic()
 
     async def _examine(self, store: Store, chart: _Chart) -> bool:
         # Twice, since the first may have run out of time while this process was paused.
-        problem = await self._ping(store, PING_TIMEOUT)
         began = time.monotonic()
-        if not problem or not (problem := await self._ping(store, PING_TIMEOUT)) or chart.heard_at > began:
+        if not await self._ping(store, FIRST_TIMEOUT) or chart.heard_at > began + FIRST_TIMEOUT / 2:
+            return False
+        self.suspects.add(store.id)
+        began = time.monotonic()
+        if not (problem := await self._ping(store, PING_TIMEOUT)) or chart.heard_at > began:
             return False
         log.warning("%s is down: %s", store.name, problem)
         await self._context.db.run(lambda tx: health.trip(tx, store.id, Direction.BOTH, problem))

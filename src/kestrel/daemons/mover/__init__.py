@@ -19,7 +19,7 @@ async def main(context: Context) -> None:
     repeat, listen = context.repeat, context.wakeups.listen
     breakers = Breakers(context)
     backlog = Backlog(context)
-    scheduler = Scheduler(context, backlog)
+    scheduler = Scheduler(context, backlog, breakers.suspects)
     ledger = Ledger(context, breakers)
     copier = Copier(context, scheduler, backlog, ledger)
     recalls = Recalls(context, backlog, breakers)

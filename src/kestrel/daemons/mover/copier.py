@@ -15,7 +15,7 @@ from kestrel.decisions.fairness import BYTES_LIKE_A_FILE, cost_of
 from kestrel.decisions.routing import route
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import Later, Obstructed
+from kestrel.model.tasks import Later, Obstructed, Urgency
 from kestrel.model.units import format_size
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
@@ -28,13 +28,20 @@ WAIT_FOR_ROOM = 0.5
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
 
+class _Books:
+    """Bulk copies have transactions of their own, so that a small rule's are short."""
+
+    def __init__(self, context: Context, pace: float) -> None:
+        self.begin: Batcher[Request, Transfer | NoRoom | None] = batched_writes(
+            context.db, lambda tx, requests: transfers.begin(tx, context.worker, requests), pace=pace
+        )
+        self.record = batched_writes(context.db, replicas.record, pace=2 * pace)
+
+
 class Copier:
     def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
         self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
-        self._begin: Batcher[Request, Transfer | NoRoom | None] = batched_writes(
-            context.db, lambda tx, requests: transfers.begin(tx, context.worker, requests)
-        )
-        self._record = batched_writes(context.db, replicas.record, pace=0.02)
+        self._quick, self._bulk = _Books(context, pace=0.015), _Books(context, pace=0.03)
         self._suspect = batched_writes(context.db, _suspect, pace=0.05)
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
@@ -52,20 +59,21 @@ class Copier:
 
     async def _move(self, copy: Copy) -> None:
         assert copy.lane
-        while transfer := await self._begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
+        books = self._bulk if copy.lane.urgency == Urgency.BULK else self._quick
+        while transfer := await books.begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
             if isinstance(transfer, NoRoom):
                 raise self._no_room(copy.opened.flow, copy.file, transfer.bytes)
             file, replica, orphaned = transfer
             if not orphaned:
-                return await self._copy(copy, file, replica)
+                return await self._copy(copy, file, replica, books)
             try:
                 fault = await fault_of(self._context, file, replica)
             except StorageError as error:
                 self._ledger.failed(copy.lane, file.id, Mishap(str(error), Side.DESTINATION))
                 raise
-            await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.GOOD, "adopted"))
+            await books.record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.GOOD, "adopted"))
 
-    async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
+    async def _copy(self, copy: Copy, file: File, replica: Replica, books: _Books) -> None:
         flow, grid = copy.opened.flow, self._context.db.grid
         if len(sources := file.holders) > 1:
             current = route(grid, file.seen_at, replica.store, sources, flow.standing)
@@ -74,24 +82,26 @@ class Copier:
         lane, began = copy.lane, time.monotonic()
         assert lane
         source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
+        self._scheduler.at_desk(copy, False)
         try:
             async with asyncio.timeout(None) as copy.deadline:
                 mishap = await self._pull(copy, lane, file, source, replica)
         except TimeoutError:
             mishap = Mishap("The copy was stopped.", None)
         copy.deadline = None
+        self._scheduler.at_desk(copy, True)
         if mishap:
             self._ledger.failed(lane, file.id, mishap)
         else:
             self._measure(copy, lane, file, began)
         self._scheduler.free_slot(copy)
         if mishap:
-            await self._record(Observation(file.id, replica, Verdict.FAULTY))
+            await books.record(Observation(file.id, replica, Verdict.FAULTY))
             if mishap.suspect:
                 await self._suspect((file.id, lane.source))
             blamed = lane.store if mishap.side is Side.DESTINATION else lane.source
-            raise Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0)
-        if not await self._record(Observation(file.id, replica, Verdict.GOOD, f"from {grid.stores[lane.source].name}")):
+            raise Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
+        if not await books.record(Observation(file.id, replica, Verdict.GOOD, f"from {grid.stores[lane.source].name}")):
             raise Later("Another mover took this copy over.", delay=0.25)
 
     async def _pull(self, copy: Copy, lane: Lane, file: File, source: Replica, replica: Replica) -> Mishap | None:

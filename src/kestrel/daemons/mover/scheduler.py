@@ -9,7 +9,7 @@ import heapq
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -17,12 +17,14 @@ from kestrel.daemons.mover.flows import Backlog, Flow, Opened
 from kestrel.decisions import balancing, pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
 from kestrel.decisions.pacing import Window
+from kestrel.model.settings import BULK_WINDOW
 from kestrel.model.tasks import Urgency
 from kestrel.runner.context import Context
 
 REPAIR_WEIGHT = 4
 TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
 FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
+UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 MOST_IDLE_LANES = 20_000
 
 
@@ -65,17 +67,21 @@ class Copy:
     deadline: asyncio.Timeout | None = None  # Set while it talks to the stores.
     heard_at: float = -math.inf  # Its last progress.
     done: int = 0  # Bytes.
+    at_desk: bool = False
+    has_choice: bool = False  # Of sources.
     followers: list[Opened] = field(default_factory=list)  # Other tasks that want the same file at the same store.
 
 
 class Scheduler:
-    def __init__(self, context: Context, backlog: Backlog) -> None:
+    def __init__(self, context: Context, backlog: Backlog, suspects: Container[int]) -> None:
+        self._suspects = suspects  # Stores that have just missed a ping.
         self._db, self._backlog = context.db, backlog
         self.on_start: Callable[[Copy], None] = lambda copy: None
         self.movers = 1
         self.copies: dict[tuple[int, int], Copy] = {}  # By store and file.
         self.inlets: dict[int, Gate] = defaultdict(Gate)
         self.outlets: dict[int, Gate] = defaultdict(Gate)
+        self.desk = Gate()  # Bulk copies that await the catalogue. Bounding them leaves time for all other work.
         self.busy: set[Lane] = set()
         self.short_of_slots = asyncio.Event()
         self.recovered: dict[int, float] = {}  # When each store's breaker was last reset.
@@ -154,6 +160,9 @@ class Scheduler:
             if gate is lane.outlet and self.movers > 1:
                 self.short_of_slots.set()
             return False
+        if lane.urgency == Urgency.BULK and self.desk.active >= self._db.grid[BULK_WINDOW]:
+            self.desk.waiting.add(lane)
+            return False
         if now < lane.window.resumes_at:
             self._resting.add(lane)
             return False
@@ -166,10 +175,10 @@ class Scheduler:
         if now < flow.resumes_at:
             self._resting_flows.add(flow)
             return False
-        if len(sources) == 1 or lane.pace is None:
+        if len(sources) == 1 or not self._pace(lane, now):
             return True
         rivals = [self._lane(source, flow) for source in sources]
-        best = min(rivals, key=lambda rival: self._pace(rival, now) or math.inf)
+        best = min(rivals, key=lambda rival: self._pace(rival, now) or UNMEASURED)
         if pacing.worth_using(self._pace(lane, now), self._pace(best, now), flow.length / best.window.limit):
             return True
         assert flow.standing
@@ -177,10 +186,11 @@ class Scheduler:
         self.stir([best])
         return False
 
-    @staticmethod
-    def _pace(lane: Lane, now: float) -> float:
+    def _pace(self, lane: Lane, now: float) -> float:
         """Zero if it has not been measured. A lane that is failing is as slow as can be."""
-        return math.inf if lane.window.limit == 1 or now < lane.window.resumes_at else lane.pace or 0.0
+        if lane.window.limit == 1 or now < lane.window.resumes_at or lane.source in self._suspects:
+            return math.inf
+        return lane.pace or 0.0
 
     def _closed_gate(self, lane: Lane, now: float) -> Gate | None:
         stores = self._db.grid.stores
@@ -209,6 +219,7 @@ class Scheduler:
             lane.queue.charge(cost_of(opened.ticket.bytes / opened.ticket.size))
             copy = self.copies[lane.store, file] = Copy(opened, file, (lane.urgency, flow.standing.account))
             self._occupy(copy, lane, now)
+            self.at_desk(copy, True)
             self._backlog.used_rules.add(flow.key.rule)
             self.on_start(copy)
         self._backlog.read_ahead(flow)
@@ -236,6 +247,13 @@ class Scheduler:
             if lane.urgency == Urgency.BULK:
                 gate.bulk += change
 
+    def at_desk(self, copy: Copy, waiting: bool) -> None:
+        if copy.share[0] == Urgency.BULK and copy.at_desk != waiting:
+            copy.at_desk = waiting
+            self.desk.active += 1 if waiting else -1
+            if not waiting:
+                self.reopen(self.desk)
+
     def free_slot(self, copy: Copy) -> None:
         if lane := copy.lane:
             copy.lane = None
@@ -252,15 +270,18 @@ class Scheduler:
         assert first
         self.free_slot(copy)
         lanes = [self._lane(source, copy.opened.flow) for source in sources]
+        must_move = first.source == shunned or first.source in self._suspects
         usable = [first] + [
             lane
             for lane in lanes
-            if (lane.active < lane.window.limit or first.source == shunned) and not self._closed_gate(lane, now)
+            if (must_move or lane.active < lane.window.limit) and not self._closed_gate(lane, now)
         ]
+        copy.has_choice = len(lanes) > 1
         self._occupy(copy, min(usable, key=lambda lane: (lane.source == shunned, self._pace(lane, now))), now)
 
     def end(self, copy: Copy) -> None:
         self.free_slot(copy)
+        self.at_desk(copy, False)
         del self.copies[copy.opened.flow.key.store, copy.file]
 
     def tick(self, now: float) -> None:

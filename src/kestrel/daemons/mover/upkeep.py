@@ -16,7 +16,7 @@ from kestrel.model.transfers import Ticket
 from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 
-SILENCE = 1.0  # Seconds without a sign of life on a link, after which both its ends are pinged.
+SILENCE = 0.5  # Seconds without a sign of life on a link, after which both its ends are pinged.
 MARKER_GAP = 7.0  # Stores report a copy's progress every five seconds.
 REVIEWED_AT_ONCE = 500  # Files.
 OPENED_AT_ONCE = 20  # Tasks.
@@ -69,6 +69,8 @@ class Upkeep:
             return True
         if not lane or now - copy.heard_at < MARKER_GAP:
             return False
+        if copy.has_choice and lane.source in self._breakers.suspects and lane.store not in self._breakers.suspects:
+            return now - lane.heard_at > SILENCE
         return lane.source in self._grid.down or lane.store in self._grid.down
 
     async def review(self) -> bool:
