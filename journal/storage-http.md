@@ -48,6 +48,8 @@ in `perf`, the stand-in spent about 35% in the interpreter, 25% in the kernel an
 - XRootD 5.9.2 answers 403, not 409, to a copy onto an existing name when the token cannot overwrite. The driver looks
   before it calls that a refusal.
 - XRootD 5.9.2 does not decode percent escapes in a token's scope, so a token for `caf%C3%A9` opened nothing.
+- The stand-in first closed silently after every 404, and the stock client once failed on it. Real XRootD announces the
+  close, except after a DELETE. The stand-in now does the same.
 
 ## What would reopen it
 A library client that keeps header case and comes within a tenth of ours; or stores that speak only HTTP/2. If stand-in CPU

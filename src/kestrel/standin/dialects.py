@@ -17,7 +17,7 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     ignores_copy: bool = False  # Answers 200 OK and copies nothing.
     redirects: bool = False  # Sends every request but a PUT on to a "data server".
     refuses_first_copy: bool = False  # 403 to the first COPY of each name.
-    closes_after_404: bool = False  # Although it said keep-alive.
+    closes_after_404: bool = False  # After a DELETE, without saying so.
     stale_digest: bool = False  # Overwriting keeps the old checksum.
     short_digest: bool = False  # Drops leading zeros.
     no_digest: bool = False

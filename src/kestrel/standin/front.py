@@ -49,7 +49,11 @@ class Front:
         except IssuerUnreachable as error:
             return text(503, str(error))
         except FileNotFoundError:
-            return text(404, "not found")._replace(then_close=self._spec.dialect.closes_after_404)
+            if self._spec.dialect.closes_after_404:
+                return Response(
+                    404, headers={} if request.method == "DELETE" else {"Connection": "close"}, then_close=True
+                )
+            return text(404, "not found")
         except ConnectionError:
             raise
         except OSError as error:

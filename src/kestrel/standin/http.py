@@ -36,7 +36,7 @@ class Response(NamedTuple):
     status: int = 200
     body: bytes | AsyncGenerator[bytes] = b""
     headers: Mapping[str, str] = {}
-    then_close: bool = False  # Without warning.
+    then_close: bool = False
 
 
 Handler = Callable[[Request], Awaitable[Response]]

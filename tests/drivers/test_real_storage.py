@@ -1,0 +1,64 @@
+"""A cluster with two real XRootD stores, added as docs/storage.md says."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from kestrel.launcher.certificates import Authority
+from tests.support.cluster import wait_until
+from tests.support.xrootd import running_xrootd
+
+pytestmark = pytest.mark.slow
+
+CLUSTER = {"grid": '[stores.HOME]\n[stores.BACK]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'}
+
+
+@pytest.fixture
+def servers(cluster, tmp_path):
+    identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
+    with (
+        running_xrootd(tmp_path / "one", cluster.url, identity, "ONE") as one,
+        running_xrootd(tmp_path / "two", cluster.url, identity, "TWO") as two,
+    ):
+        for site in (one, two):
+            cluster.cli("store", "add", site.store.name, "--url", site.store.url)
+            cluster.cli("store", "set", site.store.name, "--settling", "0s")
+        yield one, two
+
+
+def held(root):
+    try:
+        return sorted(path.read_bytes() for path in root.glob("demo/*/*"))
+    except FileNotFoundError:
+        return None
+
+
+def test_files_flow_through_real_stores_and_are_reaped(cluster, servers, tmp_path):
+    one, two = servers
+    (folder := tmp_path / "up").mkdir()
+    for size in (0, 1000, 3_000_000):
+        (folder / f"f{size}").write_bytes(os.urandom(size))
+    contents = sorted(path.read_bytes() for path in folder.iterdir())
+
+    def copy(source, destination, root):
+        before = {rule.id for rule in cluster.client.rules("demo:real")}
+        cluster.cli("rule", "add", "demo:real", "--where", destination, "--source", source, "--wait")
+        assert held(root) == contents
+        for rule in before:
+            cluster.client.remove_rule(rule)
+
+    cluster.cli("upload", folder, "--to", "HOME", "--dataset", "demo:real")
+    copy("HOME", "ONE", one.root)
+    copy("ONE", "TWO", two.root)
+    wait_until(lambda: held(cluster.store_root("HOME")) == held(one.root) == [])
+
+    download = [sys.executable, Path(sys.executable).with_name("rucio"), "download", "demo:real", "--dir", tmp_path]
+    subprocess.run(download, env=cluster.environment, check=True, timeout=120)
+    assert sorted(path.read_bytes() for path in (tmp_path / "real").iterdir()) == contents
+
+    copy("TWO", "BACK", cluster.store_root("BACK"))
+    wait_until(lambda: held(two.root) == [])
+    cluster.check()
