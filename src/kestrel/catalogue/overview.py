@@ -1,13 +1,16 @@
 """Bounded summaries of rules and data, for people to look at."""
 
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Literal
 from uuid import UUID
+
+import asyncpg
 
 from kestrel.catalogue import progress, rules
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
+from kestrel.decisions.closures import closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.tasks import STUCK_AFTER
 
@@ -22,7 +25,7 @@ class Stuck:
     """The rules that are stuck for one cause. A rule may have several causes."""
 
     cause: Cause
-    store: str | None  # The store at fault, for copies that fail.
+    store: str | None  # The store at fault, for copies that fail or cannot start.
     rules: int
     since: datetime
     example: str | None
@@ -64,7 +67,17 @@ class Collection:
 
 
 async def stuck(tx: Tx) -> list[Stuck]:
-    return [Stuck(*row) for row in await tx.rows(SQL.stuck, STUCK_AFTER, LockStatus.STUCK)]
+    closed = closures(tx.grid, datetime.now(UTC))
+    reasons = closed.unreadable | closed.unwritable
+    return [
+        Stuck(cause, store and tx.grid.stores[store].name, count, since, reasons.get(store, example))
+        for cause, store, count, since, example in await _over_causes(tx, SQL.by_cause)
+    ]
+
+
+async def _over_causes(tx: Tx, statement: str, *arguments: object) -> list[asyncpg.Record]:
+    unwritable, unreadable = map(list, closures(tx.grid, datetime.now(UTC)))
+    return await tx.rows(SQL.causes + statement, STUCK_AFTER, unwritable, unreadable, LockStatus.STUCK, *arguments)
 
 
 async def lost(tx: Tx) -> list[Lost]:
@@ -79,7 +92,7 @@ async def active_rules(tx: Tx, account: int | None, limit: int) -> list[int]:
 async def stuck_rules(
     tx: Tx, account: int | None, cause: Cause | None, store: int | None, before: int, limit: int
 ) -> list[int]:
-    return await tx.column(SQL.stuck_rules, account, before, limit, cause, store, STUCK_AFTER, LockStatus.STUCK)
+    return [row["id"] for row in await _over_causes(tx, SQL.with_cause, account, before, limit, cause, store)]
 
 
 async def newest_rules(tx: Tx, account: int | None, did: int | None, before: int, limit: int) -> list[int]:

@@ -1,16 +1,24 @@
--- name: stuck
-SELECT 'failing', s.name, count(DISTINCT r.id), min(coalesce(r.stuck_since, t.since)), min(t.error)
-FROM tasks t JOIN rules r ON r.id = t.rule JOIN stores s ON s.id = coalesce(t.blamed, t.store)
-WHERE t.attempts > 0 AND t.attempts >= $1 AND r.ended IS NOT TRUE GROUP BY s.name
-UNION ALL
-SELECT 'unplaced', NULL, count(*), min(coalesce(stuck_since, updated_at)), min(shortfall)
-FROM rules WHERE shortfall IS NOT NULL AND ended IS NOT TRUE HAVING count(*) > 0
-UNION ALL
-SELECT 'lost', NULL, count(*), min(stuck_since), 'No good copy of some of their files is left.'
-FROM rules r WHERE stuck_since IS NOT NULL AND ended IS NOT TRUE
-    AND (SELECT sum(files) FROM counters WHERE kind = 'rule' AND subject = r.id AND part = $2) > 0
-HAVING count(*) > 0
-ORDER BY 3 DESC, 2;
+-- name: causes
+-- Opens the next two statements. Takes STUCK_AFTER, the unwritable and unreadable stores, and LockStatus.STUCK.
+WITH stuck AS MATERIALIZED (
+    SELECT id, account, shortfall, stuck_since FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK'),
+causes AS (
+    SELECT r.id, r.account, r.stuck_since, why.* FROM stuck r, LATERAL (
+        SELECT 'failing' AS cause, coalesce(blamed, store) AS store, min(error) AS example FROM tasks
+        WHERE rule = r.id AND attempts > 0 AND attempts >= $1 GROUP BY 2
+        UNION ALL SELECT DISTINCT 'failing', CASE WHEN store = ANY($2) THEN store ELSE sources[1] END, NULL
+        FROM hindered_tasks(r.id, $2, $3)
+        UNION ALL SELECT 'unplaced', NULL, r.shortfall WHERE r.shortfall IS NOT NULL
+        UNION ALL SELECT 'lost', NULL, 'No good copy of some of their files is left.' FROM counters
+        WHERE kind = 'rule' AND subject = r.id AND part = $4 HAVING sum(files) > 0) why)
+
+-- name: by_cause
+SELECT cause, store, count(DISTINCT id), min(stuck_since), min(example) FROM causes GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2;
+
+-- name: with_cause
+SELECT DISTINCT id FROM causes
+WHERE account = coalesce($5, account) AND id < $6 AND cause = coalesce($8, cause) AND ($9::int IS NULL OR store = $9)
+ORDER BY id DESC LIMIT $7;
 
 -- name: lost
 SELECT (SELECT name FROM accounts WHERE id = subject), files, bytes FROM totals
@@ -24,17 +32,6 @@ SELECT r.id FROM (
     GROUP BY rule ORDER BY 2 DESC, 1) busy
 JOIN rules r ON r.id = busy.rule
 WHERE r.ended IS NOT TRUE AND r.account = coalesce($1, r.account) ORDER BY busy.files DESC, busy.rule LIMIT $2;
-
--- name: stuck_rules
-WITH stuck AS MATERIALIZED (SELECT id, account, shortfall FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK')
-SELECT id FROM stuck r WHERE account = coalesce($1, account) AND id < $2 AND CASE $4::text
-    WHEN 'failing' THEN EXISTS (
-        SELECT FROM tasks WHERE rule = r.id AND attempts > 0 AND attempts >= $6
-            AND ($5::int IS NULL OR coalesce(blamed, store) = $5))
-    WHEN 'unplaced' THEN shortfall IS NOT NULL
-    WHEN 'lost' THEN (SELECT sum(files) FROM counters WHERE kind = 'rule' AND subject = r.id AND part = $7) > 0
-    ELSE true END
-ORDER BY id DESC LIMIT $3;
 
 -- name: of_did
 WITH own AS MATERIALIZED (SELECT id, account FROM rules WHERE did = $4 AND NOT ended)

@@ -7,9 +7,10 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue import accounts, dids, overview
+from kestrel.catalogue import accounts, dids, overview, traffic_summary
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.names import parse_did
+from kestrel.model.units import parse_duration
 
 Limit = Annotated[int, msgspec.Meta(ge=1, le=500)]
 
@@ -39,6 +40,13 @@ class NameSearch(Input):
     pattern: str = "*"
     scope: str | None = None
     limit: Limit = 100
+
+
+class TrafficChoice(Input):
+    span: str = "15min"
+    source: str | None = None  # store:NAME, site:NAME or continent:NAME.
+    destination: str | None = None
+    most: Annotated[int, msgspec.Meta(ge=1, le=100)] = 12  # Rows, and columns.
 
 
 @route("GET", "/v1/overview/problems", Who.USER)
@@ -81,3 +89,10 @@ async def _chosen(tx: Tx, query: RuleChoice) -> list[int]:
 async def find_collections(call: Call, query: NameSearch) -> list[overview.Collection]:
     """The newest datasets and containers whose names match, in any scope or in one."""
     return await call.read(lambda tx: overview.newest_collections(tx, query.scope, query.pattern, query.limit))
+
+
+@route("GET", "/v1/overview/traffic", Who.USER)
+async def summarise_traffic(call: Call, query: TrafficChoice) -> traffic_summary.Traffic:
+    """Recent copies over time, and between groups of stores."""
+    span = parse_duration(query.span)
+    return await call.read(lambda tx: traffic_summary.summary(tx, span, query.source, query.destination, query.most))

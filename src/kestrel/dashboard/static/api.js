@@ -34,9 +34,11 @@ export async function signIn(username, password, account) {
   useToken((await (await send("/v1/login", { method: "POST", body })).json()).token);
 }
 
+const authorised = (method, path, body) =>
+  send(path, { method, headers: { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN) }, body: body && JSON.stringify(body) });
+
 async function call(method, path, body) {
-  const headers = { "X-Rucio-Auth-Token": sessionStorage.getItem(TOKEN) };
-  const response = await send(path, { method, headers, body: body && JSON.stringify(body) });
+  const response = await authorised(method, path, body);
   if (response.headers.get("Content-Type") !== "application/x-json-stream") return response.json();
   return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
 }
@@ -53,4 +55,18 @@ export async function getSeldom(path) {
     remembered.set(path, { answer: await get(path), until: Date.now() + 30000 });
   }
   return remembered.get(path).answer;
+}
+
+// The first values of a stream that may be very long.
+export async function first(most, path, query = {}) {
+  const response = await authorised("GET", path + queryString(query));
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let lines = [""];
+  while (lines.length <= most) {
+    const { done, value } = await reader.read();
+    if (done) break;
+    lines = [...lines.slice(0, -1), ...(lines.at(-1) + value).split("\n")];
+  }
+  reader.cancel();
+  return lines.slice(0, -1).slice(0, most).map((line) => JSON.parse(line));
 }

@@ -8,6 +8,7 @@ import { go, present } from "./dom.js";
 import { duration } from "./format.js";
 import { banner } from "./parts.js";
 import { dataset, datasets } from "./views/datasets.js";
+import { findings } from "./views/findings.js";
 import { newRule } from "./views/new-rule.js";
 import { overview } from "./views/overview.js";
 import { quotas } from "./views/quotas.js";
@@ -17,7 +18,7 @@ import { store, stores } from "./views/stores.js";
 import { transfers } from "./views/transfers.js";
 
 const VIEWS = new Map(Object.entries({
-  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, "new-rule": newRule,
+  "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, findings, "new-rule": newRule,
 }));
 const REFRESH_MS = 4000;
 

@@ -5,10 +5,11 @@ import { percent, size } from "./format.js";
 
 const TONES = {
   OK: "ok", ok: "ok", REPLICATING: "busy", STUCK: "bad", sick: "bad", draining: "warn", downtime: "warn", off: "idle",
+  lost: "bad", repairing: "busy", repaired: "ok", held: "warn", confirmed: "warn",
 };
 export const NEARLY_FULL = 0.9;
 
-export const badge = (state) => h(`span.badge.${TONES[state] ?? "idle"}`, state.toLowerCase());
+export const badge = (state) => h(`span.badge.${TONES[state] ?? "idle"}`, state.toLowerCase().replace("_", " "));
 export const link = (text, view, values) => h("a", { href: address(view, values) }, text);
 export const storeLink = (name) => link(name, "store", { name });
 export const didLink = (did) => h("a", { href: address("dataset", { did }), title: did }, did);

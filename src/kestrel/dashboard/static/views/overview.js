@@ -25,12 +25,12 @@ function figures(status, traffic) {
 }
 
 export async function overview(query) {
-  const [status, found, quotas, traffic, busy] = await Promise.all([
-    get("/v1/status"), get("/v1/overview/problems"), getSeldom("/v1/quotas"), trafficFor(query),
+  const [status, found, quotas, audits, traffic, busy] = await Promise.all([
+    get("/v1/status"), get("/v1/overview/problems"), getSeldom("/v1/quotas"), getSeldom("/v1/audit"), trafficFor(query),
     get("/v1/overview/rules", { state: "active", limit: ROWS }),
   ]);
   const body = [
-    problems(status, found, quotas),
+    problems(status, found, quotas, audits),
     figures(status, traffic),
     columns(
       card("Rules in progress", [progressKeys(), " · ", link("all", "rules")], ruleTable(busy.rules, "Every rule is satisfied.", true)),

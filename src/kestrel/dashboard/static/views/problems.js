@@ -3,6 +3,7 @@
 import { h } from "../dom.js";
 import { count, percent, plural, size, when } from "../format.js";
 import { banner, descending, fill, fullness, link, NEARLY_FULL, storeLink } from "../parts.js";
+import { darkFiles } from "./findings.js";
 
 const SHOWN = 3;
 const ROLES = ["evaluator", "mover", "verifier", "expirer", "reaper", "auditor"];
@@ -17,17 +18,21 @@ function problem(tone, heading, items, [view, query]) {
 }
 
 export const causeName = ({ cause, store }) =>
-  ({ failing: `Copies fail at ${store}`, unplaced: "No quota or no store", lost: "Files are lost" })[cause];
+  ({ failing: `Held up by ${store}`, unplaced: "No quota or no store", lost: "Files are lost" })[cause];
 
 const stuckItem = (one) =>
   item(link(causeName(one), "rules", { state: "stuck", cause: one.cause, store: one.store }),
     `${plural(one.rules, "rule")}, ${when(one.since).replace(" ago", "")}`, reason(one.example));
 
 const lostItem = (one) =>
-  item(["No copy left, of ", link(one.account, "rules", { state: "stuck", cause: "lost", account: one.account })],
+  item([link("No copy left", "findings"), `, owned by ${one.account}`],
     `${plural(one.files, "file")}, ${size(one.bytes)}`);
 
-const findingItem = (one) => item([`${one.kind === "dark" ? "Dark" : "Missing"} at `, storeLink(one.store)], plural(one.files, "file"));
+const darkItem = (one) =>
+  item(["Dark at ", link(one.store, "findings", { store: one.store })], `${plural(darkFiles(one), "file")}, ${size(one.dark_bytes)}`,
+    reason(one.waiting.join(" ")));
+
+const auditItem = (one) => item(link(one.store, "findings", { store: one.store }), "needs you", reason(one.waiting.join(" ")));
 
 const quotaItem = (one) =>
   item([link(one.account, "quotas", { account: one.account }), " ", h("code.dim", one.expression)],
@@ -35,13 +40,14 @@ const quotaItem = (one) =>
 
 const fullItem = (one) => item(storeLink(one.name), `${percent(one.bytes, one.capacity)} full`, fill(one.bytes, one.capacity));
 
-export function problems(status, { stuck, lost, findings }, quotas) {
+export function problems(status, { stuck, lost }, quotas, audits) {
   const sick = status.stores.filter((one) => one.state === "sick");
   const full = status.stores.filter((one) => fullness(one.bytes, one.capacity) >= NEARLY_FULL);
   const used = (one) => fullness(one.used, one.limit);
   const tight = quotas.filter((one) => used(one) >= NEARLY_FULL).sort(descending(used));
-  const total = (rows) => rows.reduce((sum, one) => sum + one.files, 0);
-  const dark = total(findings.filter((one) => one.kind === "dark"));
+  const dark = audits.filter(darkFiles).sort(descending(darkFiles));
+  const waiting = audits.filter((one) => one.waiting.length && !darkFiles(one) && !one.losses.lost);
+  const total = (rows, of) => rows.reduce((sum, one) => sum + of(one), 0);
   const joined = (...parts) => parts.filter(([amount]) => amount).map(([, text]) => text).join(", ");
   const cards = [
     problem(sick.length ? "bad" : "warn",
@@ -50,8 +56,9 @@ export function problems(status, { stuck, lost, findings }, quotas) {
     problem("bad", status.stuck_rules ? plural(status.stuck_rules, "stuck rule") : "Stuck rules", stuck.map(stuckItem),
       ["rules", { state: "stuck" }]),
     problem(lost.length ? "bad" : "warn",
-      joined([lost.length, plural(total(lost), "lost file")], [dark, plural(dark, "dark file")]) || "Missing replicas",
-      [...lost.map(lostItem), ...findings.map(findingItem)], ["stores"]),
+      joined([lost.length, plural(total(lost, (one) => one.files), "lost file")],
+        [dark.length, plural(total(dark, darkFiles), "dark file")]) || "The audit is held up",
+      [...lost.map(lostItem), ...dark.map(darkItem), ...waiting.map(auditItem)], ["findings"]),
     problem("warn", `${plural(tight.length, "quota")} near the limit`, tight.map(quotaItem), ["quotas"]),
   ].filter(Boolean);
   const absent = ROLES.filter((role) => !status.workers.some((worker) => worker.role === role));

@@ -55,6 +55,7 @@ export async function store(query) {
         Fill: one.capacity && fill(one.bytes, one.capacity),
         ...Object.fromEntries(Object.entries(one.attributes).map(([attribute, value]) =>
           [`${attribute} =`, link(value, "stores", { where: `${attribute}=${value}` })])),
+        Findings: link("its lost and dark files", "findings", { store: name }),
         Rules: link("those that are stuck on it", "rules", { state: "stuck", cause: "failing", store: name }),
       })),
       throughputCard("store", query, inbound, "Copies arriving")),

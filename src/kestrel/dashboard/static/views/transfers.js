@@ -7,7 +7,7 @@ import { address, h } from "../dom.js";
 import { brief, count, percent, plural, size } from "../format.js";
 import { card, key, link, storeLink, table, tabs, title } from "../parts.js";
 
-const SPANS = { "15min": "15 min", "1h": "1 h", "6h": "6 h", "24h": "24 h" };
+const SPANS = { "5min": "5 min", "15min": "15 min", "1h": "1 h" };
 const FAILING = 0.1; // The share of failures from which a link is shown in red.
 
 const nameOf = (group) => group.slice(group.indexOf(":") + 1);
