@@ -10,6 +10,7 @@ from operator import attrgetter
 
 from msgspec import Struct
 
+from kestrel.api.cache_uses import CacheUses
 from kestrel.api.call import Call
 from kestrel.api.merging import Merged
 from kestrel.catalogue import lookups
@@ -90,6 +91,8 @@ class Chooser:
                 store = grid.stores[id_]
                 if state == AVAILABLE and (store.in_downtime(now) or not (store.can_read or self._switched_off_too)):
                     state = lookups.HIDDEN
+                if store.cache and state == AVAILABLE:
+                    self._call.shared(CacheUses).note(file.id)
                 if state == AVAILABLE or self._all_states:
                     # Stores that are as good take turns at being first, which spreads the readers of a popular file.
                     order = rank[id_] + random.random() + (0 if state == AVAILABLE else _UNAVAILABLE)

@@ -50,6 +50,10 @@ class ReplicaNotFound(NotFound):
     pass
 
 
+class RequestNotFound(NotFound):
+    pass
+
+
 class RSENotFound(NotFound):
     pass
 

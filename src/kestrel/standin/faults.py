@@ -24,3 +24,14 @@ def get_fault(state_folder: str | Path) -> str:
         return os.readlink(f"{state_folder}/fault")
     except FileNotFoundError:
         return "ok"
+
+
+def count_unanswered(state_folder: str | Path) -> None:
+    with open(f"{state_folder}/unanswered", "ab", buffering=0) as tally:
+        tally.write(b".")
+
+
+def unanswered(state_folder: str | Path) -> int:
+    """How many requests have arrived while the store was down or hung."""
+    tally = Path(state_folder, "unanswered")
+    return tally.stat().st_size if tally.exists() else 0

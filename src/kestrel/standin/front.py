@@ -6,7 +6,7 @@ from urllib.parse import parse_qs
 
 from kestrel.standin.access import Access, Denied, Grant
 from kestrel.standin.disk import Disk
-from kestrel.standin.faults import get_fault
+from kestrel.standin.faults import count_unanswered, get_fault
 from kestrel.standin.http import Request, Response, text
 from kestrel.standin.library import Library
 from kestrel.standin.paths import inside_root
@@ -61,8 +61,11 @@ class Front:
 
     async def _arrive(self, request: Request) -> None:
         pause = 0.05
-        while (mode := get_fault(self._spec.state)) == "hang" and request.wire.open:
+        if (mode := get_fault(self._spec.state)) in ("down", "hang"):
+            count_unanswered(self._spec.state)
+        while mode == "hang" and request.wire.open:
             await asyncio.sleep(pause)
+            mode = get_fault(self._spec.state)
             pause = min(pause * 1.2, 1)
         if mode in ("down", "hang"):
             raise ConnectionAbortedError

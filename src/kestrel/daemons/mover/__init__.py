@@ -6,6 +6,7 @@ from kestrel.daemons.mover.flows import Backlog
 from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.ledger import Ledger
 from kestrel.daemons.mover.recalls import Recalls
+from kestrel.daemons.mover.relocation import Relocation
 from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.daemons.mover.tenancy import Tenancy
 from kestrel.daemons.mover.upkeep import Upkeep
@@ -40,6 +41,7 @@ async def main(context: Context) -> None:
             repeat(copier.make_room, every=1, woken_by=copier.out_of_room, pace=0.2),
             repeat(recalls.admit, every=1, woken_by=recalls.wake, pace=0.05),
             repeat(lambda: ledger.judge(backlog.stores), every=1, woken_by=ledger.news, pace=0.05),
+            repeat(Relocation(context, backlog).relocate, every=1),
             repeat(ledger.publish, every=2),
         )
     finally:

@@ -1,0 +1,1 @@
+"""Benchmarks of the transfer scheduler. Run `python -m benchmarks.transfers --help`."""

@@ -1,0 +1,33 @@
+-- name: locks
+SELECT part, sum(files)::bigint, sum(bytes)::bigint FROM counters WHERE kind = 'rule' AND subject = $1 GROUP BY part;
+
+-- name: queued
+SELECT store, sources, blamed, attempts >= $2, attempts > 0, recall IS NOT NULL,
+    sum(cardinality(files)), sum(bytes)::bigint, min(since), min(due), max(attempts), min(error)
+FROM tasks WHERE rule = $1 GROUP BY 1, 2, 3, 4, 5, 6;
+
+-- name: seconds_left
+-- At each store: the work that is done before ours ends, if rules share equally, over the rate of the last minute.
+WITH backlog AS MATERIALIZED (
+    SELECT store, rule, sum(size + bytes / $3::float8) AS cost FROM tickets WHERE store = ANY($2::int[]) GROUP BY 1, 2),
+rates AS MATERIALIZED (
+    SELECT destination AS store,
+        sum(files + bytes / $3::float8) / greatest(extract(epoch FROM now() - min(bucket)), 1) AS rate
+    FROM link_totals WHERE bucket > now() - interval '1 minute' AND destination = ANY($2::int[]) AND files > 0 GROUP BY 1)
+SELECT (SELECT sum(least(other.cost, own.cost)) FROM backlog other WHERE other.store = own.store) / rate
+FROM backlog own LEFT JOIN rates USING (store) WHERE rule = $1;
+
+-- name: stuck
+(SELECT id FROM tasks WHERE rule = $1 AND attempts > 0 LIMIT $4)
+UNION (SELECT id FROM hindered_tasks($1, $2, $3) LIMIT $4);
+
+-- name: for_file
+SELECT t.id FROM locks l JOIN tasks t USING (rule, store) WHERE l.file = $1 AND l.store = $2 AND $1 = ANY(t.files);
+
+-- name: on_link
+SELECT id FROM tickets WHERE store = $2 AND $1 = ANY(sources);
+
+-- name: tasks
+SELECT t.files, t.id, t.store, replace(r.uuid::text, '-', ''), (SELECT name FROM accounts WHERE id = r.account),
+    r.activity, r.priority, t.since, t.due, t.attempts, t.error, t.blamed
+FROM tasks t JOIN rules r ON r.id = t.rule WHERE t.id = ANY($1::bigint[]) AND r.ended IS NOT TRUE ORDER BY t.id;

@@ -1,0 +1,23 @@
+import click
+
+from kestrel.cli import connect, output
+from kestrel.cli.commands.store import store
+from kestrel.client import route
+
+PATIENCE = 300.0
+
+
+@store.command("test")
+@click.argument("name", metavar="STORE")
+@click.option("--with", "peer", metavar="STORE", help="Also copy to and from this store.")
+def try_store(name: str, peer: str | None) -> None:
+    """Try each operation on a store, and say what is wrong."""
+    checks = connect().call("POST", route("v1", "stores", name, "test"), {"peer": peer}, timeout=PATIENCE)
+    output.listing(
+        checks,
+        ["check", "result", "problem"],
+        lambda check: [check["name"], "FAILED" if check["problem"] else "OK", check["problem"] or ""],
+        empty="Nothing was tried.",
+    )
+    if any(check["problem"] for check in checks):
+        click.get_current_context().exit(1)

@@ -1,0 +1,39 @@
+"""Moves the unfinished copies of rules away from stores that stay sick, where their expressions allow."""
+
+import logging
+import time
+from datetime import UTC, datetime
+from functools import partial
+
+from kestrel.catalogue import revision
+from kestrel.daemons.mover.flows import FIRST_REVIEW, Backlog
+from kestrel.model.errors import KestrelError
+from kestrel.model.settings import RELOCATE_AFTER
+from kestrel.runner.context import Context
+
+log = logging.getLogger(__name__)
+
+TRY_AGAIN_AFTER = 3600.0  # A rule that could not move may have gained quota, or another store.
+
+
+class Relocation:
+    def __init__(self, context: Context, backlog: Backlog) -> None:
+        self._db, self._backlog = context.db, backlog
+        self._tried: dict[tuple[int, int], float] = {}  # By rule and store.
+
+    async def relocate(self) -> None:
+        grid, now = self._db.grid, time.monotonic()
+        if (patience := grid[RELOCATE_AFTER]) is None or not self._backlog.hindered:
+            return
+        limit = datetime.now(UTC) - patience
+        hopeless = {s.id for s in grid.stores.values() if s.sick_writing_since and s.sick_writing_since < limit}
+        self._tried = {key: at for key, at in self._tried.items() if key[1] in hopeless and now - at < TRY_AGAIN_AFTER}
+        stranded = {(f.key.rule, f.key.store) for f in self._backlog.hindered if f.key.store in hopeless and f.key.rule}
+        for rule, store in stranded - self._tried.keys():
+            try:
+                await self._db.run(partial(revision.replace, id_=rule, avoid=hopeless))
+            except KestrelError as refusal:
+                log.warning("a rule's copies could not be moved from %s: %s", grid.stores[store].name, refusal.message)
+            self._tried[rule, store] = now
+            for flow in self._backlog.by_rule.get(rule, ()):
+                flow.review_at, flow.review_every = 0, FIRST_REVIEW / 4

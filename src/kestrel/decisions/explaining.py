@@ -1,0 +1,126 @@
+"""Groups a rule's unfinished copies by cause and store."""
+
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from kestrel.decisions.closures import closures
+from kestrel.model.counts import LockStatus
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Progress, Rule, RuleState
+
+OWNER, OPERATOR, NOBODY = "the rule's owner", "Kestrel's operators", "nobody needs to"
+
+
+class Queued(NamedTuple):
+    """A rule's tasks that are alike."""
+
+    store: int
+    sources: list[int]
+    blamed: int | None
+    stuck: bool
+    failed: bool
+    recalled: bool
+    files: int
+    bytes: int
+    since: datetime
+    due: datetime
+    attempts: int
+    error: str | None
+
+
+class Group(Struct, kw_only=True):
+    cause: str
+    store: str | None = None  # Where the copies are wanted.
+    at_fault: str | None = None
+    stuck: bool = False
+    files: int
+    bytes: int
+    since: datetime | None = None
+    attempts: int = 0
+    error: str | None = None
+    next_attempt: datetime | None = None
+    who_can_act: str = NOBODY
+
+
+class Explanation(Struct):
+    id: str
+    state: RuleState
+    ok: int
+    unfinished: int
+    pending: bool  # More copies are still to be worked out.
+    stuck_since: datetime | None
+    seconds_left: float | None  # None if there is nothing to go by.
+    groups: list[Group]
+
+
+def explain(
+    grid: Grid,
+    now: datetime,
+    rule: Rule,
+    progress: Progress,
+    locks: Mapping[LockStatus, tuple[int, int]],
+    queued: Sequence[Queued],
+    seconds_at_stores: Sequence[float | None],
+) -> Explanation:
+    merged: dict[tuple[object, ...], Group] = {}
+    for group in (_group(grid, now, each) for each in queued if each.store in grid.stores):
+        if (first := merged.setdefault((group.cause, group.store, group.at_fault, group.stuck), group)) is not group:
+            first.files += group.files
+            first.bytes += group.bytes
+            first.attempts = max(first.attempts, group.attempts)
+            first.since = min(filter(None, (first.since, group.since)))
+    groups = [*merged.values(), *_unqueued(rule, locks, queued)] if progress.state is not RuleState.OK else []
+    groups.sort(key=lambda group: (not group.stuck, -group.files))
+    known = [seconds for seconds in seconds_at_stores if seconds is not None]
+    foreseeable = progress.state is RuleState.REPLICATING and known and len(known) == len(seconds_at_stores)
+    left = 0.0 if progress.state is RuleState.OK else max(known) if foreseeable else None
+    unfinished = progress.replicating + progress.stuck
+    return Explanation(
+        rule.uuid.hex, progress.state, progress.ok, unfinished, progress.pending, rule.stuck_since, left, groups
+    )
+
+
+def _group(grid: Grid, now: datetime, queued: Queued) -> Group:
+    closed = closures(grid, now)
+    name = grid.stores[queued.store].name
+    group = Group(
+        cause="queued or being copied", store=name, files=queued.files, bytes=queued.bytes, since=queued.since
+    )
+    if obstacle := closed.cause(queued.store, queued.sources):
+        at_destination = queued.store in closed.unwritable
+        store = grid.stores[queued.store if at_destination else queued.sources[0]]
+        group.cause = "the destination is out of service" if at_destination else "no source is in service"
+        group.stuck, group.at_fault, group.error = True, store.name, obstacle
+        open_to_us = store.writable(now) if at_destination else store.readable(now)
+        group.who_can_act = f"the operators of {store.name}" if open_to_us else OPERATOR
+        group.next_attempt = store.down_until if store.in_downtime(now) else None
+    elif queued.failed:
+        culprit = grid.stores.get(queued.blamed or 0)
+        group.cause, group.stuck, group.error = "copies fail", queued.stuck, queued.error
+        group.attempts, group.next_attempt = queued.attempts, max(now, queued.due)
+        group.at_fault = culprit.name if culprit else None
+        if queued.stuck:
+            group.who_can_act = f"the operators of {culprit.name}" if culprit else OWNER
+    elif queued.sources and all(grid.stores[id_].tape for id_ in queued.sources if id_ in grid.stores):
+        group.cause = "being recalled from tape" if queued.recalled else "queued for recall from tape"
+    return group
+
+
+def _unqueued(rule: Rule, locks: Mapping[LockStatus, tuple[int, int]], queued: Sequence[Queued]) -> list[Group]:
+    def group(status: LockStatus, cause: str, error: str | None, who: str) -> Group:
+        files, size = locks.get(status, (0, 0))
+        return Group(
+            cause=cause, stuck=True, files=files, bytes=size, since=rule.stuck_since, error=error, who_can_act=who
+        )
+
+    files, size = locks.get(LockStatus.REPLICATING, (0, 0))
+    files, size = files - sum(each.files for each in queued), max(0, size - sum(each.bytes for each in queued))
+    groups = [
+        group(LockStatus.STUCK, "the files are lost", "No good copy of them is left.", "the files' owner"),
+        group(LockStatus.UNPLACED, "no store can take them", rule.shortfall, f"{OWNER}, or {OPERATOR}"),
+        Group(cause="not yet on tape, or still being uploaded", files=files, bytes=size),
+    ]
+    return [each for each in groups if each.files > 0]
