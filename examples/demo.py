@@ -156,7 +156,7 @@ def farewell(command: str) -> None:
     for line in (
         f"{command} up --detach",
         f"{command} upload PATH... --to GENEVA_DISK --dataset demo:mine",
-        f"{command} rule add demo:mine --copies 2 --where 'continent=asia' --wait",
+        f"{command} rule add demo:mine 'two copies on disk in Asia' --wait",
         f"{command} dashboard --link",
         f"{command} down",
     ):

@@ -143,3 +143,12 @@ def test_an_interrupted_download_leaves_no_partial_file(cluster, run):
         process.send_signal(signal.SIGINT)
     assert process.returncode == 130
     assert read(run.out) == {}
+
+
+def test_one_connection_carries_file_after_file(cluster, run):
+    """A body that ended just as the store's buffer filled once left the connection deaf."""
+    for number in range(40):
+        (run.folder / f"{run.tag}-m{number}").write_bytes(bytes(1_000_000 + 30_011 * number))
+    cluster.cli("upload", run.folder, "--to", "HOME", "--dataset", run.did, "--parallel", 1)
+    assert {event.outcome for event in cluster.store_log("HOME") if run.tag in event.path} == {"ok"}
+    assert not any("COPYING" in file.states.values() for file in cluster.client.replicas(run.did, all_states=True))

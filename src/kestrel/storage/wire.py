@@ -46,6 +46,7 @@ class Message:
             await self.wire.wait(self.timeout)
         chunk = b"".join(self.pieces)
         self.pieces.clear()
+        self.wire.resume()  # If these were the last pieces, nobody waits again, and the next request would go unread.
         return chunk
 
     async def read(self, limit: int) -> bytes:
@@ -76,15 +77,18 @@ class Wire(asyncio.Protocol):
         """Until something happens on the connection."""
         if not self.open:
             raise Unreachable(self._cause)
-        if not self._reading:
-            self._reading = True
-            self.transport.resume_reading()
+        self.resume()
         self._waiter = self._loop.create_future()
         timer = self._loop.call_later(timeout, self._time_out, self._loop.time(), timeout)
         try:
             await self._waiter
         finally:
             timer.cancel()
+
+    def resume(self) -> None:
+        if self.open and not self._reading:
+            self._reading = True
+            self.transport.resume_reading()
 
     async def send(self, data: bytes, timeout: float) -> None:
         if not self.open or self.transport.is_closing():
