@@ -11,7 +11,7 @@ import random
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
 import click
@@ -36,17 +36,9 @@ CONNECTIONS = 200
 WARM_UP = 3
 
 
-def cpu_seconds(pid):
-    top = psutil.Process(pid)
-    return sum(top.cpu_times()[:4]) + sum(sum(child.cpu_times()[:2]) for child in top.children())
-
-
-@contextmanager
-def cpu_used(pids):
-    used = {}
-    before = {role: cpu_seconds(pid) for role, pid in pids.items()}
-    yield used
-    used.update({role: cpu_seconds(pid) - before[role] for role, pid in pids.items()})
+def cpu_seconds(pids):
+    tops = {role: psutil.Process(pid) for role, pid in pids.items()}
+    return {role: sum(sum(one.cpu_times()[:4]) for one in (top, *top.children())) for role, top in tops.items()}
 
 
 class Reader:
@@ -67,7 +59,7 @@ class Reader:
         assert (found["name"], found["bytes"]) == (name, synthetic.facts(name)[0])
         assert tuple(sorted(found["rses"])) == self._dataset.stores
 
-    async def on_schedule(self, rate, seconds):
+    async def on_schedule(self, rate, seconds, pids):
         """Delays count from the scheduled time."""
         await self._wire.prepare(self._host, CONNECTIONS)
         slots = asyncio.Semaphore(CONNECTIONS)
@@ -81,8 +73,12 @@ class Reader:
             for number in range(rate * (seconds + WARM_UP)):
                 if (early := start + number / rate - time.monotonic()) > 0:
                     await asyncio.sleep(max(early, 0.001))
+                if number == rate * WARM_UP:
+                    before = asyncio.create_task(asyncio.to_thread(cpu_seconds, pids))
                 group.create_task(one(number))
-        return self._summary()
+        used = {role: cpu - (await before)[role] for role, cpu in cpu_seconds(pids).items()}
+        each = (f"{role} {cpu / rate / seconds * 1e6:.0f} µs" for role, cpu in used.items())
+        return self._summary() + (f"; CPU each: {', '.join(each)}" if pids else "")
 
     async def flat_out(self, clients, seconds):
         """Each client asks again as soon as it is answered."""
@@ -114,10 +110,7 @@ def measure(root, pids, dataset, rates, clients, seconds, listings):
         return await manner(Reader(root, tokens, dataset), *arguments)
 
     for rate in rates:
-        with cpu_used(pids) as used:
-            delays = uvloop.run(read(Reader.on_schedule, rate, seconds))
-        each = ", ".join(f"{role} {cpu / rate / (seconds + WARM_UP) * 1e6:.0f} µs" for role, cpu in used.items())
-        print(f"{rate:,} look-ups a second: {delays}; CPU each: {each}", flush=True)
+        print(f"{rate:,} look-ups a second: {uvloop.run(read(Reader.on_schedule, rate, seconds, pids))}", flush=True)
     for count in clients:
         print(f"{count} clients flat out: {uvloop.run(read(Reader.flat_out, count, seconds))}", flush=True)
     body = ("-d", '{"dids": [{"scope": "old", "name": "big"}]}')
@@ -130,7 +123,7 @@ def measure(root, pids, dataset, rates, clients, seconds, listings):
         took = time.monotonic() - began
         print(f"listing {kind}: {took:.1f} s, {dataset.files / took:,.0f} files a second", flush=True)
         listing = start_listing(root, *request)
-        print(f"  1,000 look-ups a second beside it: {uvloop.run(read(Reader.on_schedule, 1000, 3))}")
+        print(f"  1,000 look-ups a second beside it: {uvloop.run(read(Reader.on_schedule, 1000, 3, {}))}")
         assert int(listing.communicate()[0]) == dataset.files
     peak = next(line for line in Path(f"/proc/{pids['api']}/status").read_text().splitlines() if "VmHWM" in line)
     print(f"peak memory of the API: {int(peak.split()[1]) // 1024} MiB", flush=True)

@@ -24,7 +24,7 @@ def token_of(request: web.BaseRequest) -> str:
 class Authenticator:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._sessions = batched_reads(context.db, access.sessions)
+        self._sessions = batched_reads(context.db, access.sessions, eager=True)
         self._issuer = Issuer(context)
         self._known: dict[tuple[str, str | None], tuple[Caller, float]] = {}
         self._version: tuple[UUID, tuple[str, str]] | None = None

@@ -21,7 +21,7 @@ def _current_grids(context: Context) -> Batcher[None, Grid]:
     async def grid_for_each(tx: Tx, calls: list[None]) -> list[Grid]:
         return [tx.grid] * len(calls)
 
-    return batched_reads(context.db, grid_for_each)
+    return batched_reads(context.db, grid_for_each, eager=True)
 
 
 class Call:

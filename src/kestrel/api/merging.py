@@ -17,6 +17,9 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
+# A batch costs far more than an item in it, so each waits for a share of what its callers can bear.
+READ_PACE = 0.01
+WRITE_PACE = 0.05
 MOST_MERGED = 100  # A larger call goes by itself, so that it does not hold up the small ones.
 A_TURN = 500  # Items of a large call in one transaction.
 
@@ -30,7 +33,9 @@ class Merged(Generic[Item, Result]):
         self._work, self._writes, self._weigh = work, writes, weigh
 
     def _batcher(self, context: Context) -> Batcher[Item, Result]:
-        return batched_writes(context.db, self._work) if self._writes else batched_reads(context.db, self._work)
+        if self._writes:
+            return batched_writes(context.db, self._work, pace=WRITE_PACE, eager=True)
+        return batched_reads(context.db, self._work, pace=READ_PACE, eager=True)
 
     def one(self, call: Call, item: Item) -> Awaitable[Result]:
         if self._weigh and self._weigh(item) > MOST_MERGED:

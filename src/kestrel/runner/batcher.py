@@ -1,6 +1,8 @@
 """Merges concurrent calls into one, so that many files share a transaction."""
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
 
@@ -14,12 +16,35 @@ Result = TypeVar("Result")
 LANES = 3
 OVERTAKE_AFTER = 0.025  # A batch that waits for a held file must not hold up the calls behind it.
 MOST_WAITING = 50_000
+LULL = 5  # Usual gaps. In a steady random stream, under 1% of gaps are that long.
+_TIMER_STEP = 0.001
+_SAME_CALLER = 10e-6  # Items this close together come from one request.
+
+
+class _Rhythm:
+    """The usual gap between calls that overlap."""
+
+    def __init__(self) -> None:
+        self._gap = self._last_call = 0.0
+        self._overlapped = False
+
+    def note_call(self, *, overlaps: bool) -> None:
+        now = time.monotonic()
+        if overlaps and now - self._last_call > _SAME_CALLER:
+            self._gap += (now - self._last_call - self._gap) / 8
+        elif not (overlaps or self._overlapped):  # The call before this one had no company.
+            self._gap /= 2
+        self._last_call, self._overlapped = now, overlaps
+
+    def lull_at(self) -> float:
+        return self._last_call + LULL * self._gap
 
 
 class Batcher(Generic[Item, Result]):
     """`process` returns one result, or one exception, for each item. If it raises, the items are tried apart.
 
-    Calls that come one at a time start at once. Under load, batches start at most every `pace` seconds.
+    A lone call starts at once. Under load, batches start at most every `pace` seconds. An `eager` one starts sooner
+    when calls stop coming, as they do when every caller is waiting for its answer.
     """
 
     def __init__(
@@ -28,20 +53,22 @@ class Batcher(Generic[Item, Result]):
         *,
         limit: int = 500,
         pace: float = 0.005,
+        eager: bool = False,
     ) -> None:
         self._process, self._limit, self._pace = process, limit, pace
         self._waiting: list[tuple[Item, asyncio.Future[Result]]] = []
         self._running: set[asyncio.Task[None]] = set()
         self._last_start = 0.0
-        self._crowded = False  # The last batch had company, so waiting is likely to gather more.
+        self._rhythm = _Rhythm() if eager else None
         self._timer: asyncio.TimerHandle | None = None
 
     def __call__(self, item: Item) -> asyncio.Future[Result]:
         if len(self._waiting) >= MOST_WAITING:
             raise ServiceUnavailable("This server is overloaded. Nothing was changed; try again shortly.")
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        if self._rhythm:
+            self._rhythm.note_call(overlaps=bool(self._waiting or self._running))
         self._waiting.append((item, future))
-        self._crowded |= bool(self._running)
         if self._timer is None:
             self._schedule()
         return future
@@ -51,13 +78,21 @@ class Batcher(Generic[Item, Result]):
             self._timer.cancel()
             self._timer = None
         if self._waiting and len(self._running) < LANES:
-            gap = max(self._pace, OVERTAKE_AFTER) if self._running else self._pace * self._crowded
-            start = self._last_start + (0 if len(self._waiting) >= self._limit else gap)
-            self._timer = asyncio.get_running_loop().call_at(start, self._start)
+            self._timer = asyncio.get_running_loop().call_later(self._time_to_wait(), self._start)
+
+    def _time_to_wait(self) -> float:
+        if len(self._waiting) >= self._limit:
+            return 0
+        now = time.monotonic()
+        if self._running:
+            return self._last_start + max(self._pace, OVERTAKE_AFTER) - now
+        return min(self._last_start + self._pace, self._rhythm.lull_at() if self._rhythm else math.inf) - now
 
     def _start(self) -> None:
+        if self._time_to_wait() > _TIMER_STEP:  # More calls have come.
+            return self._schedule()
         batch, self._waiting = self._waiting[: self._limit], self._waiting[self._limit :]
-        self._last_start, self._crowded = asyncio.get_running_loop().time(), len(batch) > 1
+        self._last_start = time.monotonic()
         task = asyncio.create_task(self._answer(batch))
         self._running.add(task)
         task.add_done_callback(self._finished)
@@ -90,12 +125,12 @@ BatchWork = Callable[[Tx, list[Item]], Awaitable[Sequence[Result | Exception]]]
 
 
 def batched_writes(
-    db: Database, work: BatchWork[Item, Result], *, limit: int = 500, pace: float = 0.01
+    db: Database, work: BatchWork[Item, Result], *, limit: int = 500, pace: float = 0.01, eager: bool = False
 ) -> Batcher[Item, Result]:
-    return Batcher(lambda items: db.run(lambda tx: work(tx, items)), limit=limit, pace=pace)
+    return Batcher(lambda items: db.run(lambda tx: work(tx, items)), limit=limit, pace=pace, eager=eager)
 
 
 def batched_reads(
-    db: Database, work: BatchWork[Item, Result], *, limit: int = 500, pace: float = 0.004
+    db: Database, work: BatchWork[Item, Result], *, limit: int = 500, pace: float = 0.004, eager: bool = False
 ) -> Batcher[Item, Result]:
-    return Batcher(lambda items: db.read(lambda tx: work(tx, items)), limit=limit, pace=pace)
+    return Batcher(lambda items: db.read(lambda tx: work(tx, items)), limit=limit, pace=pace, eager=eager)

@@ -1,0 +1,9 @@
+"""Look-ups are merged every 10 ms, however the calls come."""
+
+import math
+
+from kestrel.api import merging
+from kestrel.runner import batcher
+
+merging.READ_PACE = 0.01
+batcher._Rhythm.lull_at = lambda self: math.inf

@@ -1,0 +1,17 @@
+import asyncio
+
+from kestrel.runner.batcher import Batcher
+
+
+async def test_an_eager_batcher_does_not_wait_out_its_pace_for_callers_who_are_all_waiting():
+    sizes = []
+
+    async def double(items):
+        sizes.append(len(items))
+        await asyncio.sleep(0.001)
+        return [2 * item for item in items]
+
+    batcher = Batcher(double, pace=3600, eager=True)
+    for callers in (1, 1, 20, 20, 1):
+        assert await asyncio.gather(*map(batcher, range(callers))) == list(range(0, 2 * callers, 2))
+    assert sizes == [1, 1, 20, 20, 1]
