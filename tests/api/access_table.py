@@ -12,7 +12,15 @@ def at_store(w, store="B"):
     return named(w.file) | {"rse": store}
 
 
+def lost(w):
+    for store in "AB":
+        next(w.cluster.store_root(store).rglob(f"{w.file}.*")).unlink()
+        w.cluster.client.post(f"/v1/audit/{store}/declare-lost", {"names": [f"mei:{w.file}"], "reason": "a test"})
+    return f"mei:{w.file}"
+
+
 OWNER_CALLS = {
+    "POST /v1/lost/write-off": lambda w: {"dids": [lost(w)]},
     "POST /dids/{scope}/{name}/meta/{key}": lambda w: {"value": "red"},
     "POST /dids/{scope}/{name}/meta": lambda w: {"meta": {"colour": "red"}},
     "POST /dids/bulkdidsmeta": lambda w: {"dids": [{"scope": "mei", "name": w.name, "meta": {"colour": "red"}}]},

@@ -96,6 +96,7 @@ def test_what_works_for_the_owner_is_refused_to_a_stranger(cluster, anyone, stra
     for route, make in OWNER_CALLS.items():
         mei = anyone.log_in("mei", "mei-secret")
         world = things_of(mei)
+        world.update(cluster=cluster)
         call = make(world)
         arguments = call if isinstance(call, tuple) else (call,)
         assert "AccessDenied" in send(stranger, route, world, *arguments).text, route

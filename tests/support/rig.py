@@ -10,7 +10,7 @@ from functools import partial
 from kestrel.catalogue import check, collections, dids, evaluation, files, limits, progress, rules, settings, uploads
 from kestrel.catalogue.dids import Author
 from kestrel.catalogue.migrate import migrate
-from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
+from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.model.node import NodeConfig
@@ -21,7 +21,7 @@ from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.uploads import UploadChecker
 from tests.support.standins import Issuer, Standins
 
-DAEMONS = [evaluator, mover, verifier, expirer, reaper]
+DAEMONS = [evaluator, mover, verifier, expirer, reaper, auditor]
 STORES = {"A": {}, "B": {}, "C": {}}
 
 

@@ -4,11 +4,12 @@ from functools import lru_cache
 from urllib.parse import unquote, urlsplit
 
 from kestrel.api.call import Call
-from kestrel.api.merging import FILES
+from kestrel.api.merging import Merged
+from kestrel.catalogue import paths
+from kestrel.catalogue.transaction import Tx
 from kestrel.model.errors import ReplicaNotFound
 from kestrel.model.files import File, Replica
 from kestrel.model.grid import Grid
-from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store
 
 
@@ -34,10 +35,19 @@ def store_and_path(grid: Grid, url: str) -> tuple[Store, str]:
     raise ReplicaNotFound("This URL is at none of the stores.")
 
 
+async def _listed(tx: Tx, places: list[tuple[int, str]]) -> list[tuple[File, Replica] | None]:
+    found = {
+        store: await paths.listed(tx, store, [path for there, path in places if there == store and "\0" not in path])
+        for store in {store for store, _ in places}
+    }
+    return [found[store].get(path) for store, path in places]
+
+
+_LISTED: Merged[tuple[int, str], tuple[File, Replica] | None] = Merged(_listed, writes=False)
+
+
 async def replica_at(call: Call, url: str) -> tuple[Store, File, Replica]:
     store, path = store_and_path(await call.current_grid(), url)
-    file = await FILES.one(call, ids[0]) if (ids := incarnation_of(path)) else None
-    for replica in file.replicas if file else ():
-        if file and replica.store == store.id and file.path(replica) == path:
-            return store, file, replica
+    if listed := await _LISTED.one(call, (store.id, path)):
+        return store, *listed
     raise ReplicaNotFound(f"{store.name} has no replica at this URL.")

@@ -1,17 +1,16 @@
 """Records what was learnt about replicas. Each record applies only if the row is still that incarnation and state."""
 
-from collections import defaultdict
 from collections.abc import Iterable
 from datetime import timedelta
 from enum import Enum, auto
 from typing import NamedTuple
 
-from kestrel.catalogue import files, rules, tasks, uploads
+from kestrel.catalogue import files, losses, probes, rules, uploads
 from kestrel.catalogue.transaction import Tx
 from kestrel.decisions import transitions
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
-from kestrel.model.tasks import Job, Queue, Urgency
+from kestrel.model.tasks import Job, Urgency
 
 
 class Verdict(Enum):
@@ -33,14 +32,18 @@ class Observation(NamedTuple):
 async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
     """Returns, for each, whether it still applied."""
     applied = []
+    condemned = []
     async with files.hold(tx, (observation.file for observation in observations)) as held:
         for observation in observations:
             file = held.get(observation.file)
             replica = file.still(observation.replica) if file else None
             if file and replica and (kind := _apply(tx, file, replica, observation.verdict)):
                 tx.events.append(Event(kind, file.id, None, replica.store, observation.detail, observation.person))
+                if kind == "replica.bad":
+                    condemned.append((file, replica.store, observation.detail or "it failed its check"))
             applied.append(replica is not None)
         abandoned = [file.id for file in held.values() if uploads.abandon_if_hopeless(file)]
+    await losses.note(tx, condemned)
     await rules.end_on(tx, abandoned, "rule.abandoned")
     return applied
 
@@ -74,22 +77,24 @@ async def declare_bad(tx: Tx, pairs: list[tuple[int, int]], reason: str, person:
     Its bytes are deleted only once another copy has passed as a witness, so a wrong declaration loses nothing.
     """
     found = []
+    condemned = []
     async with files.hold(tx, (file for file, _ in pairs)) as held:
         for id_, store in pairs:
             there = held[id_].at(store, ReplicaState.AVAILABLE) if id_ in held else []
             for replica in there:
                 transitions.condemn(held[id_], replica)
                 tx.events.append(Event("replica.bad", id_, store=store, detail=reason, actor=person))
+                condemned.append((held[id_], store, f"declared by {person or tx.actor}: {reason}"))
             found.append(bool(there))
+    await losses.note(tx, condemned)
     return found
 
 
-async def suspect(tx: Tx, pairs: Iterable[tuple[int, int]], urgency: Urgency = Urgency.REPAIR) -> None:
+async def suspect(
+    tx: Tx, pairs: Iterable[tuple[int, int]], urgency: Urgency = Urgency.REPAIR, reason: str = "a read failed"
+) -> None:
     """Asks the verifier to read each file at each store. Nothing is believed until it has."""
-    queued: dict[Queue, dict[int, int]] = defaultdict(dict)
-    for file, store in pairs:
-        queued[Queue(Job.PROBE, store, urgency)][file] = 0
-    await tasks.enqueue(tx, queued)
+    await probes.add(tx, pairs, Job.PROBE, urgency, reason)
 
 
 async def begin_scratch(tx: Tx, id_: int, store: int, keep_for: timedelta) -> Replica | None:

@@ -1,13 +1,14 @@
-"""The verifier: checks uploads, confirms arrival on tape, probes suspects, and looks for the bytes of lost files."""
+"""The verifier: checks uploads, confirms arrival on tape, probes suspects, scrubs, and rescues lost files."""
 
 from datetime import timedelta
+from functools import partial
 
-from kestrel.catalogue import replicas
+from kestrel.catalogue import probes, replicas, scrubbing
 from kestrel.catalogue.replicas import Observation, Verdict
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import Job, Later, Task
-from kestrel.runner.batcher import batched_writes
+from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
@@ -28,6 +29,8 @@ class Verifier:
         self._look = looker(context)
         self._locality = Localities(context)
         self._record = batched_writes(context.db, replicas.record, pace=0.02)
+        self._dismiss = batched_writes(context.db, probes.dismiss, pace=0.05)
+        self._soundness: dict[int, Batcher[None, None]] = {}
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
         if not (file := await self._look(id_)):
@@ -42,8 +45,12 @@ class Verifier:
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
 
     async def probe(self, task: Task, id_: int) -> None:
-        if not (file := await self._look(id_)):
-            return
+        """A task to check takes the store's word that a replica is sound. One to probe has its bytes read."""
+        if file := await self._look(id_):
+            await self._examine(task, file)
+        await self._dismiss((id_, task.store))
+
+    async def _examine(self, task: Task, file: File) -> None:
         store = self._context.db.grid.stores[task.store]
         if not store.readable(file.seen_at):
             raise Later(f"{store.name} is not open for reading.", delay=30)
@@ -51,10 +58,11 @@ class Verifier:
             fault = await self._believed_fault(
                 file, replica, await self._locality(file, replica) if store.tape else None
             )
-            if not fault and not store.tape:
+            read = not fault and not store.tape and task.job == Job.PROBE
+            if read:
                 fault = await self._fault_in_bytes(file, replica)
-            if fault or not store.tape:
-                await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+            if fault or read:
+                await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
 
     async def rescue(self, task: Task, id_: int) -> None:
         if not (file := await self._look(id_)) or not file.lost:
@@ -63,6 +71,11 @@ class Verifier:
         for replica in sorted(remains, key=lambda replica: replica.state is ReplicaState.DELETING):
             if await fault_of(self._context, file, replica):
                 continue
+            if self._context.db.grid.stores[task.store].tape:
+                if replica.state is not ReplicaState.DELETING and (await self._locality(file, replica)).on_tape:
+                    await self._record(Observation(id_, replica, Verdict.ON_TAPE, "it was found on tape"))
+                    return
+                await self._recall(file, replica)
             # A late DELETE may still land on a path that was handed to deletion, so those bytes get a new one.
             found = await self._copy_aside(file, replica) if replica.state is ReplicaState.DELETING else replica
             if not await fault_of(self._context, file, found, read=True):
@@ -74,8 +87,24 @@ class Verifier:
     async def _believed_fault(self, file: File, replica: Replica, locality: Locality | None) -> str | None:
         fault = await fault_of(self._context, file, replica)
         if fault == MISSING:
-            await require_sound(self._context, self._context.db.grid.stores[replica.store])
+            if replica.store not in self._soundness:
+                self._soundness[replica.store] = Batcher(partial(self._require_sound, replica.store))
+            await self._soundness[replica.store](None)
         return fault or ("its tape is lost" if locality is Locality.LOST else None)
+
+    async def _require_sound(self, store: int, askers: list[None]) -> list[Exception | None]:
+        """One look at the marker serves all who heard "not found" before it began."""
+        try:
+            await require_sound(self._context, self._context.db.grid.stores[store])
+        except (Later, StorageError) as obstacle:
+            return [obstacle] * len(askers)
+        return [None] * len(askers)
+
+    async def _recall(self, file: File, replica: Replica) -> None:
+        """Returns only if the bytes can be read."""
+        if (await self._locality(file, replica)) is Locality.TAPE:
+            await self._context.tape.stage(self._context.db.grid.stores[replica.store], [file.path(replica)])
+            raise Later("Its bytes are being recalled from tape.")
 
     async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
         """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""
@@ -113,7 +142,9 @@ async def main(context: Context) -> None:
     await together(
         Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000, pace=0.4).run(),
         Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000, pace=0.1).run(),
+        Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100, pace=0.4).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
+        context.repeat(lambda: context.db.run(scrubbing.step), every=2),
     )

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from kestrel.api.call import Call
 from kestrel.api.claims import Claims, require_writer
-from kestrel.api.inputs import MANY, refuse_options
+from kestrel.api.inputs import MANY
 from kestrel.api.merging import ENTRIES, FILES, without_refusals
 from kestrel.api.routes.uploads import STARTS, Md5, Size, signed_for_writing
 from kestrel.api.rucio_forms import Named
@@ -19,6 +19,7 @@ from kestrel.api.sources import signed_for_reading
 from kestrel.api.table import Input, Who, route
 from kestrel.api.urls import replica_at, store_and_path
 from kestrel.catalogue import early_paths, uploads
+from kestrel.catalogue.adoption import Existing
 from kestrel.catalogue.transaction import Tx
 from kestrel.catalogue.uploads import Upload
 from kestrel.model.errors import (
@@ -33,6 +34,7 @@ from kestrel.model.names import Did, checked_did, parse_adler32, parse_did
 from kestrel.model.settings import UPLOAD_WINDOW
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import url_of
+from kestrel.verification.adoption import adopt
 
 
 class FileMeta(Input):
@@ -97,9 +99,14 @@ async def _file_named(call: Call, did: Did) -> File:
 
 @route("POST", "/replicas", Who.OWNER, status=201)
 async def add_replicas(call: Call, body: Registration) -> None:
-    """State C opens an upload. State A, the default, claims one that was written already, and Kestrel checks it."""
+    """State C opens an upload. State A, the default, claims one that was written already, and Kestrel checks it.
+
+    With a `pfn`, an administrator registers a file that lies at that URL.
+    """
     store = await call.store(body.rse)
-    wanted = [(_upload(call, store, file), file.state) for file in body.files]
+    wanted = [(_upload(call, store, file), file.state) for file in body.files if not file.pfn]
+    if lying := [_existing(call, store, file, file.pfn) for file in body.files if file.pfn]:
+        without_refusals(await adopt(call.context, store, lying))
     if opening := [upload for upload, state in wanted if state == "C"]:
         await STARTS.together(call, opening)
     for upload in (upload for upload, state in wanted if state == "A"):
@@ -107,10 +114,17 @@ async def add_replicas(call: Call, body: Registration) -> None:
 
 
 def _upload(call: Call, store: Store, file: RucioFile) -> Upload:
-    refuse_options(file, "pfn")
     did, md5 = checked_did(file.scope, file.name), bytes.fromhex(file.md5) if file.md5 else None
     guid = file.meta.guid if file.meta else None
     return Upload(did, file.bytes, parse_adler32(file.adler32), store.name, call.author, md5=md5, guid=guid)
+
+
+def _existing(call: Call, store: Store, file: RucioFile, url: str) -> Existing:
+    call.caller.require_admin()
+    there, path = store_and_path(call.grid, url)
+    if there.id != store.id or file.state != "A":
+        raise UnsupportedOperation(f"A file with a 'pfn' must be at {store.name} already, and have the state A.")
+    return Existing(_upload(call, store, file), path)
 
 
 async def _register_written(call: Call, store: Store, upload: Upload) -> None:

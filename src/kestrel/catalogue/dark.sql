@@ -1,0 +1,72 @@
+-- name: sight
+-- A file that was dealt with after this dump was taken is no news.
+INSERT INTO dark_files AS d (store, key, path, first_dump, last_dump)
+SELECT $1::int, md5(path)::uuid, path, $3::bigint, $3 FROM unnest($2::text[]) path
+ON CONFLICT (store, key) DO UPDATE SET last_dump = $3,
+    first_dump = CASE WHEN d.state < 'deleted' THEN d.first_dump ELSE $3 END,
+    second_dump = CASE WHEN d.state < 'deleted' THEN d.second_dump END,
+    approved_at = CASE WHEN d.state < 'deleted' THEN d.approved_at END,
+    state = CASE WHEN d.state < 'deleted' THEN d.state ELSE 'sighted' END
+WHERE d.state < 'deleted' OR d.changed_at < $4;
+
+-- name: confirm
+UPDATE dark_files d SET second_dump = $3, state = CASE d.state WHEN 'suspected' THEN 'confirmed' ELSE d.state END
+FROM unnest($2::text[]) shown
+WHERE (d.store, d.key) = ($1, md5(shown)::uuid) AND d.second_dump IS NULL AND d.state::text <> 'adopted'
+    AND (SELECT greatest($4 - first.latest, first.earliest - $5) >= greatest($6::interval, '1 microsecond')
+         FROM dumps first WHERE first.id = d.first_dump);
+
+-- name: forget_unseen
+DELETE FROM dark_files WHERE store = $1 AND state < 'deleting' AND last_dump <> $2;
+
+-- name: forget_registered
+-- A row that is locked is being looked at by an auditor, which will find the path claimed.
+DELETE FROM dark_files WHERE store = $1 AND key = ANY(ARRAY(
+    SELECT key FROM dark_files WHERE store = $1 AND key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid))
+    FOR UPDATE SKIP LOCKED));
+
+-- name: stores_to_clean
+SELECT id FROM stores s
+WHERE EXISTS (SELECT FROM dark_files WHERE store = s.id AND state = ANY(CASE WHEN $1 OR NOT can_delete
+        THEN '{sighted,confirmed}' ELSE '{sighted,confirmed,condemned,deleting}' END::dark_state[]))
+    AND NOT EXISTS (SELECT FROM dumps WHERE store = s.id AND state = 'judging')
+    AND NOT EXISTS (SELECT FROM probes WHERE store = s.id AND dump IS NOT NULL);
+
+-- name: page
+SELECT key, path, first_dump, second_dump, approved_at FROM dark_files WHERE store = $1 AND state = $2 AND key > $3
+ORDER BY key LIMIT $4;
+
+-- name: hold
+SELECT key, path, state, first_dump, second_dump, approved_at FROM dark_files WHERE store = $1 AND key = ANY($2::uuid[])
+ORDER BY key FOR UPDATE;
+
+-- name: forget
+DELETE FROM dark_files d USING unnest($1::int[], $2::uuid[]) old (store, key) WHERE (d.store, d.key) = (old.store, old.key);
+
+-- name: change
+UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = now()
+FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[]) new (store, key, state, bytes, note)
+WHERE (d.store, d.key) = (new.store, new.key);
+
+-- name: review
+-- One statement, so that it sees each dump whole or not at all.
+WITH survey AS (
+    SELECT count(*) FILTER (WHERE state = 'sighted') AS unprobed,
+        count(*) FILTER (WHERE approved_at IS NULL) > greatest($3::bigint, $2::float8 * (
+            SELECT sum(files) FROM counters WHERE kind = 'stored' AND subject = $1::int AND part = 0)) AS too_many
+    FROM dark_files WHERE store = $1 AND state < 'deleted'),
+reviewed AS (
+    UPDATE dark_files SET state = CASE WHEN too_many THEN 'held' ELSE 'condemned' END::dark_state,
+        note = CASE WHEN too_many THEN $4::text END, changed_at = now()
+    FROM survey WHERE store = $1 AND state = 'confirmed' AND unprobed <= $3
+        AND NOT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judging')
+        AND NOT EXISTS (SELECT FROM probes WHERE store = $1 AND dump IS NOT NULL)
+    RETURNING too_many)
+SELECT count(*) FROM reviewed WHERE too_many;
+
+-- name: approve
+WITH held AS (SELECT count(*) AS files FROM dark_files WHERE store = $1 AND state = 'held'),
+approved AS (
+    UPDATE dark_files SET state = 'condemned', approved_at = now(), changed_at = now(), note = NULL
+    WHERE store = $1 AND state = 'held' AND (SELECT files FROM held) = $2)
+SELECT files FROM held;

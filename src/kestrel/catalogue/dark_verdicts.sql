@@ -1,0 +1,17 @@
+-- name: originals
+-- An unknown checksum matches any.
+SELECT d.path, f.id, f.name, f.lost
+FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::bigint[], $5::text[], $6::text[], $7::text[])
+    d (path, bytes, adler32, id, scope, name, basename),
+LATERAL (
+    SELECT f.id, f.name, NOT EXISTS (SELECT FROM replicas WHERE file = f.id AND state = 'available') AS lost
+    FROM dids f
+    WHERE f.id = ANY(d.id || ARRAY(
+            SELECT id FROM dids WHERE scope = d.scope AND name IN (d.name, d.basename) AND state <> 'abandoned'
+            UNION ALL (
+                SELECT l.file FROM losses l WHERE l.outcome <= 'lost' AND l.bytes = d.bytes
+                    AND l.adler32 BETWEEN coalesce(d.adler32, 0) AND coalesce(d.adler32, 4294967295)
+                    AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
+                LIMIT 10)))
+        AND f.state::text = 'registered' AND f.bytes = d.bytes AND f.adler32 = coalesce(d.adler32, f.adler32)
+    ORDER BY lost DESC, f.id IS NOT DISTINCT FROM d.id DESC, f.name IN (d.name, d.basename) DESC LIMIT 1) f;

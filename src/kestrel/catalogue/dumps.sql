@@ -1,0 +1,78 @@
+-- name: forget_abandoned
+DELETE FROM dumps WHERE state = 'receiving' AND received_at < now() - $1::interval;
+
+-- name: begin
+INSERT INTO dumps (store, name, sender, earliest, latest, prefix) VALUES ($1, $2, $3, $4, $4, $5) RETURNING id;
+
+-- name: get
+SELECT * FROM dumps WHERE id = $1;
+
+-- name: hold_state
+SELECT state FROM dumps WHERE id = $1 FOR SHARE;
+
+-- name: add_part
+INSERT INTO dump_parts VALUES ($1, $2, $3) ON CONFLICT (dump, number) DO UPDATE SET data = excluded.data;
+
+-- name: finish
+UPDATE dumps SET state = 'received', received_at = now(), parts = $2 WHERE id = $1 AND state = 'receiving' RETURNING id;
+
+-- name: part_numbers
+SELECT number FROM dump_parts WHERE dump = $1 ORDER BY number;
+
+-- name: part
+SELECT data FROM dump_parts WHERE dump = $1 AND number = $2;
+
+-- name: drop_parts
+DELETE FROM dump_parts WHERE dump = $1;
+
+-- name: stores_to_inspect
+SELECT DISTINCT store FROM dumps WHERE state = 'received';
+
+-- name: next_to_inspect
+SELECT * FROM dumps WHERE state = 'received' AND store = $1 ORDER BY id LIMIT 1;
+
+-- name: accept
+UPDATE dumps SET state = 'waiting', earliest = $2, latest = $3, prefix = $4 WHERE id = $1 AND state = 'received';
+
+-- name: refuse
+UPDATE dumps SET state = 'refused', note = $2 WHERE id = $1 AND state < 'judged' RETURNING id;
+
+-- name: stores_to_judge
+SELECT store FROM dumps WHERE state IN ('waiting', 'judging') AND (state = 'judging' OR latest + $1::interval <= now())
+GROUP BY store ORDER BY min(latest);
+
+-- name: start_judging
+UPDATE dumps SET state = 'judging' WHERE state IN ('waiting', 'judging') AND id = (
+    SELECT id FROM dumps WHERE state IN ('waiting', 'judging') AND store = $1
+        AND (state = 'judging' OR latest + $2::interval <= now())
+    ORDER BY state DESC, latest LIMIT 1)
+RETURNING *;
+
+-- name: has_newer
+SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judged' AND latest > $2);
+
+-- name: twin
+SELECT * FROM dumps WHERE store = $1 AND state = 'judged' AND digest = $2 ORDER BY id LIMIT 1;
+
+-- name: conclude
+UPDATE dumps SET state = 'judged', judged_at = now(), digest = $2, files = $3, missing = $4, differing = $5,
+    unlisted = $6, note = $7
+WHERE id = $1 AND state = 'judging' RETURNING id;
+
+-- name: schedule_new_stores
+INSERT INTO dump_collection (store) SELECT id FROM stores WHERE id NOT IN (SELECT store FROM dump_collection)
+ON CONFLICT DO NOTHING;
+
+-- name: stores_to_collect
+-- Dumps that are overdue for an auditor must not pile up.
+SELECT store FROM dump_collection c WHERE (wanted OR tried_at + $1::interval <= now())
+    AND NOT EXISTS (SELECT FROM dumps d WHERE d.state IN ('received', 'judging') AND d.store = c.store);
+
+-- name: want_collection
+INSERT INTO dump_collection (store, wanted) VALUES ($1, true) ON CONFLICT (store) DO UPDATE SET wanted = true;
+
+-- name: was_collected
+SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND name = $2 AND state IN ('received', 'waiting', 'judging', 'judged'));
+
+-- name: note_collection
+UPDATE dump_collection SET tried_at = now(), problem = $2, wanted = $3 WHERE store = $1;

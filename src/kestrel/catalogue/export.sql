@@ -1,0 +1,8 @@
+-- name: first_file
+SELECT min(file) FROM replicas WHERE file >= $1;
+
+-- name: replicas
+SELECT r.file, f.bytes, f.adler32, r.state = 'available' AND r.verified_at < $4,
+    coalesce(r.path, replica_path(f.scope, f.name, f.id, r.incarnation))
+FROM replicas r JOIN dids f ON f.id = r.file
+WHERE r.store = $1 AND r.file >= $2 AND r.file < $3 AND f.id >= $2 AND f.id < $3;

@@ -1,0 +1,42 @@
+-- name: last_dumps
+SELECT d.* FROM unnest($1::int[]) s (id), LATERAL (
+    (SELECT * FROM dumps WHERE store = s.id AND state::text = 'judged' ORDER BY id DESC LIMIT 1)
+    UNION ALL (SELECT * FROM dumps WHERE store = s.id AND state::text <> 'receiving' ORDER BY id DESC LIMIT 1)) d
+ORDER BY d.id;
+
+-- name: dark_totals
+SELECT store, state, count(*), coalesce(sum(bytes), 0)::bigint FROM dark_files WHERE store = ANY($1::int[]) GROUP BY 1, 2;
+
+-- name: loss_totals
+SELECT store, outcome, count(*) FROM losses WHERE store = ANY($1::int[]) GROUP BY 1, 2;
+
+-- name: obstacles
+SELECT s.id, (SELECT count(*) FROM probes WHERE store = s.id),
+    (SELECT error FROM (
+        SELECT error, attempts FROM tasks WHERE job IN ('check', 'probe') AND store = s.id AND holder IS NULL LIMIT 100) t
+     WHERE attempts > 0 LIMIT 1),
+    (SELECT problem FROM dump_collection WHERE store = s.id),
+    (SELECT note FROM dark_files WHERE store = s.id AND state = 'held' LIMIT 1)
+FROM unnest($1::int[]) s (id);
+
+-- name: recent_dumps
+SELECT * FROM dumps WHERE store = $1 AND state <> 'receiving' ORDER BY id DESC LIMIT 1000;
+
+-- name: dark_page
+SELECT * FROM dark_files WHERE store = $1 AND state = $2 AND key > $3 ORDER BY key LIMIT $4;
+
+-- name: losses_page
+SELECT l.id, coalesce(f.scope || ':' || f.name, '') AS did, (SELECT name FROM stores WHERE id = l.store) AS store,
+    coalesce((SELECT name FROM accounts WHERE id = f.owner), '') AS owner, l.bytes, outcome, found_at, dump, evidence
+FROM losses l LEFT JOIN dids f ON f.id = l.file
+WHERE l.store = $1 AND outcome = $2 AND l.id > $3 ORDER BY l.id LIMIT $4;
+
+-- name: lost_page
+SELECT DISTINCT ON (l.file) l.file, f.did, f.owner, coalesce((SELECT name FROM stores WHERE id = l.store), '') AS store,
+    l.bytes, 'lost' AS outcome, found_at, dump, evidence
+FROM losses l, LATERAL (
+    SELECT scope || ':' || name AS did, (SELECT name FROM accounts WHERE id = owner) AS owner FROM dids
+    WHERE id = l.file AND state::text = 'registered' LIMIT 1) f
+WHERE outcome <= 'lost' AND l.file > $3 AND ($1::text IS NULL OR f.owner = $1) AND ($2::int IS NULL OR l.store = $2)
+    AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
+ORDER BY l.file, l.id DESC LIMIT $4;

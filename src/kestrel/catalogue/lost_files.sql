@@ -1,0 +1,13 @@
+-- name: next_file
+SELECT min(file) FROM replicas WHERE file > $1;
+
+-- name: at_store
+SELECT file FROM replicas WHERE file >= $2 AND file <= $3 AND store = $1 AND state = 'available' AND verified_at < $4
+ORDER BY file LIMIT $5;
+
+-- name: forget_marker
+UPDATE stores SET marker = NULL WHERE id = $1;
+
+-- name: erased
+SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
+WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';

@@ -1,0 +1,35 @@
+"""The auditor: collects dumps, compares them with the catalogue, and cleans up dark files."""
+
+import asyncio
+import time
+from functools import partial
+
+from kestrel.catalogue import dark, dumps, losses
+from kestrel.daemons.auditor.chores import Chore
+from kestrel.daemons.auditor.cleaning import clean
+from kestrel.daemons.auditor.collecting import collect
+from kestrel.daemons.auditor.inspecting import inspect
+from kestrel.daemons.auditor.judging import judge
+from kestrel.daemons.auditor.scratch import remove_orphans
+from kestrel.runner.context import Context
+from kestrel.runner.process import together
+
+
+async def main(context: Context) -> None:
+    await asyncio.to_thread(remove_orphans)
+    await together(
+        Chore(context, dumps.stores_to_collect, collect, at_once=8).run(),
+        Chore(context, dumps.stores_to_inspect, inspect, at_once=8).run(),
+        Chore(context, dumps.stores_to_judge, judge, at_once=1).run(),  # Each may take gigabytes of memory.
+        Chore(context, dark.stores_to_clean, clean, at_once=50).run(),
+        context.repeat(lambda: _follow_up_losses(context), every=0.5),
+    )
+
+
+async def _follow_up_losses(context: Context) -> None:
+    """However many losses are open, this keeps one connection busy for at most a tenth of the time."""
+    after: int | None = 0
+    while after is not None:
+        started = time.monotonic()
+        after = await context.db.peek(partial(losses.follow_up, after=after))
+        await asyncio.sleep(9 * min(1, time.monotonic() - started))

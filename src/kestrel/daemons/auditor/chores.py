@@ -1,0 +1,62 @@
+"""Runs one kind of the auditor's work at each store that needs it, side by side, so a hung store holds up no other."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from kestrel.catalogue import chores, dumps, workers
+from kestrel.catalogue.database import Work
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.errors import KestrelError
+from kestrel.model.stores import Store
+from kestrel.runner.context import Context
+from kestrel.storage.errors import StorageError
+
+log = logging.getLogger(__name__)
+
+SHORTEST_REST, LONGEST_REST = 0.25, 60.0
+
+
+class Chore:
+    def __init__(
+        self, context: Context, due: Work[list[int]], work: Callable[[Context, Store], Awaitable[None]], *, at_once: int
+    ) -> None:
+        self._context, self._due, self._work, self._at_once = context, due, work, at_once
+        self._name = work.__name__
+        self._running: dict[int, asyncio.Task[None]] = {}
+        self._rests: dict[int, tuple[float, float]] = {}  # By store: how long, and until when.
+        self._wake = context.wakeups.listen(dumps.QUEUE)
+
+    async def run(self) -> None:
+        try:
+            await self._context.repeat(lambda: self._context.db.peek(self._start), every=0.5, woken_by=self._wake)
+        finally:
+            for running in self._running.values():
+                running.cancel()
+
+    async def _start(self, tx: Tx) -> None:
+        worker = self._context.worker
+        await chores.keep_only(tx, self._name, list(self._running), worker)
+        if due := await self._due(tx):
+            await workers.forget_silent(tx)
+        for id_ in due:
+            resting = time.monotonic() < self._rests.get(id_, (0, 0))[1]
+            if resting or id_ in self._running or id_ not in tx.grid.stores or len(self._running) >= self._at_once:
+                continue
+            if await chores.take(tx, self._name, id_, worker):
+                self._running[id_] = asyncio.create_task(self._attempt(tx.grid.stores[id_]))
+
+    async def _attempt(self, store: Store) -> None:
+        rest = min(LONGEST_REST, 2 * self._rests.get(store.id, (SHORTEST_REST, 0))[0])
+        try:
+            await self._work(self._context, store)
+            rest = SHORTEST_REST
+        except (KestrelError, StorageError) as error:
+            log.warning("could not %s at %s, and will try again: %s", self._name, store.name, error)
+        except Exception:
+            log.exception("could not %s at %s, and will try again", self._name, store.name)
+        finally:
+            self._rests[store.id] = rest, time.monotonic() + rest
+            del self._running[store.id]
+            self._wake.set()

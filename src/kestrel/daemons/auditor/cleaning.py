@@ -1,0 +1,88 @@
+"""Asks a store about its dark files, and deletes those that are condemned."""
+
+import asyncio
+from collections.abc import Awaitable
+from functools import partial
+from uuid import UUID
+
+from kestrel.catalogue import dark, dark_verdicts
+from kestrel.catalogue.dark import Change, DarkFile
+from kestrel.catalogue.dark_verdicts import Sighting
+from kestrel.catalogue.transaction import Tx
+from kestrel.model.audit import DarkState
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.stores import Store
+from kestrel.runner.context import Context
+from kestrel.storage.errors import Failure, StorageError
+
+
+async def clean(context: Context, store: Store) -> None:
+    if store.in_downtime(await context.db.peek(lambda tx: tx.value("SELECT now()"))):
+        raise UnsupportedOperation(f"{store.name} is in downtime.")
+    cleaner = Cleaner(context, store)
+    await cleaner.go_through(DarkState.SIGHTED)
+    await context.db.run(lambda tx: dark.review(tx, store.id), long=True)
+    if store.can_delete and not context.db.grid[DELETION_PAUSED]:
+        await cleaner.go_through(DarkState.DELETING)
+        await cleaner.go_through(DarkState.CONDEMNED)
+    if cleaner.failure:
+        raise cleaner.failure
+
+
+class Cleaner:
+    def __init__(self, context: Context, store: Store) -> None:
+        self._db, self._driver, self._store = context.db, context.driver, store
+        self.failure: StorageError | None = None
+
+    async def go_through(self, state: DarkState) -> None:
+        """A file that the store refuses holds up no other. A store that does not answer ends the pass."""
+        after = UUID(int=0)
+        while page := await self._db.peek(partial(dark.page, store=self._store.id, state=state, after=after)):
+            await self._deal_with(page)
+            if self.failure and self.failure.kind in (Failure.UNREACHABLE, Failure.TIMEOUT):
+                raise self.failure
+            after = page[-1].key
+
+    async def _deal_with(self, page: list[DarkFile]) -> None:
+        sightings = await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in page))
+        present = [one for one in sightings if one.bytes is not None]
+        alike = await self._db.peek(lambda tx: dark_verdicts.originals(tx, present))
+        summed = await asyncio.gather(
+            *(self._noting_failure(one.file, self._sum(one)) for one in present if one.file.path in alike)
+        )
+        sightings = [*summed, *(one for one in sightings if one.file.path not in alike)]
+        warrant = await self._db.run(lambda tx: dark_verdicts.decide(tx, self._store.id, sightings))
+        if warrant.files:
+            expires = warrant.expires.timestamp()
+            ends = await asyncio.gather(*(self._noting_failure(f, self._delete(f, expires)) for f in warrant.files))
+            await self._db.run(partial(self._record, ends))
+
+    async def _look_at(self, file: DarkFile) -> Sighting:
+        """A folder is no file: deleting one could take all that is in it."""
+        node = await self._driver.describe(self._store, file.path)
+        return Sighting(file, node.bytes, node.modified) if node else Sighting(file)
+
+    async def _sum(self, sighting: Sighting) -> Sighting:
+        facts = await self._driver.stat(self._store, sighting.file.path, sighting.bytes or 0)
+        return sighting._replace(bytes=facts.bytes, adler32=facts.adler32) if facts else Sighting(sighting.file)
+
+    async def _delete(self, file: DarkFile, expires: float) -> Sighting:
+        await self._driver.delete(self._store, file.path, expires)
+        return Sighting(file)
+
+    async def _noting_failure(self, file: DarkFile, asking: Awaitable[Sighting]) -> Sighting:
+        try:
+            return await asking
+        except StorageError as error:
+            self.failure = error
+            return Sighting(file, error=str(error))
+
+    async def _record(self, ends: list[Sighting], tx: Tx) -> None:
+        unchanged = await dark.hold(tx, self._store.id, [end.file for end in ends])
+        changes = [
+            Change(end.file, DarkState.DELETING if end.error else DarkState.DELETED, note=end.error)
+            for end in ends
+            if end.file in unchanged
+        ]
+        await dark.change(tx, self._store.id, changes)

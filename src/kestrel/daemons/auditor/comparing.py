@@ -1,0 +1,119 @@
+"""Compares a dump with one store's replicas, in DuckDB and in bounded memory. Every method blocks.
+
+Both sides are kept on disk in chunks and joined on a 64-bit hash of the whole path. Two paths with one hash could
+hide a finding until a later dump, and could not make one.
+"""
+
+import os
+from collections.abc import Iterator
+from itertools import count
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import duckdb
+
+from kestrel.catalogue.export import COLUMNS
+from kestrel.daemons.auditor.reading import DumpReader
+
+CHUNK = 128 << 20  # Bytes of text that are parsed at once.
+MEMORY = "2GB"
+THREADS = 4
+PAGE = 2000
+
+
+class Counts(NamedTuple):
+    files: int  # Lines under the store's root.
+    matched: int
+    missing: int
+    unlisted: int
+    other_size: int
+    other_checksum: int
+
+
+class Comparison:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._numbers = count()
+        threads = min(THREADS, os.cpu_count() or 1)
+        self._db = duckdb.connect(
+            config={
+                "memory_limit": MEMORY,
+                "threads": threads,
+                "temp_directory": str(folder / "spill"),
+                "preserve_insertion_order": False,
+            }
+        )
+
+    def close(self) -> None:
+        self._db.interrupt()
+        self._db.close()
+
+    def first_paths(self, reader: DumpReader) -> list[str]:
+        (lines := self._folder / "head").write_bytes(reader.first_lines + b"\n")
+        return [path for path, *_ in self._db.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()]
+
+    def add_dump(self, reader: DumpReader, prefix: str) -> None:
+        lines, blocks = self._folder / "lines", reader.blocks()
+        for number in count():
+            with lines.open("wb") as chunk:
+                while chunk.tell() < CHUNK and (block := next(blocks, None)) is not None:
+                    chunk.write(block)
+                chunk.write(b"\n")
+            query = f"""
+                SELECT hash(inside) AS key, inside AS path, bytes, adler32 FROM (
+                    SELECT path[length($prefix) + 1:] AS inside, bytes, adler32
+                    FROM ({reader.rows(at_start=number == 0)}) WHERE starts_with(path, $prefix))"""
+            self._keep("dump", query, {"lines": str(lines), "prefix": prefix})
+            if block is None:
+                break
+        lines.unlink()
+
+    def add_replicas(self, csv: Path) -> None:
+        query = """
+            SELECT hash(path) AS key, file, bytes, adler32, expected
+            FROM read_csv($csv, columns = $columns, header = false, auto_detect = false, escape = '"')"""
+        self._keep("replicas", query, {"csv": str(csv), "columns": COLUMNS})
+        csv.unlink()
+
+    def compare(self) -> Counts:
+        for side in ("dump", "replicas"):
+            self._db.read_parquet(str(self._folder / f"{side}-*.parquet")).create_view(side)
+        self._db.execute("""
+            CREATE TABLE odd AS
+            SELECT d.key, r.file, r.expected AND d.bytes <> r.bytes AS other_size,
+                r.expected AND d.adler32 <> r.adler32 AS other_checksum
+            FROM (SELECT key, bytes, adler32 FROM dump) d FULL JOIN replicas r ON d.key = r.key
+            WHERE r.key IS NULL OR r.expected AND (d.key IS NULL OR d.bytes <> r.bytes OR d.adler32 <> r.adler32)""")
+        [(files, unlisted_lines, *others)] = self._db.execute("""
+            SELECT (SELECT count(*) FROM dump), count() FILTER (file IS NULL), count() FILTER (key IS NULL),
+                count(DISTINCT key) FILTER (file IS NULL),
+                count(DISTINCT file) FILTER (other_size), count(DISTINCT file) FILTER (other_checksum)
+            FROM odd""").fetchall()
+        return Counts(files, files - unlisted_lines, *others)
+
+    def missing(self, at_most: int | None = None) -> Iterator[list[int]]:
+        """File ids. With `at_most`, a random sample."""
+        query = "SELECT file FROM odd WHERE key IS NULL"
+        return self._pages(f"FROM ({query}) USING SAMPLE {at_most:d} ROWS" if at_most else f"{query} ORDER BY file")
+
+    def differing(self, *, size: bool, checksum: bool) -> Iterator[list[int]]:
+        return self._pages(
+            f"SELECT DISTINCT file FROM odd WHERE (other_size AND {size}) OR (other_checksum AND {checksum})"
+        )
+
+    def unlisted(self) -> Iterator[list[str]]:
+        return self._pages("SELECT DISTINCT path FROM dump WHERE key IN (SELECT key FROM odd WHERE file IS NULL)")
+
+    def _keep(self, side: str, query: str, parameters: dict[str, object]) -> None:
+        """The two sides may be added by two threads at once."""
+        target = str(self._folder / f"{side}-{next(self._numbers)}.parquet")
+        with self._db.cursor() as cursor:
+            cursor.execute(
+                f"COPY ({query}) TO $target (FORMAT parquet, COMPRESSION zstd)", parameters | {"target": target}
+            )
+
+    def _pages(self, query: str) -> Iterator[list[Any]]:
+        with self._db.cursor() as cursor:
+            cursor.execute(query)
+            while rows := cursor.fetchmany(PAGE):
+                yield [row[0] for row in rows]

@@ -1,0 +1,130 @@
+"""Turns a dump whose grace period is over into suspicions. Nothing is believed until the store has been asked.
+
+The first finding is recorded only when the whole dump has been read and compared. Recording one twice does no harm,
+so another auditor simply starts again.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from kestrel.catalogue import dark, dumps, files, probes
+from kestrel.catalogue.dumps import Tally
+from kestrel.catalogue.transaction import Tx
+from kestrel.daemons.auditor.comparing import Comparison, Counts
+from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
+from kestrel.daemons.auditor.reading import DumpReader
+from kestrel.daemons.auditor.scratch import scratch_folder
+from kestrel.model.audit import Dump, DumpState, is_data_path
+from kestrel.model.errors import InvalidObject, NotFound
+from kestrel.model.files import ReplicaState
+from kestrel.model.stores import Store
+from kestrel.model.tasks import Job, Urgency
+from kestrel.runner.context import Context
+from kestrel.verification.checks import fault_of
+
+T = TypeVar("T")
+
+MANY_MISSING = 10_000  # With more, and over a twentieth of the store, a sample is probed first.
+SAMPLE = 300
+MANY_DIFFERING = 100  # With more, and over half of the lines, the column is something else.
+
+
+async def judge(context: Context, store: Store) -> None:
+    if not (dump := await context.db.run(lambda tx: dumps.start_judging(tx, store.id))):
+        return
+    try:
+        with scratch_folder() as folder, closing(Comparison(folder)) as comparison:
+            await Judgement(context, store, dump, comparison).make(folder)
+    except* InvalidObject as errors:
+        await context.db.run(partial(dumps.refuse, dump=dump, reason=str(errors.exceptions[0])))
+
+
+class Judgement:
+    def __init__(self, context: Context, store: Store, dump: Dump, comparison: Comparison) -> None:
+        self._context, self._db, self._store, self._dump, self._comparison = (
+            context,
+            context.db,
+            store,
+            dump,
+            comparison,
+        )
+        self._notes: list[str] = []
+
+    async def make(self, folder: Path) -> None:
+        async with asyncio.TaskGroup() as group:
+            reading = group.create_task(self._read_dump(folder / "dump"))
+            group.create_task(ReplicaExport(self._db, self._dump, self._comparison, folder).run())
+        digest, first_paths = reading.result()
+        counts = await asyncio.to_thread(self._comparison.compare)
+        if first_paths and not counts.files:
+            raise InvalidObject(f"No path starts with /{self._dump.prefix}. One of them is {first_paths[-1][:300]!r}.")
+        await self._suspect_missing(counts)
+        differing = await self._suspect_differing(counts)
+        await self._sight_unlisted(counts, digest)
+        tally = Tally(counts.files, counts.missing, differing, counts.unlisted)
+        await self._db.run(lambda tx: dumps.conclude(tx, self._dump, digest, tally, self._notes), long=True)
+
+    async def _read_dump(self, file: Path) -> tuple[str, list[str]]:
+        digest = await fetch_dump(self._db, self._dump, file)
+        reader = await asyncio.to_thread(DumpReader, file)
+        first_paths = await asyncio.to_thread(self._comparison.first_paths, reader)
+        await asyncio.to_thread(self._comparison.add_dump, reader, self._dump.prefix or "")
+        file.unlink()
+        return digest, first_paths
+
+    async def _suspect_missing(self, counts: Counts) -> None:
+        if counts.missing > max(MANY_MISSING, counts.matched / 20) and not await self._sample_shows_loss():
+            self._notes.append(f"It is incomplete: of the replicas that it lacks, all {SAMPLE} tried are at the store.")
+        else:
+            await self._suspect(self._comparison.missing(), Job.CHECK, "lacks it")
+
+    async def _sample_shows_loss(self) -> bool:
+        ids = await asyncio.to_thread(next, self._comparison.missing(SAMPLE))
+        sample = (await self._db.read(lambda tx: files.look(tx, ids))).values()
+        replicas = ((file, replica) for file in sample for replica in file.at(self._store.id, ReplicaState.AVAILABLE))
+        return any(await asyncio.gather(*(fault_of(self._context, *pair) for pair in replicas), return_exceptions=True))
+
+    async def _suspect_differing(self, counts: Counts) -> int:
+        """These are really read, because the store may answer a check from its cache."""
+        plausible = max(MANY_DIFFERING, counts.matched / 2)
+        believed = {"size": counts.other_size <= plausible, "checksum": counts.other_checksum <= plausible}
+        self._notes += [f"Its {what}s were ignored: most differ." for what, kept in believed.items() if not kept]
+        return await self._suspect(self._comparison.differing(**believed), Job.PROBE, "gives another size or checksum")
+
+    async def _suspect(self, pages: Iterator[list[int]], job: Job, finding: str) -> int:
+        dump = self._dump
+
+        async def add(tx: Tx, ids: list[int]) -> None:
+            pairs = [(id_, dump.store) for id_ in ids]
+            await probes.add(tx, pairs, job, Urgency.ORDINARY, f"dump {dump.id} {finding}", dump.id)
+
+        return await self._record(pages, add)
+
+    async def _sight_unlisted(self, counts: Counts, digest: str) -> None:
+        dump = self._dump
+        twin = await self._db.read(lambda tx: dumps.twin_of(tx, dump, digest))
+        # A quiet store really does give the same list twice. This one has gained replicas that the list does not show.
+        if twin and counts.missing > (twin.missing or 0):
+            self._notes.append(f"It is dump {twin.id} again, so it says nothing new about dark files.")
+            return
+        newest = await self._db.read(lambda tx: dumps.is_newest(tx, dump))
+        pages = (list(filter(is_data_path, page)) for page in self._comparison.unlisted())
+        await self._record(pages, lambda tx, paths: dark.sight(tx, dump, paths, newest=newest))
+        if newest:
+            await self._db.run(partial(self._while_judging, partial(dark.forget_unseen, dump=dump)), long=True)
+
+    async def _record(self, pages: Iterator[list[T]], save: Callable[[Tx, list[T]], Awaitable[None]]) -> int:
+        count = 0
+        while (page := await asyncio.to_thread(lambda: next(pages, None))) is not None:
+            await self._db.run(partial(self._while_judging, lambda tx: save(tx, page)))
+            count += len(page)
+        return count
+
+    async def _while_judging(self, work: Callable[[Tx], Awaitable[None]], tx: Tx) -> None:
+        if not await dumps.is_still(tx, self._dump.id, DumpState.JUDGING):
+            raise NotFound(f"Dump {self._dump.id} has been dealt with by another auditor.")
+        await work(tx)

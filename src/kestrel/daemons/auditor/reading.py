@@ -1,0 +1,144 @@
+"""Turns a dump's bytes, in any of the forms that sites produce, into rows of path, size and checksum."""
+
+import bz2
+import codecs
+import gzip
+import lzma
+import zlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from io import BufferedIOBase
+from itertools import chain
+from pathlib import Path
+from xml.parsers import expat
+
+from kestrel.decisions.dump_layouts import Delimited, Layout, Patterned, layout_of
+from kestrel.model.errors import InvalidObject
+
+HEAD = 1 << 18
+BLOCK = 1 << 22
+LONGEST_LINE = 1 << 16
+_OPENERS: dict[bytes, Callable[[Path], BufferedIOBase]] = {
+    b"\x1f\x8b": gzip.GzipFile,
+    b"BZh": bz2.BZ2File,
+    b"\xfd7zXZ": lzma.LZMAFile,
+}
+
+
+class DumpReader:
+    def __init__(self, file: Path) -> None:
+        """Reads only the start, which is all that `file` needs to hold until `blocks` is called."""
+        with file.open("rb") as raw:
+            magic = raw.read(8)
+        openers = (opener for start, opener in _OPENERS.items() if magic.startswith(start))
+        self._open = partial(next(openers, lambda path: path.open("rb")), file)
+        start = next(self._unpacked(HEAD), b"")
+        if b"\0" in start:
+            raise InvalidObject("The dump is not UTF-8 text, plain or packed with gzip, bzip2 or xz. Is it UTF-16?")
+        self.head = start.decode(errors="replace")
+        self._xml = self.head.lstrip().startswith("<")
+        self.first_lines = next(self._lines(HEAD), b"")
+        lines = self.first_lines.decode(errors="replace").split("\n")
+        self.layout: Layout = Delimited("\t", 0, 1, 2) if self._xml else layout_of(lines)
+
+    def blocks(self) -> Iterator[bytes]:
+        """Whole lines, some megabytes at a time."""
+        return self._lines(BLOCK)
+
+    def rows(self, *, at_start: bool) -> str:
+        """A query for path, bytes and adler32 of the lines in the file $lines. Paths have no slash in front."""
+        path, size, checksum = _columns(self.layout)
+        skip = self.layout.skip if at_start and isinstance(self.layout, Delimited) else 0
+        # Lines that are not UTF-8 are left out: no replica has such a path.
+        return rf"""
+            SELECT CASE WHEN path[1] IN ('.', '/') OR contains(path, '//') THEN
+                    CASE WHEN path[1] = '/' AND NOT contains(path, '//') THEN path[2:]
+                    ELSE regexp_replace(regexp_replace(path, '^(\w+://[^/]*)?(\.?/)*', ''), '//+', '/', 'g') END
+                ELSE path END AS path,
+                TRY_CAST(size AS BIGINT) AS bytes,
+                CASE WHEN checksum <> '' THEN TRY_CAST('0x' || CASE WHEN strlen(checksum) <= 8 THEN checksum
+                    ELSE regexp_replace(checksum, '(?i)^((ad|adler32)[:=]|0x)', '') END AS UINTEGER) END AS adler32
+            FROM (
+                SELECT {path} AS path, {size}::VARCHAR AS size, {checksum}::VARCHAR AS checksum
+                FROM read_csv($lines, columns = {{line: 'VARCHAR'}}, delim = chr(1), quote = '', escape = '',
+                    new_line = '\n', header = false, auto_detect = false, ignore_errors = true, skip = {skip})
+                WHERE NOT starts_with(line, '#'))
+            WHERE path <> '' AND NOT ends_with(path, '/')"""
+
+    def _lines(self, size: int) -> Iterator[bytes]:
+        blocks = self._unpacked(size)
+        return _from_xml(blocks) if self._xml else _whole_lines(blocks)
+
+    def _unpacked(self, size: int) -> Iterator[bytes]:
+        try:
+            with self._open() as stream:
+                if first := stream.read(size).removeprefix(codecs.BOM_UTF8):
+                    yield from chain([first], iter(partial(stream.read, size), b""))
+        except (EOFError, OSError, zlib.error, lzma.LZMAError) as error:
+            if isinstance(error, OSError) and error.errno:
+                raise  # Our own disk's fault.
+            raise InvalidObject(f"The dump is cut short or damaged: {error}.") from None
+
+
+def _whole_lines(blocks: Iterator[bytes]) -> Iterator[bytes]:
+    """A block is held back until the next is read, so that a last line with no end stays with its neighbours."""
+    current = next(blocks, b"")
+    for following in blocks:
+        lines, _, rest = _with_line_feeds(current).rpartition(b"\n")
+        if len(rest) > LONGEST_LINE:
+            raise InvalidObject(f"The dump has a line of over {LONGEST_LINE:,} bytes: {rest[:80]!r}.")
+        yield lines + b"\n"
+        current = rest + following
+    if current:
+        yield _with_line_feeds(current) + b"\n"
+
+
+def _with_line_feeds(text: bytes) -> bytes:
+    return text.replace(b"\r\n", b"\n").replace(b"\r", b"\n") if b"\r" in text else text
+
+
+def _from_xml(blocks: Iterator[bytes]) -> Iterator[bytes]:
+    """The "syncat" form of dCache and DPM, as lines with tabs."""
+    lines: list[str] = []
+    entry: dict[str, str] = {}
+    text: list[str] = []
+
+    def start(tag: str, attributes: dict[str, str]) -> None:
+        text.clear()
+        if tag == "entry":
+            entry.clear()
+            entry["name"] = attributes.get("name", "")
+
+    def end(tag: str) -> None:
+        if tag == "entry":
+            lines.append(f"{entry.get('name', '')}\t{entry.get('size', '')}\t{entry.get('checksum', '')}\n")
+        elif tag in ("size", "checksum"):
+            entry.setdefault(tag, "".join(text).strip())
+
+    parser = expat.ParserCreate()
+    parser.buffer_text = True
+    parser.StartElementHandler, parser.EndElementHandler, parser.CharacterDataHandler = start, end, text.append
+    try:
+        for block in chain([next(blocks).lstrip()], blocks, [b""]):
+            parser.Parse(block, not block)
+            yield "".join(lines).encode()
+            lines.clear()
+    except expat.ExpatError as error:
+        raise InvalidObject(f"The dump's XML is cut short or damaged: {error}.") from None
+
+
+def _columns(layout: Layout) -> list[str]:
+    """SQL for the text of the path, the size and the checksum in `line`. None of it comes from the dump."""
+    if isinstance(layout, Patterned):
+        return [f"regexp_extract(line, '{pattern}', 1)" if pattern else "NULL" for pattern in layout]
+    if layout.delimiter is None:
+        return [_trimmed("line"), "NULL", "NULL"]
+    line = r"regexp_replace(trim(line), '\s+', ' ', 'g')" if layout.delimiter == " " else "line"
+    return [
+        "NULL" if column is None else _trimmed(f"split_part({line}, '{layout.delimiter}', {column + 1})")
+        for column in (layout.path, layout.bytes, layout.adler32)
+    ]
+
+
+def _trimmed(text: str) -> str:
+    return f"trim({text}, ' \"\t')"

@@ -1,0 +1,99 @@
+"""Tells from a dump's first lines where each line has its path, size and checksum.
+
+A wrong guess cannot cause a wrong verdict, since everything that a dump suggests is then asked of the store.
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+_MOST = 0.8  # The share of lines that must agree.
+_SIZE = re.compile(r"\d{1,18}")
+_CHECKSUM = re.compile(r"(?i)(?:(?:ad|adler32)[:=]|0x)?[0-9a-f]{1,8}")
+_HEADINGS = {
+    "path": {"path", "pfn", "lfn", "url", "surl", "file", "name", "filename", "filepath", "fullpath"},
+    "bytes": {"bytes", "size", "filesize", "sizebytes", "length"},
+    "adler32": {"adler32", "adler", "checksum", "cksum"},
+}
+
+
+class Delimited(NamedTuple):
+    """Columns count from 0. With no delimiter, the whole line is the path."""
+
+    delimiter: str | None = None
+    path: int = 0
+    bytes: int | None = None
+    adler32: int | None = None
+    skip: int = 0  # Lines up to and including the heading.
+
+
+class Patterned(NamedTuple):
+    """Regular expressions whose first group is the value. A line with no path, such as a folder's, is left out."""
+
+    path: str
+    bytes: str
+    adler32: str | None = None
+
+
+Layout = Delimited | Patterned
+
+_WHEN = r"\d{4}-\d\d-\d\d +\d\d:\d\d:\d\d"
+_PATTERNS = (
+    Patterned(r'(?:^| )path="?(.+?)"?(?: +\w+=|\s*$)', r"(?:^| )size=(\d+)", r" (?:checksum|xs)=(\w+)"),  # EOS
+    Patterned(rf"^-[-rwx]{{3,9}} +{_WHEN} +\d+ +(.+)", rf"{_WHEN} +(\d+) "),  # xrdfs ls -l
+    Patterned(rf"^-[-rwx]{{3,9}} +\S+ +\S+ +\d+ +{_WHEN} +(.+)", rf" (\d+) +{_WHEN} "),  # The same, with owners
+    Patterned(rf"^(.+?) +\d+ +{_WHEN}\S*(?: +[-+]\d+)?\s*$", rf" (\d+) +{_WHEN}"),  # Lustre
+)
+_LISTED_FOLDER = re.compile(r"d[-rwx]{3,9} ")
+
+
+def layout_of(head: Sequence[str]) -> Layout:
+    lines = [line.strip(" ") for line in head if line.strip(" \t|,;") and not line.startswith("#")]
+    files = [line for line in lines if not _LISTED_FOLDER.match(line)]
+    lines = [line for line in files if "/" in line] or files
+    for pattern in _PATTERNS:
+        if _mostly(lines, re.compile(pattern.path).search):
+            return pattern
+    for delimiter in "\t|;, ":
+        rows = [_split(line, delimiter) for line in lines]
+        if _mostly(rows, lambda row: len(row) > 1):
+            if headed := _by_heading(head, delimiter):
+                return headed
+            guessed = _by_content(rows, delimiter)
+            if delimiter in "\t|" or guessed.bytes is not None or guessed.adler32 is not None:
+                return guessed
+    return _by_heading(head, None) or Delimited()
+
+
+def _split(line: str, delimiter: str | None) -> list[str]:
+    fields = [line] if delimiter is None else line.split(None if delimiter == " " else delimiter)
+    return [field.strip(' "') for field in fields]
+
+
+def _mostly(items: Sequence[object], holds: Callable[..., object]) -> bool:
+    return bool(items) and sum(bool(holds(item)) for item in items) >= _MOST * len(items)
+
+
+def _by_heading(head: Sequence[str], delimiter: str | None) -> Delimited | None:
+    for number, line in enumerate(head[:20], start=1):
+        words = [re.sub(r"[^a-z0-9/]", "", field.lower()) for field in _split(line.lstrip("# "), delimiter)]
+        found = {
+            what: next((column for column, word in enumerate(words) if word in names), None)
+            for what, names in _HEADINGS.items()
+        }
+        if found["path"] is not None and "/" not in line:
+            return Delimited(delimiter, found["path"], found["bytes"], found["adler32"], number)
+    return None
+
+
+def _by_content(rows: list[list[str]], delimiter: str) -> Delimited:
+    """The size is the first column of whole numbers, and the checksum the last other one that could be adler32."""
+    columns = [
+        [row[index] for row in rows if index < len(row) and row[index].upper() not in ("", "N/A")]
+        for index in range(max(map(len, rows)))
+    ]
+    path = max(range(len(columns)), key=lambda index: sum("/" in value for value in columns[index]))
+    others = [index for index in range(len(columns)) if index != path]
+    size = next((index for index in others if _mostly(columns[index], _SIZE.fullmatch)), None)
+    sums = [index for index in others if index != size and _mostly(columns[index], _CHECKSUM.fullmatch)]
+    return Delimited(delimiter, path, size, sums[-1] if sums else None)

@@ -1,0 +1,67 @@
+"""Dumps, dark files and losses. The tables of the same names say what each field means."""
+
+import re
+from datetime import datetime
+from enum import StrEnum
+
+from msgspec import Struct
+
+DUMPS_FOLDER = "dumps"
+LARGEST_PART = 8 << 20  # Of a dump, in one request and one row.
+# Servers read ? and \ in ways of their own, so a path with one could reach another file than it names.
+_PLAIN_SEGMENT = re.compile(r"(?!\.\.?$)[^\x00-\x1f\x7f?\\]+")
+
+
+def is_data_path(path: str) -> bool:
+    """Whether the path names exactly one place under a store's root, other than its dumps and Kestrel's own folders."""
+    segments = path.split("/")
+    reserved = segments[0] == DUMPS_FOLDER or segments[0].startswith(".kestrel-")
+    return not reserved and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, segments))
+
+
+class DumpState(StrEnum):
+    RECEIVING = "receiving"
+    RECEIVED = "received"  # Whole, and not yet looked at.
+    WAITING = "waiting"  # For its grace period to pass.
+    JUDGING = "judging"
+    JUDGED = "judged"
+    REFUSED = "refused"
+
+
+class Dump(Struct, frozen=True):
+    id: int
+    store: int
+    name: str
+    sender: str
+    state: DumpState
+    received_at: datetime
+    parts: int
+    earliest: datetime | None
+    latest: datetime | None
+    prefix: str | None
+    judged_at: datetime | None
+    digest: str | None
+    files: int | None
+    missing: int | None
+    differing: int | None
+    unlisted: int | None
+    note: str | None
+
+
+class DarkState(StrEnum):
+    SIGHTED = "sighted"  # In a dump and not in the catalogue. Most were simply deleted since the dump.
+    SUSPECTED = "suspected"  # And it is at the store.
+    CONFIRMED = "confirmed"  # And a second dump shows it.
+    HELD = "held"  # Until an operator agrees.
+    CONDEMNED = "condemned"
+    DELETING = "deleting"
+    DELETED = "deleted"
+    ADOPTED = "adopted"  # It has the bytes of a registered file, and became one of that file's replicas.
+
+
+class LossOutcome(StrEnum):
+    REPAIRING = "repairing"
+    LOST = "lost"  # The file has no copy left.
+    REPAIRED = "repaired"
+    UNNEEDED = "unneeded"  # The file's rules are satisfied by other copies.
+    WRITTEN_OFF = "written_off"

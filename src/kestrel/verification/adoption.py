@@ -1,0 +1,61 @@
+"""Checks files that are said to lie at a store, and registers those that do."""
+
+import asyncio
+
+from kestrel.catalogue import adoption
+from kestrel.catalogue.adoption import Existing
+from kestrel.model.audit import is_data_path
+from kestrel.model.errors import (
+    FileConsistencyMismatch,
+    InvalidObject,
+    KestrelError,
+    ReplicaNotFound,
+    UnsupportedOperation,
+)
+from kestrel.model.stores import Store
+from kestrel.runner.context import Context
+from kestrel.storage.driver import Facts
+from kestrel.storage.errors import StorageError
+from kestrel.verification.checks import MISSING, difference
+
+
+async def adopt(context: Context, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
+    """Returns, for each, whether its replica is new. Each succeeds or is refused by itself."""
+    listed = await context.db.read(lambda tx: adoption.foresee(tx, store, wanted))
+    refusals = {index: outcome for index, outcome in enumerate(listed) if isinstance(outcome, KestrelError)}
+    new = {index: one for index, one in enumerate(wanted) if listed[index] is False}
+    faults = await asyncio.gather(*(_fault_of(context, store, one) for one in new.values()))
+    refusals |= {index: fault for index, fault in zip(new, faults, strict=True) if fault}
+    if store.tape:
+        refusals |= await _not_on_tape(context, store, {i: one for i, one in new.items() if i not in refusals})
+    checked = [one for index, one in enumerate(wanted) if index not in refusals]
+    outcomes = iter(await context.db.run(lambda tx: adoption.register(tx, store, checked)) if checked else ())
+    return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
+
+
+async def _fault_of(context: Context, store: Store, one: Existing) -> KestrelError | None:
+    upload, path = one
+    if not is_data_path(path):
+        return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
+    try:
+        fault = difference(Facts(upload.bytes, upload.adler32), await context.driver.stat(store, path, upload.bytes))
+    except StorageError as error:
+        return UnsupportedOperation(f"{upload.did} could not be checked: {error}")
+    kind = ReplicaNotFound if fault == MISSING else FileConsistencyMismatch
+    return kind(f"{upload.did} is not at {store.url}{path}: {fault}.") if fault else None
+
+
+async def _not_on_tape(context: Context, store: Store, present: dict[int, Existing]) -> dict[int, KestrelError]:
+    asked = {index: one for index, one in present.items() if one.upload.bytes}
+    try:
+        found = await context.tape.localities(store, [one.path for one in asked.values()]) if asked else {}
+    except StorageError as error:
+        return {
+            index: UnsupportedOperation(f"{one.upload.did} could not be checked: {error}")
+            for index, one in asked.items()
+        }
+    return {
+        index: UnsupportedOperation(f"{one.upload.did} is not on tape at {store.name}. Register it once it is.")
+        for index, one in asked.items()
+        if not found[one.path].on_tape
+    }

@@ -1,0 +1,200 @@
+"""A dump only raises suspicion. A replica is lost when its store, sound otherwise, says so."""
+
+import gzip
+import os
+import shutil
+import zlib
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue import findings, lost_files, scrubbing
+from kestrel.daemons import verifier
+from kestrel.daemons.auditor import judging
+from kestrel.model.names import replica_path
+from kestrel.standin.spec import TapeSpec
+from tests.support.audit import Audit
+from tests.support.rig import did, eventually, only, running_rig
+
+
+async def dataset_at(rig, stores, count=3):
+    await rig.create("run")
+    for number in range(count):
+        await rig.upload(f"f{number}", stores[0], f"physics {number}".encode(), "run")
+    rule = await rig.add_rule("run", "|".join(stores), len(stores))
+    async with rig.running():
+        await rig.until_state(rule)
+    await Audit(rig).age_replicas()
+    return rule
+
+
+def rot(path):
+    """The store's cached checksum stays as it was."""
+    before = path.stat()
+    path.write_bytes(path.read_bytes().upper())
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+async def test_a_lost_replica_is_copied_again_from_another_site(rig, audit):
+    rule = await dataset_at(rig, "AB")
+    rig.on_disk("f1")["B"].unlink()
+    dump = await audit.judge("B")
+    assert (dump.files, dump.missing, dump.unlisted) == (2, 1, 0)
+    async with rig.running():
+        await audit.until_losses("B", repaired=1)
+        await rig.until_state(rule)
+    assert rig.on_disk("f1")["B"].read_bytes() == b"physics 1"
+    assert await audit.sql("SELECT dump, evidence FROM losses") == [
+        (dump.id, f"dump {dump.id} lacks it, and the store does not have it")
+    ]
+
+
+async def test_a_sole_copy_that_is_gone_stays_visibly_lost_until_its_bytes_return(rig, audit):
+    rule = await dataset_at(rig, "A")
+    path = rig.on_disk("f1")["A"]
+    path.unlink()
+    await audit.judge("A", audit.listing("A").partition(b"\n")[2])  # The scan misses f0 too, which is there.
+    async with rig.running():
+        await audit.until_probed()
+        await rig.until_state(rule, "STUCK")
+        lost = await rig.db.read(lambda tx: findings.lost_page(tx, "ada", None, 0))
+        assert [loss.did for loss in lost.values()] == ["t:f1"]
+        assert (await rig.file("f1")).datasets == (await rig.file("f0")).datasets != frozenset()
+        path.write_bytes(b"physics 1")
+        await rig.until_state(rule)
+        await audit.until_losses("A", repaired=1)
+
+
+async def test_only_a_lost_file_can_be_written_off(rig, audit):
+    rule = await dataset_at(rig, "A")
+    rig.on_disk("f1")["A"].unlink()
+    await audit.judge("A")
+    async with rig.running():
+        await rig.until_state(rule, "STUCK")
+        for _ in range(2):
+            kept, ended = await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f0"), did("f1")], rig.author))
+            assert "is not lost" in kept.message and ended is None
+        await rig.until_state(rule)
+        await audit.until_losses("A", written_off=1)
+    assert len(audit.paths("A")) == 2
+
+
+async def test_a_store_that_lost_its_mount_loses_no_files_until_an_operator_accepts_it(rig, audit):
+    await dataset_at(rig, "AB")
+    shutil.rmtree(rig.sites["B"].root)
+    rig.sites["B"].root.mkdir()
+    assert (await audit.judge("B")).missing == 3
+    async with rig.running():
+
+        async def complains():
+            return (await audit.overview("B")).waiting
+
+        assert "kestrel audit accept B" in only(await eventually(complains))
+        assert await audit.sql("SELECT FROM losses") == []
+        await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, rig.store("B")))
+        await audit.until_losses("B", repaired=3)
+    assert len(audit.paths("B")) == 3
+
+
+async def test_a_replica_that_is_younger_than_the_dump_is_not_missed(rig, audit):
+    await dataset_at(rig, "A")
+    stale = audit.listing("A")
+    await rig.upload("fresh", "A")
+    dump = await audit.judge("A", stale)
+    assert (dump.state, dump.missing) == ("judged", 0)
+
+
+async def test_a_dump_is_not_judged_before_its_grace_period_is_over(rig, audit):
+    await dataset_at(rig, "A")
+    assert (await audit.judge("A", b"", hours_ago=0.9)).state == "waiting"
+
+
+@pytest.mark.parametrize("keep", [0, 0.3, 0.55])
+async def test_a_dump_that_is_cut_short_causes_no_verdict(rig, audit, keep):
+    await dataset_at(rig, "A", 8)
+    whole = audit.listing("A")
+    async with rig.running(verifier):
+        for hours_ago in (4, 2):
+            assert (await audit.judge("A", whole[: int(keep * len(whole))], hours_ago)).missing >= 4
+            await audit.until_probed()
+            await audit.clean("A")
+    assert await audit.sql("SELECT FROM losses") == []
+    assert (await audit.dark(), audit.listing("A")) == ({}, whole)
+
+
+async def test_a_large_gap_in_a_dump_is_sampled_before_all_of_it_is_probed(rig, audit, monkeypatch):
+    monkeypatch.setattr(judging, "MANY_MISSING", 2)
+    await dataset_at(rig, "A", 5)
+    assert "incomplete" in (await audit.judge("A", b"")).note
+    assert await audit.sql("SELECT FROM probes") == []
+    rig.on_disk("f1")["A"].unlink()
+    assert (await audit.judge("A", b"")).note is None
+    assert len(await audit.sql("SELECT FROM probes")) == 5
+
+
+async def test_a_packed_dump_that_breaks_off_late_is_refused_whole(rig, audit):
+    await dataset_at(rig, "A")
+    text = audit.listing("A").partition(b"\n")[2] * 20_000
+    dump = await audit.judge("A", gzip.compress(text)[:-50])
+    assert dump.state == "refused" and "cut short" in dump.note
+    assert await audit.sql("SELECT FROM probes UNION ALL SELECT FROM dump_parts") == []
+
+
+async def test_another_stores_dump_is_refused(rig, audit):
+    await dataset_at(rig, "AB")
+    dump = await audit.judge("A", audit.listing("B"))
+    assert dump.state == "refused" and "the files of B, not of A" in dump.note
+    dump = await audit.judge("A", b"/pnfs/elsewhere/a/b.root\n")
+    assert dump.state == "refused" and "pnfs/elsewhere/a/b.root" in dump.note
+
+
+async def test_a_checksum_in_the_dump_finds_rot_that_the_stores_cache_hides(rig, audit):
+    await dataset_at(rig, "AB")
+    rot(rig.on_disk("f2")["A"])
+    root = rig.sites["A"].root
+    lines = [f"/data/{path}|9|1392079559|{zlib.adler32((root / path).read_bytes()):x}\n" for path in audit.paths("A")]
+    assert (await audit.judge("A", "".join(lines).encode())).differing == 1
+    async with rig.running():
+        await audit.until_losses("A", repaired=1)
+
+
+async def test_the_scrubber_finds_loss_and_rot_with_no_dump(rig, audit):
+    await dataset_at(rig, "AB")
+    rot(rig.on_disk("f0")["A"])
+    rig.on_disk("f1")["A"].unlink()
+    await audit.sql("UPDATE replicas SET read_at = now() - '20d'::interval")
+    await audit.sql("UPDATE scrubber SET moved_at = now() - '31d'::interval")
+    async with rig.running():
+        await audit.until_losses("A", repaired=2)
+
+
+async def test_the_scrubber_keeps_to_its_budget(rig, audit):
+    await dataset_at(rig, "A", 10)
+    for key, value in {"every": "1d", "files_per_day": "6", "bytes_per_day": "18B"}.items():
+        await rig.set(f"scrub.{key}", value)
+    await audit.sql("UPDATE replicas SET read_at = now() - file * '1d'::interval")
+    await audit.sql("UPDATE scrubber SET moved_at = now() - $1::interval", timedelta(days=5))
+    await rig.db.run(scrubbing.step)
+    await rig.db.run(scrubbing.step)
+    (_, checked), (_, read) = await audit.sql("SELECT job::text, files FROM tasks WHERE urgency = 2 ORDER BY 1")
+    assert read == [(await rig.file(name)).id for name in ("f9", "f8")]
+    assert len(set(checked) - set(read)) == 4
+
+
+async def test_a_file_that_was_wrongly_declared_lost_on_tape_comes_back(database_url, tmp_path):
+    async with running_rig(database_url, tmp_path, {"T": {"tape": TapeSpec()}}) as rig:
+        audit = Audit(rig)
+        rule = await dataset_at(rig, "T", 1)
+        file = await rig.file("f0")
+        await rig.db.run(lambda tx: lost_files.declare(tx, rig.store("T"), [file], "a mistake"))
+        assert (await rig.file("f0")).lost
+        async with rig.running():
+            await rig.until_state(rule)
+            await audit.until_losses("T", repaired=1)
+
+
+@pytest.mark.parametrize("name", ["a", "/a/b//c", "x" * 199 + "/" + "y" * 50])
+async def test_the_catalogue_spells_a_path_as_the_code_does(audit, name):
+    for numbers in [(1, 0), (4096 * 17 + 5, 2**63 - 1), (2**40, 255)]:
+        [(path,)] = await audit.sql("SELECT replica_path('user.ada', $1, $2, $3)", name, *numbers)
+        assert path == replica_path("user.ada", name, *numbers)
