@@ -85,7 +85,7 @@ def highest(holds, k):
 def _run(cluster, shape, run_file, loads, timeline):
     run = _prepare(cluster, shape, run_file)
     print(f"{loads} load processes warm up for {shape.window.start} s, then {shape.duration} s are measured.\n")
-    start = time.time() + 5 + len(run.scenario.background) / 100_000  # They have to start and read the run.
+    start = time.time() + 7 + len(run.scenario.background) / 100_000  # They have to start and read the run.
     played = machine.play(run_file, start, cluster.directory, range(loads), loads)
     return _judge(cluster, run.scenario, [played], timeline)
 

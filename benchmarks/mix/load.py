@@ -9,6 +9,7 @@ import resource
 import time
 from bisect import bisect
 from collections import defaultdict
+from contextvars import ContextVar
 from operator import itemgetter
 
 import msgspec
@@ -25,7 +26,8 @@ TIMEOUT = 10
 POLL = 0.1
 SIGHTED = 16  # One look-up in so many is kept, to be compared with the stores' logs.
 READ_BACK = 50  # One upload in so many is looked up as soon as it is acknowledged.
-CONNECTIONS = 200  # To the API, opened beforehand.
+CONNECTIONS = 400  # To the API, opened beforehand.
+DUE = ContextVar("DUE")  # When a task's first call was to be sent. None once it has been.
 
 
 class Failed(Exception):
@@ -117,8 +119,7 @@ class Load:
             yield from sorted(works, key=itemgetter(0))
 
     async def attempt(self, work, due, arguments):
-        if int(due) in self.window:
-            self.seen.lags.append(self.now() - due)
+        DUE.set(due)
         try:
             await work(due, *arguments)
         except Failed:
@@ -131,7 +132,11 @@ class Load:
         self.seen.calls += counted
         problem = "no answer by the end"
         try:
-            status, answer = await self.wire.send(*request)
+            status, answer, sent = await self.wire.send(*request)
+            if (due := DUE.get()) is not None:
+                DUE.set(None)
+                if counted:
+                    self.seen.lags.append(sent - self.start - due)
             if status >= 300:
                 raise ValueError(f"{status} {answer[:80].decode(errors='replace')}")
             result, problem = read(answer), None
@@ -226,7 +231,7 @@ class Load:
             await asyncio.sleep(POLL)
             now = self.now()
             if rules := [rule for rule, next_look in self.watched.values() if next_look <= now][:1000]:
-                await self.attempt(self.poll, -1, [rules])
+                await self.attempt(self.poll, None, [rules])
 
     async def poll(self, _, rules):
         asked = self.now()
@@ -274,7 +279,7 @@ class Load:
 
     async def is_missing(self, url):
         try:
-            status, _ = await self.wire.send("GET", *split(url))
+            status, *_ = await self.wire.send("GET", *split(url))
         except OSError:
             raise Failed from None
         return status == 404

@@ -18,9 +18,9 @@ from tests.support.cluster import Cluster, wait_until
 
 CONTINENTS = ("europe", "north-america", "asia", "south-america")
 # The K that one process of each kind is given.
-K_A_PROCESS = {"api": 12, "evaluator": 50, "mover": 25, "verifier": 100, "reaper": 35}
-K_A_STANDIN, K_A_LOAD = 12, 30
-K_A_CORE = 8  # More processes than this calls for would only take turns.
+K_A_PROCESS = {"api": 6, "evaluator": 30, "mover": 15, "verifier": 100, "reaper": 20}
+K_A_STANDIN, K_A_LOAD = 8, 15
+K_A_CORE = 4  # More processes than this calls for would only take turns.
 
 
 def _processes(shape, k_each):

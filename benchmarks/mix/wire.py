@@ -2,9 +2,13 @@
 
 import asyncio
 import ssl
-from collections import defaultdict, deque
+import time
+from collections import deque
+from functools import partial
 
 import httptools
+
+HANDSHAKES = 4
 
 
 class _Connection(asyncio.Protocol):
@@ -34,42 +38,88 @@ class _Connection(asyncio.Protocol):
             self.answer.set_exception(error)
 
 
-class Wire:
-    """A request never waits for a connection: it opens another.
+class _Pool:
+    """The connections to one host. Idle ones take turns, which spreads requests over the processes that share a port.
 
-    Idle connections take turns, which spreads the requests over the processes that share a port.
+    It grows without limit, but by few handshakes at a time: each costs as much as thirty requests, so one for every
+    waiting request would turn a short stall into a collapse of the load process itself.
     """
 
+    def __init__(self, connect):
+        self._connect = connect
+        self._idle, self._waiting, self._opening = deque(), deque(), set()
+
+    def take(self):
+        while self._idle:
+            if not (connection := self._idle.popleft()).transport.is_closing():
+                return connection
+        return None
+
+    async def wait(self):
+        """For a connection that is new or has become free."""
+        self._waiting.append(waiter := asyncio.get_running_loop().create_future())
+        if len(self._opening) < HANDSHAKES:
+            self._opening.add(asyncio.create_task(self._grow()))
+        return await waiter
+
+    def give(self, connection):
+        if waiter := self._next_waiter():
+            waiter.set_result(connection)
+        else:
+            self._idle.append(connection)
+
+    def _next_waiter(self):
+        while self._waiting:
+            if not (waiter := self._waiting.popleft()).done():
+                return waiter
+        return None
+
+    async def _grow(self):
+        while self._waiting:
+            try:
+                self.give(await self._connect())
+            except OSError as error:
+                if waiter := self._next_waiter():
+                    waiter.set_exception(error)
+        self._opening.remove(asyncio.current_task())
+
+
+class Wire:
     def __init__(self, authority, timeout):
         self._tls = ssl.create_default_context(cadata=authority)
         self._timeout = timeout
         self._loop = asyncio.get_running_loop()
-        self._idle = defaultdict(deque)
-        self._busy = set()
+        self._pools, self._busy = {}, set()
         self.opened = 0
         self._sweep()
 
+    def _pool(self, host):
+        if host not in self._pools:
+            self._pools[host] = _Pool(partial(self._connect, host))
+        return self._pools[host]
+
     async def prepare(self, host, connections):
-        self._idle[host].extend([await self._connect(host) for _ in range(connections)])
+        for _ in range(connections):
+            self._pool(host).give(await self._connect(host))
 
     async def send(self, method, host, target, body=b"", headers=""):
-        """Returns the status and the body, or raises OSError. Nothing is sent twice."""
-        idle = self._idle[host]
-        while idle and idle[0].transport.is_closing():
-            idle.popleft()
-        connection = idle.popleft() if idle else await self._connect(host)
+        """Returns the status, the body and the time of sending, or raises OSError. Nothing is sent twice."""
+        pool, deadline = self._pool(host), self._loop.time() + self._timeout
+        if not (connection := pool.take()):
+            async with asyncio.timeout(self._timeout):
+                connection = await pool.wait()
         head = f"{method} {target} HTTP/1.1\r\nHost: {host}\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
-        connection.answer, connection.deadline = self._loop.create_future(), self._loop.time() + self._timeout
+        connection.answer, connection.deadline = self._loop.create_future(), deadline
         self._busy.add(connection)
-        reusable = False
+        reusable, sent = False, time.time()
         try:
             connection.transport.write(head.encode() + body)
             status, answer, reusable = await connection.answer
-            return status, answer
+            return status, answer, sent
         finally:
             self._busy.remove(connection)
             if reusable:
-                idle.append(connection)
+                pool.give(connection)
             else:
                 connection.transport.abort()
 
