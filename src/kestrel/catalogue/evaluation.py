@@ -158,7 +158,9 @@ class _Coverage:
         for rule, (store, size) in purse.refused.items():
             budget = purse.budgets[self._rules[rule].account]
             self._shortfalls[rule] = budget.refusal(tx.grid.stores[store], size).message
-        await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in {rule for rule, _, _ in self._placed}])
+        # A revised rule has other placements and reservations, perhaps of another account.
+        relied_on = {*(row[0] for row in self._placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
+        await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
         await rules.put_placements(tx, self._placed)
         await quotas.draw(tx, purse.drawn)

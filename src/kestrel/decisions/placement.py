@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
@@ -146,7 +147,19 @@ class Placer:
         ]
         crowded = len(set(sites)) < min(len(sites), self.terms.copies)
         spread = not crowded and _Search(self.terms, wanted, budget, cost, all_sites_differ=True).result()
-        return spread or _Search(self.terms, ranked, budget, cost, all_sites_differ=False).result()
+        if spread:
+            return spread
+        ranked = [self._site_by_site(unit, stores) for stores in ranked]
+        return _Search(self.terms, ranked, budget, cost, all_sites_differ=False).result()
+
+    def _site_by_site(self, unit: Unit, stores: list[Store]) -> list[Store]:
+        """For when some copies must share a site: each site's best store comes before any site's second."""
+        seen: Counter[str] = Counter()
+        turns = {}
+        for store in stores:
+            turns[store.id] = self._avoids(unit, store), store.id not in unit.current, seen[store.site]
+            seen[store.site] += 1
+        return sorted(stores, key=lambda store: turns[store.id])
 
     def _refusal(self, unit: Unit, ranked: list[list[Store]], budget: Budget) -> KestrelError:
         trial = budget.copy()

@@ -1,0 +1,119 @@
+"""Times rules on a huge dataset and on a container of many datasets, through the API, on a few cores.
+
+    python -m benchmarks.big_rules [--files 3000000] [--datasets 25000] [--cores 8]
+
+Every daemon runs, so copies are being made while the locks are. Each rule's locks and quota are checked.
+"""
+
+import os
+import statistics
+import tempfile
+import threading
+import time
+from contextlib import suppress
+
+import click
+import psutil
+
+from benchmarks import background
+from benchmarks.background import Dataset
+from tests.support.cluster import Cluster
+
+SOURCE = "GENEVA_DISK"
+WHERE = f"type=disk\\{SOURCE}"
+FILES_A_DATASET = 12
+USED = """SELECT (SELECT coalesce(sum(bytes), 0) FROM counters WHERE kind = 'usage')
+    + (SELECT coalesce(sum(bytes), 0) FROM reservations) AS bytes, (SELECT count(*) FROM rules) AS rules"""
+
+
+def timed(action):
+    started = time.monotonic()
+    return action(), time.monotonic() - started
+
+
+def watch_memory(cluster, peaks, stop):
+    """PostgreSQL's processes share its buffers, so only their private memory counts."""
+    processes = [(one["role"], psutil.Process(one["pid"])) for one in cluster.json("ps")]
+    while not stop.wait(0.5):
+        for role, parent in processes:
+            with suppress(psutil.Error):
+                for process in [parent, *parent.children()]:
+                    memory = process.memory_info()
+                    peaks[role] = max(peaks.get(role, 0), memory.rss - memory.shared * (role == "catalogue"))
+
+
+def measure(cluster, did, files, **options):
+    client = cluster.client
+    tries = [timed(lambda: client.add_rule(did, where=WHERE, dry_run=True, **options))[1] for _ in range(5)]
+    rule, acknowledged = timed(lambda: client.add_rule(did, where=WHERE, **options))
+    _, locked = timed(lambda: cluster.wait_until(lambda: not client.progress(rule.id).pending, 900, every=0.25))
+    state = client.progress(rule.id)
+    assert (state.ok + state.replicating, state.bytes, rule.files) == (files, rule.bytes, files), state
+    assert cluster.sql("SELECT count(*) FROM locks")[0]["count"] == files
+    _, removed = timed(lambda: client.remove_rule(rule.id))
+    _, released = timed(
+        lambda: cluster.wait_until(lambda: cluster.sql(USED) == [{"bytes": 0, "rules": 0}], 900, every=0.25)
+    )
+    assert cluster.sql("SELECT count(*) FROM locks")[0]["count"] == 0
+    print(
+        f"{did} {options or ''}: dry run {statistics.median(tries) * 1000:.0f} ms, "
+        f"acknowledged {acknowledged * 1000:.0f} ms, {files:,} locks in {locked:.1f} s; "
+        f"removal acknowledged {removed * 1000:.0f} ms, released in {released:.1f} s",
+        flush=True,
+    )
+
+
+def time_reads(cluster, files):
+    def search(kind, **wanted):
+        return len(cluster.client.get("/dids/demo/dids/search", type=kind, filters=repr([wanted])))
+
+    for what, read, expected in [
+        ("complete stores, dataset", lambda: cluster.client.get("/v1/collections/demo/big/stores")[0]["files"], files),
+        (
+            "complete stores, container",
+            lambda: cluster.client.get("/v1/collections/demo/all/stores")[0]["complete"],
+            True,
+        ),
+        ("search, file prefix", lambda: search("file", name="big.000001*"), 100),
+        ("search, dataset infix", lambda: search("collection", name="*t0001*"), 10),
+        ("search, metadata", lambda: search("collection", run=17), 1),
+    ]:
+        results = [timed(read) for _ in range(5)]
+        assert {found for found, _ in results} == {expected}, (what, results)
+        print(f"{what}: {statistics.median(seconds for _, seconds in results) * 1000:.0f} ms", flush=True)
+
+
+@click.command()
+@click.option("--files", default=3_000_000)
+@click.option("--datasets", default=25_000)
+@click.option("--cores", default=8)
+@click.option("--alone", is_flag=True, help="Also time a rule with grouping NONE.")
+@click.option("--set", "settings", multiple=True, help="KEY=VALUE, as for `kestrel up`.")
+def main(files, datasets, cores, alone, settings):
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-cores:])
+    defaults = {"standin.synthetic": "true", "catalogue.memory": "8GB", "processes.evaluator": max(1, cores * 3 // 4)}
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        Cluster(folder, defaults | dict(pair.split("=") for pair in settings)) as cluster,
+    ):
+        background.load(cluster.database_url, "demo", [Dataset("big", files, (SOURCE,), ruled=False)], jobs=cores)
+        many = [Dataset(f"set{n:05d}", FILES_A_DATASET, (SOURCE,), ruled=False) for n in range(datasets)]
+        background.load(cluster.database_url, "demo", many, container="all", jobs=cores)
+        for start in range(0, datasets, 1000):
+            named = [
+                {"scope": "demo", "name": f"set{n:05d}", "meta": {"run": n}} for n in range(start, datasets)[:1000]
+            ]
+            cluster.client.post("/dids/bulkdidsmeta", {"dids": named})
+        peaks, stop = {}, threading.Event()
+        threading.Thread(target=watch_memory, args=(cluster, peaks, stop), daemon=True).start()
+        time_reads(cluster, files)
+        measure(cluster, "demo:all", datasets * FILES_A_DATASET)
+        measure(cluster, "demo:big", files)
+        if alone:
+            measure(cluster, "demo:big", files, grouping="NONE")
+        stop.set()
+        print("peak memory:", ", ".join(f"{role} {size / 1e6:.0f} MB" for role, size in sorted(peaks.items())))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,112 @@
+"""A rule is accepted if it fits its account's limits, and one that was accepted is never stuck for them."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+
+from kestrel.catalogue import planning
+from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Grouping
+from tests.support.rule_steps import add_as, new_account, sql
+
+
+async def fill(rig, dataset, sizes):
+    await rig.create(dataset)
+    for n, size in enumerate(sizes):
+        await rig.start_upload(f"{dataset}.{n}", "A", b"x" * size, dataset)
+
+
+async def accepted(rig, *arguments, **options):
+    try:
+        return await add_as(rig, *arguments, **options)
+    except InsufficientAccountLimit:
+        return None
+
+
+async def usage(rig, account):
+    statement = "SELECT name, bytes FROM totals JOIN stores ON id = part WHERE kind = 'usage' AND subject = $1"
+    return dict(await sql(rig, statement, account))
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_of_20_rules_sent_at_once_where_5_fit_exactly_5_are_accepted(rig, grouping):
+    account = await new_account(rig, "mei", {"B|C": 5 * 30 + 29})
+    for n in range(20):
+        await fill(rig, f"set{n}", [10, 20])
+    async with rig.running():
+        outcomes = await asyncio.gather(
+            *(accepted(rig, account, f"set{n}", "B|C", grouping=grouping) for n in range(20))
+        )
+    await rig.evaluate()
+    assert [(await rig.progress(rule)).stuck for rule in outcomes if rule] == [0] * 5
+    assert sum((await usage(rig, account)).values()) == 150
+
+
+async def test_failure_22_a_rule_is_refused_before_any_of_its_locks_exist(rig):
+    account = await new_account(rig, "mei", {"B": 100})
+    await fill(rig, "first", [30, 30])
+    await fill(rig, "second", [30, 30])
+    await add_as(rig, account, "first", "B")
+    with pytest.raises(InsufficientAccountLimit, match="needs 60 B at B, and account 'mei' has 40 B of 100 B left"):
+        await add_as(rig, account, "second", "B")
+    assert await sql(rig, "SELECT count(*) FROM locks") == [(0,)]
+
+
+async def test_files_that_go_alone_are_refused_if_only_their_sum_fits(rig):
+    account = await new_account(rig, "mei", {"B": 10, "C": 10})
+    await fill(rig, "set", [15, 5])
+    assert not await accepted(rig, account, "set", "B|C", grouping=Grouping.NONE)
+
+
+async def test_files_that_go_alone_are_spread_though_one_limit_is_exactly_full(rig, monkeypatch):
+    monkeypatch.setattr(planning, "CHANCE", random.Random(1))
+    account = await new_account(rig, "mei", {"B|C": 30})
+    await fill(rig, "set", [1] * 30)
+    await add_as(rig, account, "set", "B|C", grouping=Grouping.NONE)
+    await rig.evaluate()
+    used = await usage(rig, account)
+    assert sum(used.values()) == 30 and min(used["B"], used["C"]) >= 5
+
+
+def fits(units, sizes, limits, copies):
+    """Tries every way to give each unit, a set of files, its stores."""
+    for choice in itertools.product(itertools.combinations(limits, copies), repeat=len(units)):
+        at = {
+            s: set().union(*(unit for unit, stores in zip(units, choice, strict=True) if s in stores)) for s in limits
+        }
+        if all(sum(sizes[file] for file in at[store]) <= limit for store, limit in limits.items()):
+            return True
+    return False
+
+
+@pytest.mark.parametrize(("grouping", "runs"), [*((grouping, 1024) for grouping in Grouping), (Grouping.NONE, 2)])
+async def test_tight_limits_give_the_verdict_of_an_exhaustive_search(rig, monkeypatch, grouping, runs):
+    chance = random.Random(7)
+    monkeypatch.setattr(planning, "CHANCE", chance)
+    monkeypatch.setattr(planning, "RUNS", runs)
+    verdicts = []
+    for case in range(25):
+        sizes, copies = [chance.choice([1, 2, 3, 5, 8, 20]) for _ in range(5)], chance.choice([1, 2])
+        datasets = [set(chance.sample(range(5), chance.randint(1, 3))) for _ in range(3)]
+        files = set().union(*datasets)
+        total = sum(sizes[file] for file in files)
+        limits = {store: round(total * chance.uniform(0.3, 0.6 + 0.3 * copies + 0.3)) for store in "ABC"}
+        await fill(rig, f"c{case}", sizes)
+        await rig.create(f"top{case}", DidKind.CONTAINER)
+        for n, members in enumerate(datasets):
+            await rig.create(f"d{case}-{n}")
+            await rig.attach(f"d{case}-{n}", *(f"c{case}.{file}" for file in members))
+            await rig.attach(f"top{case}", f"d{case}-{n}")
+        account = await new_account(rig, f"user{case}", limits)
+        rule = await accepted(rig, account, f"top{case}", "*", copies, grouping=grouping)
+        units = {Grouping.ALL: [files], Grouping.DATASET: datasets, Grouping.NONE: [{file} for file in files]}
+        if runs > len(files):  # Coarser runs may refuse what would just fit, but must never accept what does not.
+            assert bool(rule) == fits(units[grouping], sizes, limits, copies), (sizes, datasets, limits, copies)
+        verdicts.append(bool(rule))
+        await rig.evaluate()
+        assert not rule or (await rig.progress(rule)).stuck == 0
+        assert all(size <= limits[store] for store, size in (await usage(rig, account)).items())
+    assert set(verdicts) == {True, False}

@@ -1,0 +1,59 @@
+"""Steps on a rig that the tests of rule changes and erasure share."""
+
+from dataclasses import replace
+from functools import partial
+
+from kestrel.catalogue import accounts, limits, revision, rules, stores
+from kestrel.catalogue.dids import Author
+from kestrel.daemons import evaluator, expirer
+from kestrel.model.rules import Clause
+from tests.support.rig import only
+
+
+async def sql(rig, statement, *arguments):
+    return [tuple(row) for row in await rig.db.run(lambda tx: tx.rows(statement, *arguments))]
+
+
+async def new_account(rig, name, quotas):
+    await sql(rig, "INSERT INTO accounts (name) VALUES ($1)", name)
+    await rig.db.run(lambda tx: limits.set_limits(tx, {(name, where): size for where, size in quotas.items()}))
+    return (await rig.db.read(lambda tx: accounts.named(tx, name))).id
+
+
+async def add_as(rig, account, *arguments, erases=False, by_upload=False, **options):
+    request = replace(rig.request(*arguments, **options), account=account, erases=erases, by_upload=by_upload)
+    return only(await rig.db.run(lambda tx: rules.add(tx, [request]))).uuid
+
+
+def revising(uuid, where=None, copies=None, account=None, **terms):
+    async def work(tx):
+        rule = await rules.take(tx, uuid, Author(1, admin=True))
+        clause = Clause(copies or rule.terms.copies, where or rule.terms.expression)
+        return await revision.revise(tx, rule, replace(rule.terms, clauses=(clause,), **terms), account=account)
+
+    return work
+
+
+async def change_store(rig, name, **fields):
+    await rig.db.run(lambda tx: stores.change(tx, name, **fields))
+    await rig.db.refresh_grid()
+
+
+async def settle(rig):
+    """Everything that the evaluator would do, short of retrying stuck rules."""
+    while await evaluator.follow_stores(rig.db):
+        pass
+    await rig.evaluate()
+
+
+async def expire(rig):
+    """Everything that the expirer would do now."""
+    for step in expirer.STEPS:
+        while await rig.db.run(partial(expirer.unless_paused, step)):
+            pass
+
+
+async def locked_at(rig, name, *, leaving=False):
+    """The stores' one-letter names, as one word."""
+    locks = (await rig.file(name)).locks
+    return "".join(sorted(rig.db.grid.stores[x.store].name for x in locks if x.store > 0 and x.leaving == leaving))

@@ -1,0 +1,91 @@
+import itertools
+import random
+from collections import Counter
+from dataclasses import replace
+from datetime import UTC, datetime
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from kestrel.decisions.budget import Budget, Limit
+from kestrel.decisions.placement import Placer, Unit
+from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Clause, Terms
+from kestrel.model.stores import Store
+
+STORES = [Store(n, f"S{n}", "", attributes={"site": site, "w": str(n)}) for n, site in enumerate("xxyyz", start=1)]
+GRID = Grid(STORES)
+UNLIMITED = Budget("ada", [Limit("*", GRID.index.everything, float("inf"))])
+
+subsets = st.frozensets(st.integers(1, 5), min_size=1)
+clauses = st.builds(
+    lambda n, ids, d: Clause(n, "|".join(f"S{i}" for i in ids), d), st.integers(1, 2), subsets, st.booleans()
+)
+limits = st.builds(Limit, st.just("limit"), subsets, st.integers(0, 45))
+
+
+def meets(terms, stores):
+    """Whether the stores can be dealt out to the clauses, none twice."""
+
+    def dealt(order):
+        left = iter(order)
+        for clause in terms.clauses:
+            own = set(itertools.islice(left, clause.copies))
+            sites = {GRID.stores[store].site for store in own}
+            if not own <= GRID.index.matching(clause.expression) or (clause.distinct_sites and len(sites) < len(own)):
+                return False
+        return True
+
+    return len(set(stores)) == terms.copies and any(map(dealt, itertools.permutations(stores)))
+
+
+def affordable(given_limits, stores):
+    covered = all(any(store in limit.stores for limit in given_limits) for store in stores)
+    return covered and all(10 * len(limit.stores & set(stores)) <= limit.bytes for limit in given_limits)
+
+
+@settings(max_examples=500, deadline=None)
+@given(
+    st.lists(clauses, min_size=1, max_size=3),
+    st.lists(limits, max_size=3),
+    st.frozensets(st.integers(1, 5)),
+    st.randoms(),
+)
+def test_a_placement_is_found_whenever_one_exists(wishes, given_limits, current, chance):
+    terms = Terms(tuple(wishes))
+    sound = [stores for stores in itertools.combinations(range(1, 6), terms.copies) if meets(terms, stores)]
+    possible = [stores for stores in sound if affordable(given_limits, set(stores) - current)]
+    unit = Unit(1, 1, 10, current=current, paid=dict.fromkeys(current, 10))
+    try:
+        chosen = Placer(terms, GRID, random.Random(chance.random())).place(unit, Budget("ada", given_limits))
+    except InsufficientTargetRSEs:
+        assert not sound
+    except InsufficientAccountLimit:
+        assert sound and not possible
+    else:
+        assert tuple(sorted(chosen)) in possible
+        assert set(chosen) <= current or not any(set(stores) <= current for stores in possible)
+
+
+def draws(copies=1, unit=None, grid=GRID, free=None, **terms):
+    placer = Placer(Terms((Clause(copies, "*"),), **terms), grid, random.Random(1), free)
+    return [placer.place(unit or Unit(1, 1, 10), UNLIMITED) for _ in range(1500)]
+
+
+def test_copies_go_to_different_sites_when_they_can():
+    assert {len({GRID.stores[store].site for store in stores}) for stores in draws(3) + draws(4)} == {3}
+
+
+def test_a_copy_that_the_rule_has_is_not_moved_just_to_part_two_at_one_site():
+    assert all({1, 2} < set(stores) for stores in draws(3, Unit(1, 1, 10, current={1, 2})))
+
+
+def test_stores_that_have_the_data_room_and_health_come_first():
+    assert set(draws(unit=Unit(1, 2, 10, {2: 3, 4: 7}))) == {(4,)}
+    sick = Grid(replace(store, sick_writing_since=datetime.now(UTC)) if store.id < 3 else store for store in STORES)
+    assert set(draws(grid=sick, free={3: 9, 4: 10})) == {(4,), (5,)}
+
+
+def test_stores_are_drawn_in_proportion_to_their_weight():
+    assert all(abs(count - 100 * store) < 50 for (store,), count in Counter(draws(weight="w")).items())
