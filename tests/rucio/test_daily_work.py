@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 import pytest
 import requests
 
-from tests.support.rucio import RucioError
+from tests.support.rucio import Rucio, RucioError
 
 
 def item(path, dataset=None, rse="GENEVA_DISK", **options):
@@ -43,6 +43,8 @@ def test_upload_rule_and_download_with_the_command(cluster, mei, raj, new_file, 
     assert "Locks OK/REPLICATING/STUCK: 4/0/0" in " ".join(raj.cli("rule", "show", rule).split())
     for option in (["--did", f"mei:{dataset}"], ["--file", f"mei:{paths[0].name}"], ["--account", "raj"]):
         assert rule in raj.cli("rule", "list", *option)
+    assert rule in raj.cli("rule", "list", "--did", f"mei:{paths[0].name}", "--traverse")
+    assert "Status of the replication rule" in raj.cli("rule", "show", rule, "--examine")
     assert "(A) TOKYO_DISK" in raj.cli("replica", "list", "file", f"mei:{dataset}", "--all-states")
     assert "MUMBAI_DISK,2,2" in raj.cli("replica", "list", "dataset", f"mei:{dataset}", "--csv")
     assert "3.000 kB" in raj.cli("account", "limit", "list", "raj")
@@ -172,6 +174,24 @@ def test_reports_about_replicas(cluster, mei, raj, new_file):
     cluster.wait_until(lambda: replicas(mei, path)["rses"].get("LYON_DISK", [url]) != [url])
     assert list(mei.declare_bad_file_replicas([url], "a repeat must not hit the new copy")) == ["unknown"]
     cluster.wait_until(lambda: stored(cluster, "LYON_DISK", path) == [path.read_bytes()])
+
+
+def test_a_hundred_replicas_are_declared_bad_at_once_and_repaired(cluster, mei, new_file, dataset, tmp_path):
+    paths = [new_file() for _ in range(100)]
+    cluster.client.upload(paths, to="GENEVA_DISK", dataset=f"mei:{dataset}")
+    (rule,) = mei.add_replication_rule([did(dataset)], 1, "LYON_DISK")
+    settle(cluster, mei, rule)
+
+    def urls():
+        return {url for file in mei.list_replicas([did(dataset)]) for url in file["rses"].get("LYON_DISK", ())}
+
+    before = urls()
+    (tmp_path / "bad.txt").write_text("\n".join(before))
+    admin = Rucio(tmp_path / "root", cluster.url, cluster.ca_file, "root", password=cluster.profile.password)
+    admin.cli("replica", "state", "update", "bad", "--as-file", tmp_path / "bad.txt", "--reason", "a disk failed")
+    assert not before & urls()
+    settle(cluster, mei, rule)
+    assert len(urls() - before) == 100
 
 
 def test_only_a_spare_replica_can_be_removed(cluster, mei, new_file):

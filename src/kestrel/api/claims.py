@@ -23,6 +23,7 @@ async def require_writer(call: Call, scope: str, file: File | None = None) -> No
 
 class Claims:
     def __init__(self, context: Context) -> None:
+        self._db = context.db
         self._checker = UploadChecker(context)
         self._running: dict[tuple[int, int], asyncio.Task[File | KestrelError | None]] = {}
 
@@ -31,6 +32,8 @@ class Claims:
 
         A check outlives the call that gave up waiting for it, and a repeated call joins it.
         """
+        if self._db.grid.stores[replica.store].down:
+            return None
         key = file.id, replica.incarnation
         if not (task := self._running.get(key)):
             task = self._running[key] = asyncio.create_task(self._check(file, replica, person))

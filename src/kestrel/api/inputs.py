@@ -1,5 +1,6 @@
 """Turns a request into a handler's typed arguments."""
 
+import asyncio
 from functools import cache
 from typing import Any
 
@@ -12,6 +13,7 @@ from kestrel.model.units import format_size
 
 LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
+SILENCE = 60  # Seconds for which a body may stall.
 MOST_ITEMS = 25_000  # Files, DIDs or rules in one call.
 _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
@@ -73,6 +75,14 @@ async def read_body(request: web.BaseRequest, limit: int) -> bytes:
     while size <= limit and (request.content_length or 0) <= limit:
         if request.content.at_eof():
             return b"".join(chunks)
-        chunks.append(await request.content.readany())
+        chunks.append(request.content.read_nowait() or await _more(request))
         size += len(chunks[-1])
     raise RequestTooLarge(f"A request may have {format_size(limit)}. Send it in parts.", limit=limit)
+
+
+async def _more(request: web.BaseRequest) -> bytes:
+    try:
+        async with asyncio.timeout(SILENCE):
+            return await request.content.readany()
+    except TimeoutError:
+        raise InvalidObject(f"The rest of the body did not come within {SILENCE} s. Nothing was changed.") from None

@@ -19,7 +19,7 @@ Handler = TypeVar("Handler", bound=Callable[..., Any])
 class Who(StrEnum):
     PUBLIC = "public"  # No token.
     USER = "user"  # Any account. The route changes nothing that belongs to another.
-    OWNER = "owner"  # The handler must call `caller.require_owner` before it changes anything.
+    OWNER = "owner"  # The handler must check whose it is before it changes anything.
     ADMIN = "admin"
 
 

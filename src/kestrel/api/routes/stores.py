@@ -75,6 +75,14 @@ class RseFilter(Input):
     expression: str | None = None
 
 
+class ExportQuery(Input):
+    distance: bool = False
+
+
+class Export(msgspec.Struct):
+    rses: dict[str, RseInfo]
+
+
 class ProtocolFilter(Input):
     """The one protocol serves every domain and operation."""
 
@@ -121,6 +129,13 @@ async def list_rses(call: Call, query: RseFilter) -> AsyncIterator[list[RseInfo]
     grid = await call.current_grid()
     ids = grid.index.checked(query.expression) if query.expression else grid.stores
     yield sorted((_info(grid.stores[id_]) for id_ in ids), key=lambda info: info.rse)
+
+
+@route("GET", "/export", Who.USER)
+async def export_rses(call: Call, query: ExportQuery) -> Export:
+    """Rucio's client reads this before it declares a hundred replicas bad."""
+    refuse_options(query, "distance")
+    return Export({store.name: _info(store) for store in (await call.current_grid()).stores.values()})
 
 
 @route("GET", "/rses/{rse}", Who.USER)
