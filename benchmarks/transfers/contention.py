@@ -11,7 +11,7 @@ from benchmarks.background import Dataset
 from benchmarks.transfers import stage
 
 SOURCES = ["A", "B", "C"]
-GIANT, MEDIUM, FLOOD = 60_000, 1000, 150
+GIANT, MEDIUM, FLOOD = 30_000, 1000, 100
 SECONDS, TRICKLE_RATE = 30, 4
 
 

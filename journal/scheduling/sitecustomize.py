@@ -30,7 +30,7 @@ if POLICY and "mover" in sys.orig_argv:
 
     ranks = {"oldest-first": first_come, "small-first": small_first, "rules-in-turn": in_turn}
     scheduler.Scheduler._rank = staticmethod(ranks[POLICY])
-    scheduler.path_of = lambda standing, flow: ((flow, 1),)
+    flows.path_of = lambda standing, flow, *spread: ((flow, 1),)
     pacing.fits = lambda held, in_use, cap: in_use < cap
     flows.READ_AHEAD = 400  # So that the flow whose turn it is never runs dry.
     if POLICY != "rules-in-turn":

@@ -18,9 +18,13 @@ def cost_of(size: float) -> float:
     return 1 + size / BYTES_LIKE_A_FILE
 
 
-def path_of(standing: Standing, work: Hashable) -> Path:
-    """Accounts share by their weights, an account's activities equally, and an activity's rules by priority."""
-    return (standing.account, standing.share), (standing.activity, 1), (work, 2.0**standing.priority)
+def path_of(standing: Standing, work: Hashable, links: int = 1, parts: int = 1) -> Path:
+    """Accounts share by their weights, an account's activities equally, and an activity's rules by priority.
+
+    Each link has its own queue. So that using many gains nothing, an account's weight is divided among the `links`
+    that it uses to one store, and a rule's among its `parts` there.
+    """
+    return (standing.account, standing.share / links), (standing.activity, 1), (work, 2.0**standing.priority / parts)
 
 
 class FairQueue(Generic[T]):

@@ -3,7 +3,7 @@
 import asyncio
 import heapq
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue import tasks
 from kestrel.catalogue.tasks import Remainder
+from kestrel.decisions.fairness import Path, path_of
 from kestrel.decisions.routing import Obstacle, Route, route
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Standing, Ticket
@@ -38,6 +39,7 @@ class Flow:
     key: FlowKey
     standing: Standing | None
     route: Route
+    account: int  # That had the rule when the flow began.
     gone: bool  # Its rule has ended and released its locks.
     waiting: deque[Ticket] = field(default_factory=deque)
     ready: deque[tuple["Opened", int]] = field(default_factory=deque)  # Files that can start at once.
@@ -78,6 +80,8 @@ class Backlog:
         self.changed_rules: set[int] = set()  # They have become hindered, or are no longer.
         self.used_rules: set[int | None] = set()  # They have had copies since their standings were last read.
         self.hunger, self.to_review = asyncio.Event(), asyncio.Event()
+        self._links: dict[tuple[int, int, int], Counter[int]] = defaultdict(Counter)  # By store, urgency and account.
+        self._parts: Counter[tuple[int, int | None, int]] = Counter()  # Flows by store, rule and urgency.
         self._known: dict[int, Flow] = {}  # By task.
         self._postponed: list[tuple[float, int, Ticket]] = []
         self._settle: Batcher[Remainder, None] = batched_writes(
@@ -102,10 +106,20 @@ class Backlog:
             self.feed(flow)
 
     def _new_flow(self, key: FlowKey, standing: Standing | None) -> Flow:
-        flow = self.flows[key] = Flow(key, standing, Route(), gone=key.rule is not None and standing is None)
+        account, gone = standing.account if standing else 0, key.rule is not None and standing is None
+        flow = self.flows[key] = Flow(key, standing, Route(), account, gone)
+        self._links[key.store, key.urgency, account].update(key.sources)
+        self._parts[key[:3]] += 1
         self.by_rule[key.rule].add(flow)
         self.reroute(flow)
         return flow
+
+    def path(self, flow: Flow) -> Path:
+        """Its place in a link's fair queue."""
+        key = flow.key
+        assert flow.standing
+        links = len(self._links[key.store, key.urgency, flow.account])
+        return path_of(flow.standing, flow, links, self._parts[key[:3]] * len(key.sources))
 
     def _queue(self, flow: Flow, ticket: Ticket) -> None:
         if ticket.wait > 0:
@@ -216,7 +230,13 @@ class Backlog:
 
     def _forget(self, flow: Flow) -> None:
         flow.alive = False
-        del self.flows[flow.key]
+        del self.flows[key := flow.key]
+        self._links[key.store, key.urgency, flow.account] -= Counter(key.sources)
+        if not self._links[key.store, key.urgency, flow.account]:
+            del self._links[key.store, key.urgency, flow.account]
+        self._parts[key[:3]] -= 1
+        if not self._parts[key[:3]]:
+            del self._parts[key[:3]]
         self.hindered.discard(flow)
         self.by_rule[flow.key.rule].remove(flow)
         if not self.by_rule[flow.key.rule]:

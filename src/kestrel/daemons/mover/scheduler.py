@@ -15,7 +15,7 @@ from itertools import count
 
 from kestrel.daemons.mover.flows import Backlog, Flow, Opened
 from kestrel.decisions import balancing, pacing
-from kestrel.decisions.fairness import FairQueue, cost_of, path_of
+from kestrel.decisions.fairness import FairQueue, cost_of
 from kestrel.decisions.pacing import Window
 from kestrel.model.settings import BULK_WINDOW
 from kestrel.model.tasks import Urgency
@@ -94,8 +94,7 @@ class Scheduler:
 
     def offer(self, flow: Flow) -> None:
         """The flow has files ready."""
-        assert flow.standing
-        path = path_of(flow.standing, flow)
+        path = self._backlog.path(flow)
         lanes = [self._lane(source, flow) for source in flow.route.sources]
         for lane in lanes:
             lane.queue.add(path)
@@ -181,8 +180,7 @@ class Scheduler:
         best = min(rivals, key=lambda rival: self._pace(rival, now) or UNMEASURED)
         if pacing.worth_using(self._pace(lane, now), self._pace(best, now), flow.length / best.window.limit):
             return True
-        assert flow.standing
-        best.queue.add(path_of(flow.standing, flow))
+        best.queue.add(self._backlog.path(flow))
         self.stir([best])
         return False
 

@@ -1,0 +1,95 @@
+from collections import Counter
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from kestrel.decisions import balancing, pacing
+from kestrel.decisions.breakers import Evidence
+from kestrel.decisions.fairness import FairQueue
+from kestrel.model.transfers import Lease
+
+
+def serve(queue, turns):
+    served = Counter()
+    for _ in range(turns):
+        served[queue.head()] += 1
+        queue.charge(1)
+    return served
+
+
+def test_accounts_share_by_weight_however_many_rules_they_have():
+    queue = FairQueue()
+    queue.add([("heavy", 3), ("its rule", 1)])
+    for rule in range(10):
+        queue.add([("light", 1), (rule, 1)])
+    assert serve(queue, 400) == Counter({"its rule": 300} | dict.fromkeys(range(10), 10))
+
+
+def test_a_stream_of_newcomers_starves_nobody():
+    queue, served = FairQueue(), []
+    queue.add([("old", 1)])
+    for newcomer in range(300):
+        queue.add([(newcomer, 1)])
+        while queue.head() != "old" and queue.head() in served:
+            queue.pop()
+        served.append(queue.head())
+        queue.charge(1)
+    assert served.count("old") >= 5
+
+
+def limits_on_a_link(knee, epochs):
+    """The link carries one copy a second for each in flight, up to the knee."""
+    window, now = pacing.Window(0), 0.0
+    for _ in range(epochs):
+        window.pressed, limit = True, window.limit
+        for _ in range(limit):
+            now += 1 / min(limit, knee)
+            window.advanced(now, 1)
+        yield limit
+
+
+@given(st.integers(1, 500))
+def test_a_window_settles_near_what_its_link_can_use(knee):
+    limits = list(limits_on_a_link(knee, 120))[60:]
+    assert sum(min(limit, knee) for limit in limits) >= 0.93 * knee * len(limits)
+    assert max(limits) <= max(4 * knee, 2 * pacing.FLOOR)
+
+
+def test_rare_failures_leave_a_window_alone_and_constant_ones_close_it():
+    window = pacing.Window(0)
+    for n in range(1000):
+        window.advanced(n / 100, 1) if n % 10 else window.failed(n / 100)
+    assert window.limit == pacing.FIRST_LIMIT
+    for _ in range(100):
+        window.failed(10)
+    assert (window.limit, window.resumes_at > 10) == (1, True)
+
+
+def test_neither_one_file_nor_one_peer_condemns_a_store():
+    same_file, same_peer, many_peers = Evidence(0), Evidence(0), Evidence(0)
+    for n in range(30):
+        same_file.failed(0, 7, None)
+        same_peer.failed(0, n, 1)
+        many_peers.failed(0, n, n % 2)
+    assert (same_file.damning, same_peer.damning, many_peers.damning) == (False, False, True)
+
+
+@given(st.lists(st.floats(0, 1000), min_size=1, max_size=40), st.integers(1, 6))
+def test_leases_settle_with_no_mover_far_above_its_share(loads, count):
+    holders, movers = dict.fromkeys(range(len(loads)), 0), range(count)
+    for _ in range(10):
+        before = holders
+        holders = balancing.assign(holders, [Lease(s, holders[s], loads[s]) for s in holders], movers)
+    assert holders == before
+    weights = [load + balancing.IDLE_WEIGHT for load in loads]
+    heaviest = max(sum(weights[s] for s in holders if holders[s] == mover) for mover in movers)
+    assert heaviest <= 1.25 * sum(weights) / count + 1.7 * max(weights)
+
+
+@given(st.integers(0, 100), st.lists(st.tuples(st.integers(0, 4), st.integers(0, 200))))
+def test_loans_never_exceed_the_pool(pool, requests):
+    loans = {}
+    for mover, wanted in requests:
+        loans.pop(mover, None)
+        loans[mover] = balancing.loan(pool, wanted, loans), wanted
+        assert sum(slots for slots, _ in loans.values()) <= pool

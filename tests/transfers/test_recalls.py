@@ -1,0 +1,79 @@
+import asyncio
+
+import pytest
+
+from kestrel.standin.spec import TapeSpec
+from kestrel.storage.tape import Locality, Tape
+
+
+@pytest.fixture
+def stagings(monkeypatch):
+    stage, requests = Tape.stage, []
+
+    async def noted(tape, store, paths, *rest):
+        requests.append(paths)
+        return await stage(tape, store, paths, *rest)
+
+    monkeypatch.setattr(Tape, "stage", noted)
+    return requests
+
+
+async def archive(rig, dataset, count, size=100):
+    """Leaves the dataset on tape alone."""
+    files = await rig.fill(dataset, "T", count, size)
+    await rig.place(dataset, "T")
+    return [file.path(file.replicas[0]) for file in files]
+
+
+async def until_released(rig, paths):
+    while set((await rig.context.tape.localities(rig.store("T"), paths)).values()) != {Locality.TAPE}:
+        await asyncio.sleep(0.05)
+
+
+async def test_a_dataset_larger_than_the_buffer_is_recalled_together_and_released(start, stagings):
+    rig = await start(T={"tape": TapeSpec(buffer=1000, mount_delay=0.05)})
+    async with rig.running(), asyncio.timeout(120):
+        paths = await archive(rig, "set", 60)
+        await rig.place("set", "B")
+        await until_released(rig, paths)
+    assert [sorted(request) for request in stagings] == [sorted(paths)]
+    assert len(rig.events("B", outcome=None)) == 60
+
+
+async def test_disk_comes_before_tape_unless_it_is_down(start, stagings):
+    rig = await start(T={"tape": TapeSpec()})
+    await rig.fill("set", "A", 5)
+    await rig.upload("empty", "A", b"", "set")
+    async with rig.running():
+        await rig.place("set", "A", "T")
+        rule = await rig.add_rule("set", "B")
+        await rig.until_state(rule)
+        await rig.remove_rule(rule)
+        await rig.until_true(lambda: not rig.files_at("B"))
+        assert stagings == []
+        rig.fault("A", "down")
+        await rig.place("set", "C")
+    assert stagings
+
+
+async def test_a_small_recall_does_not_wait_for_a_large_one(start, stagings):
+    rig = await start(T={"tape": TapeSpec(drive_rate=5000, mount_delay=0.05)})
+    await rig.set("transfer.recalls", "200")
+    async with rig.running():
+        await archive(rig, "large", 800)
+        await archive(rig, "small", 3)
+        large = await rig.add_rule("large", "B")
+        await rig.until_true(lambda: stagings)
+        await rig.place("small", "B")
+        assert (await rig.progress(large)).ok < 600
+
+
+async def test_the_holds_of_a_dead_mover_are_released_by_the_next(start):
+    rig = await start(T={"tape": TapeSpec(buffer=50_000, mount_delay=0.05)}, B={"rate": 40_000})
+    async with rig.running():
+        paths = await archive(rig, "set", 15, size=10_000)
+        rule = await rig.add_rule("set", "B")
+        await rig.until("SELECT count(*) FROM replicas WHERE state = 'copying'")
+    async with rig.running(), asyncio.timeout(120):
+        await rig.until_state(rule)
+        await until_released(rig, paths)

@@ -1,0 +1,129 @@
+import asyncio
+from collections import Counter
+
+from kestrel.daemons import evaluator, mover
+from kestrel.storage.driver import Driver
+
+OPEN = "SELECT count(*) FROM replicas WHERE state = 'copying'"
+TASKS_GONE = "SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'copy')"
+
+
+async def test_a_small_rule_passes_its_own_accounts_large_rule_which_still_advances(start):
+    rig = await start(B={"rate": 100_000})
+    await rig.fill("large", "A", 800, size=4000)
+    await rig.fill("small", "A", 10)
+    async with rig.running():
+        large = await rig.add_rule("large", "B")
+        await rig.until_true(lambda: rig.events("B"))
+        await rig.place("small", "B")
+        done = (await rig.progress(large)).ok
+        assert done < 400
+        await rig.until_true(lambda: len(rig.events("B")) > done + 20)
+
+
+async def test_priority_divides_an_accounts_share(start):
+    rig = await start()
+    for name in ("high", "low"):
+        await rig.fill(name, "A", 300)
+    await rig.change("B", max_inbound=8)
+    rules = [await rig.add_rule("low", "B", priority=1), await rig.add_rule("high", "B", priority=4)]
+    await rig.evaluate()
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+    first = [event.path for event in rig.events("B")[:300]]
+    assert 10 < sum("low" in path for path in first) < 100
+
+
+async def test_caps_hold_across_movers(start, monkeypatch):
+    rig = await start(**{name: {"delay": 0.05} for name in "BCD"})
+    await rig.fill("set", "A", 60)
+    await rig.change("A", max_outbound=6)
+    await rig.change("B", max_inbound=1)
+    in_flight, most, copy = [], Counter(), Driver.copy
+
+    async def counted(driver, source, source_path, destination, *rest):
+        in_flight.append(destination.name)
+        most.update((Counter(in_flight) + Counter(all=len(in_flight))) - most)
+        try:
+            await copy(driver, source, source_path, destination, *rest)
+        finally:
+            in_flight.remove(destination.name)
+
+    monkeypatch.setattr(Driver, "copy", counted)
+    async with rig.running(evaluator, mover, mover, mover):
+        await rig.until("SELECT count(DISTINCT mover) = 3 FROM leases")
+        await asyncio.sleep(1)  # Until each has counted the others.
+        for rule in [await rig.add_rule("set", store, source_expression="A") for store in "BCD"]:
+            await rig.until_state(rule)
+    assert most["B"] == 1
+    assert 3 <= most["all"] <= 6
+
+
+async def test_two_rules_share_one_copy(start):
+    rig = await start(B={"delay": 0.1})
+    await rig.fill("set", "A", 20)
+    rules = [await rig.add_rule("set", where) for where in ("B", "B|B")]
+    await rig.evaluate()
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+        await rig.until(TASKS_GONE)
+    assert len(rig.events("B", outcome=None)) == 20
+
+
+async def test_a_slow_source_is_used_sparingly(start):
+    rig = await start(A={"delay": 0.7})
+    for n in range(6):
+        await rig.fill(f"set{n}", "B", 10)
+    async with rig.running():
+        await asyncio.gather(*(rig.place(f"set{n}", "B", "A") for n in range(6)))
+        for n in range(6):
+            await rig.place(f"set{n}", "C")
+    copied = "SELECT count(*) FROM events WHERE kind = 'replica.copied' AND detail = 'from A'"
+    assert await rig.value(copied) <= 15
+
+
+async def test_failure_16_work_without_a_usable_source_does_not_block_good_work(start):
+    rig = await start()
+    await rig.fill("excluded", "A", 700)
+    await rig.fill("good", "A", 1)
+    hopeless = await rig.add_rule("excluded", "B", source_expression="C")
+    await rig.evaluate()
+    async with rig.running():
+        await rig.place("good", "B")
+        await rig.until_state(hopeless, "STUCK")
+        assert "source expression" in (await rig.progress(hopeless)).error
+        assert len(rig.events("B", outcome=None)) == 1
+        await rig.place("excluded", "C")
+        await rig.until_state(hopeless)
+
+
+async def test_failure_17_removing_a_rule_stops_its_traffic_and_leaves_nothing(start):
+    rig = await start(B={"rate": 50_000})
+    await rig.fill("set", "A", 1000, size=20_000)  # 400 s of copying.
+    async with rig.running():
+        await rig.place("set", "A")
+        rule = await rig.add_rule("set", "B")
+        await rig.until(OPEN)
+        await rig.remove_rule(rule)
+        await rig.until(TASKS_GONE)
+        assert await rig.value(OPEN) == 0
+        await rig.until("SELECT NOT EXISTS (SELECT FROM replicas WHERE store = $1)", rig.store("B").id)
+    assert rig.files_at("B") == []
+    assert len(rig.events("B", outcome=None)) < 200
+
+
+async def test_a_dead_movers_attempts_are_cleaned_up_though_their_rule_has_gone(start):
+    rig = await start(B={"rate": 10_000})
+    await rig.fill("set", "A", 5, size=100_000)
+    async with rig.running():
+        await rig.place("set", "A")
+        rule = await rig.add_rule("set", "B")
+        await rig.until(OPEN)
+    await rig.remove_rule(rule)
+    await rig.evaluate()
+    async with rig.running():
+        await rig.until("SELECT NOT EXISTS (SELECT FROM replicas WHERE store = $1)", rig.store("B").id)
+        await rig.until(TASKS_GONE)
+    assert rig.files_at("B") == []

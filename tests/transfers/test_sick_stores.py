@@ -1,0 +1,119 @@
+import asyncio
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from kestrel.standin.dialects import DIALECTS
+from kestrel.standin.faults import unanswered
+
+SICK = "SELECT sickness FROM stores WHERE name = $1"
+WELL = "SELECT sickness IS NULL FROM stores WHERE name = $1"
+REWRITTEN = "SELECT count(*) FROM tasks WHERE job = 'copy' AND xmin::text <> written::text"
+
+
+@pytest.mark.parametrize("fault", ["down", "hang", "unmounted"])
+async def test_a_dead_destination_gets_only_probes_and_its_work_resumes(start, fault):
+    rig = await start()
+    await rig.fill("set", "A", 600)
+    rig.fault("B", fault)
+    async with rig.running():
+        await rig.place("set", "A")
+        rule = await rig.add_rule("set", "B")
+        await rig.until(SICK, "B")
+        await rig.place("set", "C")
+        waiting = await rig.progress(rule)
+        assert (waiting.state, waiting.stuck) == ("STUCK", 600)
+        assert "B is down" in waiting.error
+        assert await rig.value(REWRITTEN) <= 3
+        assert await rig.value(WELL, "A")
+        before = unanswered(rig.sites["B"].state)
+        await asyncio.sleep(2)
+        assert unanswered(rig.sites["B"].state) - before <= 20
+        rig.fault("B", "ok")
+        await rig.until_state(rule)
+    assert len({event.path.rpartition(".")[0] for event in rig.events("B")}) == 600
+    assert await rig.value(WELL, "B")
+
+
+@pytest.mark.parametrize("dialect", ["plain", "xrootd-5.9"])
+@pytest.mark.parametrize("fault", ["down", "hang"])
+async def test_a_dead_source_is_told_from_its_destination_and_another_is_used(start, fault, dialect):
+    rig = await start(C={"dialect": DIALECTS[dialect]})
+    await rig.fill("twice", "A", 20)
+    await rig.fill("once", "A", 20)
+    async with rig.running():
+        await rig.place("twice", "A", "B")
+        rig.fault("A", fault)
+        stranded = await rig.add_rule("once", "C")
+        await rig.place("twice", "C")
+        await rig.until(SICK, "A")
+        await rig.until_state(stranded, "STUCK")
+        assert "No source can be read. A is down" in (await rig.progress(stranded)).error
+        rig.fault("A", "ok")
+        await rig.until_state(stranded)
+    assert await rig.value("SELECT array_agg(DISTINCT store) FROM events WHERE kind = 'store.sick'") == [
+        rig.store("A").id
+    ]
+
+
+async def test_copies_wait_out_a_downtime_and_use_a_source_that_they_gained_meanwhile(start):
+    rig = await start()
+    await rig.fill("set", "A", 5)
+    rule = await rig.add_rule("set", "C")
+    await rig.change("C", down_from=datetime.now(UTC), down_until=datetime.now(UTC) + timedelta(days=1))
+    async with rig.running():
+        await rig.place("set", "A")
+        await rig.until_state(rule, "STUCK")
+        assert "scheduled downtime" in (await rig.progress(rule)).error
+        await rig.place("set", "B")
+        await rig.change("A", can_read=False)
+        assert rig.events("C", outcome=None) == []
+        await rig.change("C", down_until=datetime.now(UTC) + timedelta(seconds=1))
+        await rig.until_state(rule)
+
+
+async def test_failure_4_a_corrupting_destination_is_blamed_and_no_source_is_condemned(start):
+    rig = await start()
+    files = await rig.fill("set", "A", 60)
+    rig.fault("B", "corrupt")
+    async with rig.running():
+        await rig.place("set", "A")
+        rule = await rig.add_rule("set", "B")
+        assert "is wrong" in await rig.until(SICK, "B")
+        assert (await rig.progress(rule))[:2] == ("STUCK", 0)
+        rig.fault("B", "ok")
+        await rig.until_state(rule)
+        await rig.until_true(lambda: len(rig.files_at("B")) == 60)  # The leftovers need no dump.
+    assert sorted(path.read_bytes() for path in rig.files_at("B")) == sorted(f.name.encode().ljust(100) for f in files)
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.bad'") == 0
+    assert (
+        await rig.value("SELECT count(*) FROM events WHERE kind = 'store.sick' AND store = $1", rig.store("A").id) == 0
+    )
+
+
+async def test_a_source_that_lacks_its_files_is_not_tripped_and_the_other_source_serves(start):
+    rig = await start()
+    await rig.fill("set", "A", 40)
+    async with rig.running():
+        await rig.place("set", "A", "B")
+        for path in rig.files_at("A"):
+            path.unlink()
+        await rig.place("set", "C")
+    assert len(rig.files_at("C")) == 40
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'store.sick'") == 0
+
+
+async def test_unfinished_copies_leave_a_store_that_stays_down(start):
+    rig = await start()
+    await rig.fill("set", "A", 5)
+    await rig.set("transfer.relocate_after", "1s")
+    await rig.change("B", attributes={"far": "true", "weight": "1000000"})
+    await rig.change("C", attributes={"far": "true", "weight": "0.000001"})
+    rig.fault("B", "down")
+    async with rig.running():
+        await rig.place("set", "A")
+        pinned = await rig.add_rule("set", "B")
+        await rig.until_state(await rig.add_rule("set", "far=true", weight="weight"))
+        assert (await rig.progress(pinned)).state == "STUCK"
+    assert len(rig.files_at("C")) == 5
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.replaced'") == 1
