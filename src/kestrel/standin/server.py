@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import resource
 import signal
 import ssl
@@ -20,6 +21,8 @@ def serve(spec: StandinSpec) -> None:
     """Runs until SIGTERM or SIGINT."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 20)
     uvloop.run(_serve(spec))
 
 

@@ -105,8 +105,8 @@ class Driver:
                 f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
             )
         url = url_of(store, path)
-        token = self.session.signer().token(store, "delete", [path], expires)
-        answer = await self.session.call(store, "DELETE", url, {"Authorization": f"Bearer {token}"})
+        token = await self.session.for_path(store, "delete", path, expires, store)
+        answer = await self.session.call(store, "DELETE", url, {"Authorization": token})
         if answer.status not in (200, 204, 404):
             raise refusal(store, "DELETE", url, answer)
 

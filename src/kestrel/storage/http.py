@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncIterable, Callable, Mapping
 from urllib.parse import urljoin, urlsplit
 
@@ -17,6 +17,8 @@ _REDIRECTS = (301, 302, 303, 307, 308)
 _MOST_REDIRECTS = 8
 _IDLE_LIFE = 60
 _CONNECT_TIMEOUT = 10
+_HANDSHAKES = 2  # At once, to one origin.
+_LONGEST_WAIT = 0.25  # Seconds after which a request opens a connection in any case, as it must to a distant store.
 
 
 class Reply(Message):
@@ -31,8 +33,7 @@ class Reply(Message):
 
     def __exit__(self, *_: object) -> None:
         if self.complete and self.reusable and self.wire.open:
-            self.wire.idle_since = time.monotonic()
-            self.wire.pool.append(self.wire)
+            self.wire.pool.give_back(self.wire)
         else:
             self.wire.abort()
 
@@ -40,7 +41,7 @@ class Reply(Message):
 class _Connection(Wire):
     message: Reply
 
-    def __init__(self, pool: list["_Connection"]) -> None:
+    def __init__(self, pool: "_Pool") -> None:
         super().__init__()
         self.pool = pool
         self.idle_since = 0.0
@@ -100,6 +101,47 @@ class _Connection(Wire):
         super().connection_lost(error)
 
 
+class _Pool:
+    """A handshake costs as much CPU as twenty requests, so a burst first waits for connections to come free."""
+
+    def __init__(self) -> None:
+        self.idle: list[_Connection] = []
+        self.handshakes = 0
+        self._waiting: deque[asyncio.Future[None]] = deque()
+
+    async def take(self) -> _Connection | None:
+        """None if the caller should open one."""
+        until = time.monotonic() + _LONGEST_WAIT
+        while True:
+            while self.idle:
+                if (connection := self.idle.pop()).open:
+                    return connection
+            if self.handshakes < _HANDSHAKES or (left := until - time.monotonic()) < 0.002:
+                return None
+            loop = asyncio.get_running_loop()
+            self._waiting.append(turn := loop.create_future())
+            timer = loop.call_later(left, _wake, turn)
+            try:
+                await turn
+            finally:
+                timer.cancel()
+
+    def give_back(self, connection: _Connection) -> None:
+        connection.idle_since = time.monotonic()
+        self.idle.append(connection)
+        self.wake_one()
+
+    def wake_one(self) -> None:
+        while self._waiting and not _wake(self._waiting.popleft()):
+            pass
+
+
+def _wake(turn: asyncio.Future[None]) -> bool:
+    if waiting := not turn.done():
+        turn.set_result(None)
+    return waiting
+
+
 class Http:
     """Each origin has its own pool, with no limit, so that a hung server cannot hold up requests to another."""
 
@@ -107,7 +149,7 @@ class Http:
         self._tls = ssl.create_default_context()
         if ca_file:
             self._tls.load_verify_locations(ca_file)
-        self._pools: defaultdict[str, list[_Connection]] = defaultdict(list)
+        self._pools: defaultdict[str, _Pool] = defaultdict(_Pool)
         self._sweeper: asyncio.TimerHandle | None = None
 
     async def close(self) -> None:
@@ -139,17 +181,16 @@ class Http:
         origin = f"{scheme}://{host}"
         pool = self._pools[origin]
         self._sweeper = self._sweeper or asyncio.get_running_loop().call_later(_IDLE_LIFE, self._sweep)
-        while pool and not pool[-1].open:
-            pool.pop()
-        if pool:
+        if kept := await pool.take():
             try:
-                return await pool.pop().exchange(method, request, body, timeout)
+                return await kept.exchange(method, request, body, timeout)
             except Unreachable:
                 pass  # The server closed it while it was idle. Every request that Kestrel sends is safe to repeat.
         connection = await self._connect(origin, pool, min(timeout, _CONNECT_TIMEOUT))
         return await connection.exchange(method, request, body, timeout)
 
-    async def _connect(self, origin: str, pool: list[_Connection], timeout: float) -> _Connection:
+    async def _connect(self, origin: str, pool: _Pool, timeout: float) -> _Connection:
+        pool.handshakes += 1
         try:
             parts = urlsplit(origin)
             if parts.scheme not in ("http", "https") or not parts.hostname:
@@ -163,17 +204,20 @@ class Http:
             raise NoConnection(f"no connection to {origin} in {timeout:.3g} s") from None
         except (OSError, ValueError) as error:
             raise Unreachable(f"cannot connect to {origin}: {str(error) or type(error).__name__}") from None
+        finally:
+            pool.handshakes -= 1
+            pool.wake_one()
         return connection
 
     def _sweep(self) -> None:
         self._close_idle(_IDLE_LIFE)
-        if any(self._pools.values()):
+        if any(pool.idle for pool in self._pools.values()):
             self._sweeper = asyncio.get_running_loop().call_later(_IDLE_LIFE, self._sweep)
 
     def _close_idle(self, age: float) -> None:
         self._sweeper, before = None, time.monotonic() - age
         for pool in self._pools.values():
-            for connection in pool:
+            for connection in pool.idle:
                 if connection.idle_since <= before:
                     connection.abort()
-            pool[:] = [connection for connection in pool if connection.open]
+            pool.idle = [connection for connection in pool.idle if connection.open]

@@ -14,6 +14,7 @@ from kestrel.storage.wire import HttpError, Silent
 
 TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300
+_SHARED_LENGTH = 1200  # Of the paths in one token, which keeps its header far under what servers take.
 _CALLS_AT_ONCE = 64  # For each store. Copies and downloads are bounded by their callers, and take no slot.
 _LONGEST_ANSWER = 256 << 20
 
@@ -31,6 +32,12 @@ class _Lane:
         self.silent_at = 0.0
 
 
+class _SharedToken:
+    def __init__(self) -> None:
+        self.paths: list[str] = []
+        self.value = ""
+
+
 class Session:
     def __init__(self, signer: Callable[[], Signer], ca_file: str | None, timeout: float) -> None:
         self.signer = signer
@@ -38,6 +45,7 @@ class Session:
         self.timeout = timeout
         self._lanes: defaultdict[int, _Lane] = defaultdict(_Lane)
         self._tokens: dict[tuple[str, Operation], tuple[str, str, float]] = {}
+        self._sharing: dict[tuple[str, Operation, int, str], _SharedToken] = {}
 
     def store_wide(self, store: Store, operation: Operation) -> str:
         """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""
@@ -47,6 +55,25 @@ class Session:
             value = "Bearer " + signer.token(store, operation, [""], now + TOKEN_LIFE)
             self._tokens[store.url, operation] = (value, signer.key.id, now)
         return value
+
+    async def for_path(self, store: Store, operation: Operation, path: str, expires: float, bearer: Store) -> str:
+        """An Authorization value for one path, which `bearer` will see.
+
+        Checking a signature costs a store as much as the request does. So paths that are asked for in one turn of the
+        loop, with all else equal, share a token. It opens nothing that its bearer is not about to be given.
+        """
+        key = store.url, operation, int(expires), bearer.url
+        shared = self._sharing.get(key)
+        if not shared or sum(map(len, shared.paths)) + len(path) > _SHARED_LENGTH:
+            shared = self._sharing[key] = _SharedToken()
+        shared.paths.append(path)
+        try:
+            await asyncio.sleep(0)
+        finally:
+            if self._sharing.get(key) is shared:
+                del self._sharing[key]
+        shared.value = shared.value or "Bearer " + self.signer().token(store, operation, shared.paths, expires)
+        return shared.value
 
     async def call(
         self, store: Store, method: str, url: str, headers: Mapping[str, str], body: Body = None, patience: float = 0

@@ -31,13 +31,14 @@ class Pull:
 
     async def attempt(self) -> Answer | None:
         """None once the destination reports success, or its answer if it would not start."""
-        # The destination sees the source's token, so that token opens only this file.
-        lent = self.session.signer().token(self.source, "read", [self.source_path], time.time() + TOKEN_LIFE)
+        # The destination sees the source's token, so that token opens only what it is asked to fetch.
+        expires = time.time() + TOKEN_LIFE
+        lent = await self.session.for_path(self.source, "read", self.source_path, expires, self.destination)
         url = url_of(self.destination, self.path)
         headers = {  # Old XRootD needs exactly this letter case.
             "Authorization": self.session.store_wide(self.destination, "create"),
             "Source": url_of(self.source, self.source_path),
-            "TransferHeaderAuthorization": f"Bearer {lent}",
+            "TransferHeaderAuthorization": lent,
             "Overwrite": "F",
             "Credential": "none",
             "RequireChecksumVerification": "false",
