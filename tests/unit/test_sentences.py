@@ -32,6 +32,7 @@ def test_the_sentence_of_the_manual():
 @pytest.mark.parametrize(
     ("text", "clauses", "days"),
     [
+        ("two on tape, at different sites", [Clause(2, "type=tape", True)], None),
         ("Keep 3 replicas.", [Clause(3, "*")], None),
         ("a copy at geneva_tape for two weeks", [Clause(1, "GENEVA_TAPE")], 14),
         ("one on tape; and another anywhere, keep for 7d", [Clause(1, "type=tape"), Clause(1, "*")], 7),
@@ -50,6 +51,7 @@ def test_other_wordings_never_erase(text, clauses, days):
         ("two copies on tape quickly", "'quickly'"),
         ("two on disk at different continents", 'expected "sites"'),
         ("two on disk and tape", "'tape': expected a number"),
+        ("one on tape, one on disk, at different sites", "'at': expected a number"),
         ("two copies, one on tape", "add up"),
         ("one in Chicago", "could mean owner=chicago or site=chicago"),
         ("one with teir=1", "Did you mean tier"),

@@ -1,29 +1,30 @@
 """Finds the rules that are stuck for quota or stores, and that deserve another try because something has changed."""
 
-from kestrel.catalogue import quotas
+from kestrel.catalogue import planning, quotas, rules
 from kestrel.catalogue.transaction import Tx
+from kestrel.decisions.placement import Placer
 
 SHORT_RULES = """
-    SELECT id, account, EXISTS (SELECT FROM pending p WHERE p.rule = r.id) FROM rules r WHERE shortfall IS NOT NULL"""
+    SELECT *, EXISTS (SELECT FROM pending p WHERE p.rule = r.id) AS walking FROM rules r WHERE shortfall IS NOT NULL"""
 
-# The grid's version, and what was left of each of the account's limits.
-Outlook = tuple[int, dict[str, float]]
+# The quota left at each store that the rule may write to, by clause, store and site.
+Outlook = dict[tuple[int, int, str], float]
 
 
 async def hopeful(tx: Tx, earlier: dict[int, Outlook]) -> tuple[list[int], dict[int, Outlook]]:
     """The rules whose outlook is better than `earlier`, and the outlooks to pass next time."""
     short = await tx.rows(SHORT_RULES)
     budgets = await quotas.budgets(tx, (row["account"] for row in short))
-    outlooks = {}
+    outlooks = {row["id"]: earlier[row["id"]] for row in short if row["id"] in earlier}
     found = []
-    for rule, account, walking in short:
-        if walking:
-            if rule in earlier:
-                outlooks[rule] = earlier[rule]
-            continue
-        left = {limit.expression: limit.left for limit in budgets[account].limits}
-        outlooks[rule] = tx.grid.version, left
-        version, before = earlier.get(rule, (None, {}))
-        if version != tx.grid.version or left.keys() != before.keys() or any(left[key] > before[key] for key in left):
-            found.append(rule)
+    for rule in (rules.from_row(row) for row in short if not row["walking"]):
+        outlook = outlooks[rule.id] = {
+            (clause, store.id, store.site): budgets[rule.account].room(store.id)
+            for clause, stores in enumerate(Placer(rule.terms, tx.grid, planning.CHANCE).eligible)
+            for store in stores
+            if store.can_write
+        }
+        before = earlier.get(rule.id)
+        if before is None or any(key not in before or room > before[key] for key, room in outlook.items()):
+            found.append(rule.id)
     return found, outlooks

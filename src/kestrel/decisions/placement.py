@@ -61,7 +61,7 @@ class Placer:
         avoid: Collection[int] = (),
     ) -> None:
         self.terms, self._grid, self._chance, self._free, self._avoid = terms, grid, chance, free or {}, avoid
-        self._eligible = [
+        self.eligible = [
             [
                 store
                 for store in map(grid.stores.__getitem__, grid.index.matching(clause.expression))
@@ -70,7 +70,7 @@ class Placer:
             for clause in terms.clauses
         ]
         self._weights = {
-            store.id: weight_of(store, terms.weight) or 1e-300 for stores in self._eligible for store in stores
+            store.id: weight_of(store, terms.weight) or 1e-300 for stores in self.eligible for store in stores
         }
 
     @property
@@ -81,7 +81,7 @@ class Placer:
         """Returns the stores, or raises the refusal. Charges nothing."""
         if kept := self.keeps(unit, budget):
             return kept
-        ranked = self._ranked(unit, self._eligible)
+        ranked = self._ranked(unit, self.eligible)
         if chosen := self._best(unit, ranked, budget, unit.cost):
             return chosen
         raise self._refusal(unit, ranked, budget)
@@ -105,7 +105,7 @@ class Placer:
         return tuple(kept)
 
     def _current(self, unit: Unit) -> list[list[Store]]:
-        return self._ranked(unit, [[s for s in stores if s.id in unit.current] for stores in self._eligible])
+        return self._ranked(unit, [[s for s in stores if s.id in unit.current] for stores in self.eligible])
 
     def _avoids(self, unit: Unit, store: Store) -> bool:
         return store.id in self._avoid and not unit.complete_at(store.id)

@@ -116,6 +116,8 @@ class _Parser:
         unwanted: list[str] = []
         distinct, anywhere = False, False
         while True:
+            if not self._clauses and [word.lower() for word in self._words[:3]] == [",", "at", "different"]:
+                self._take(",")  # After a later clause, it could be meant for them all.
             if self._take("anywhere"):
                 anywhere = True
             elif self._take("outside"):
