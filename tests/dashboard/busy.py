@@ -39,7 +39,7 @@ GRID = "".join(
     for site in sites
 ) + "".join(
     f'[accounts.{name}]\nscopes = ["{name}"]\nquotas = {{ "*" = "1TB" }}\n'
-    for name in ("prod", "higgs", "mei", "amara")
+    for name in ("root", "prod", "higgs", "mei", "amara")
 )
 SETTINGS = {"standin.synthetic": "true", "standin.sync": "false", "audit.grace": "1s", "audit.every": "never"}
 

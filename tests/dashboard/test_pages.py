@@ -110,7 +110,6 @@ def test_search_works_from_the_keyboard(page, cluster):
 
 def test_a_rule_is_made_after_its_dry_run_and_text_stays_text(page, cluster):
     did = "amara:calib.ecal.jan"
-    cluster.cli("quota", "set", "root", "*", "1TB")
     page.goto(f"/ui/#/new-rule?did={did}")
     page.get_by_label("Where").fill("continent=atlantis")
     page.get_by_role("button", name="Dry run").click()

@@ -2,7 +2,7 @@
 
 import { get, post } from "../api.js";
 import { go, h, present } from "../dom.js";
-import { quoted, size } from "../format.js";
+import { plural, quoted, size } from "../format.js";
 import { banner, card, columns, facts, storeLink, title } from "../parts.js";
 import { quotaTable } from "./quotas.js";
 
@@ -14,11 +14,13 @@ const newId = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte
 function requestOf(form) {
   const entries = [...new FormData(form)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
   const values = Object.fromEntries(entries);
-  return { ...values, copies: Number(values.copies), id: newId() };
+  return { ...values, ...(values.copies && { copies: Number(values.copies) }), id: newId() };
 }
 
-const commandFor = ({ did, id, ...options }) =>
-  ["kestrel rule add", quoted(did), ...Object.entries(options).map(([name, value]) => `--${name} ${quoted(`${value}`)}`)].join(" ");
+const commandFor = ({ did, sentence, id, ...options }) => [
+  "kestrel rule add", ...[did, sentence].filter(Boolean).map(quoted),
+  ...Object.entries(options).map(([name, value]) => `--${name} ${quoted(`${value}`)}`),
+].join(" ");
 
 async function send(request, dryRun) {
   const [answer] = await post("/v1/rules", { rules: [request], dry_run: dryRun });
@@ -48,9 +50,12 @@ export async function newRule({ did }) {
     tell(
       banner("ok", "This rule would be accepted. Nothing has been changed yet."),
       facts({
-        Stores: plan.stores?.map((name) => [storeLink(name), " "]) ?? "chosen for each dataset or file",
-        "Quota needed": size(plan.bytes),
-        Ends: request.lifetime ? `after ${request.lifetime}; the last copy stays` : "never",
+        Data: `${plural(plan.files, "file")}, ${size(plan.bytes)}`,
+        Understood: plan.understood.map((line) => h("p", line)),
+        Stores: plan.stores.map((name) => [storeLink(name), " "]),
+        "To move": size(plan.bytes_to_move),
+        "Quota left": Object.entries(plan.quota_left).map(([where, left]) =>
+          h("p", left === null ? "no limit" : size(left), " at ", h("code", where))),
         Command: h("code", commandFor(request)),
       }),
       h("div", h("button", { type: "button", onclick: make }, "Make this rule")));
@@ -59,10 +64,12 @@ export async function newRule({ did }) {
   forget();
   const form = h("form.stack", { onsubmit: preview, oninput: forget },
     field("Dataset", "Or a container or a file.", { name: "did", value: did, placeholder: "scope:name", required: true, autofocus: !did }),
+    field("In words", "Or leave this empty, and fill in the next three.",
+      { name: "sentence", placeholder: "two copies on tape at different sites, one on disk in Asia", autofocus: Boolean(did) }),
     field("Where", "Store names and attributes, joined by & (and), | (or) and \\ (but not).",
-      { name: "where", placeholder: "type=disk&continent=asia", required: true, autofocus: Boolean(did) }),
+      { name: "where", placeholder: "type=disk&continent=asia" }),
     h(".row",
-      field("Copies", "Each at another store.", { name: "copies", type: "number", min: 1, value: 1, required: true }),
+      field("Copies", "Each at another store.", { name: "copies", type: "number", min: 1, placeholder: "1" }),
       field("Lifetime", "Empty keeps the rule for ever.", { name: "lifetime", placeholder: "180d" })),
     field("Comment", "", { name: "comment" }),
     h("div", h("button.plain", "Dry run")));
