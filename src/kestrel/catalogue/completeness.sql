@@ -6,5 +6,6 @@ WITH datasets AS MATERIALIZED (
     WHERE whole.files > 0)
 SELECT here.part, count(*) FILTER (WHERE here.files = d.files), (SELECT count(*) FROM datasets),
     sum(here.files)::bigint, sum(here.bytes)::bigint
-FROM datasets d, LATERAL (SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.did AND files > 0) here
+FROM datasets d,
+    LATERAL (SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.did AND files > 0 OFFSET 0) here
 GROUP BY here.part;

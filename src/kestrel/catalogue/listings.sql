@@ -25,8 +25,8 @@ JOIN dids d USING (id) ORDER BY d.id;
 -- One statement, so that a dataset is never shown complete on totals from two moments.
 SELECT d.id, d.scope, d.name, here.part, here.files, here.bytes, whole.files, whole.bytes
 FROM (SELECT DISTINCT b.did FROM unnest($1::bigint[]) top, beneath(top) b) wanted JOIN dids d ON d.id = wanted.did,
-    LATERAL (SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.id AND files > 0) here,
-    LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id) whole
+    LATERAL (SELECT part, files, bytes FROM totals WHERE kind = 'present' AND subject = d.id AND files > 0 OFFSET 0) here,
+    LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id OFFSET 0) whole
 ORDER BY d.id, here.part;
 
 -- name: presence_at
@@ -35,5 +35,5 @@ FROM (SELECT subject, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes F
       WHERE kind = 'present' AND subject > $2 AND part = $1
       GROUP BY subject HAVING sum(files) > 0 ORDER BY subject LIMIT $3) here
 JOIN dids d ON d.id = here.subject,
-    LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id) whole
+    LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id OFFSET 0) whole
 ORDER BY d.id;
