@@ -22,14 +22,17 @@ STEPS = {
     "list": measurements.listing,
     "big": measurements.big,
     "rule": measurements.rule,
+    "audit": measurements.audit,
     "cli": measurements.cli,
 }
-DEFAULT = "many=10000 register=8000 list=10000 big=10000 rule=100 rule=10000 cli=5"
+DEFAULT = "many=10000 register=8000 list=10000 big=10000 rule=100 rule=10000 cli=5 audit=2000000"
 SETTINGS = {
     "processes.api": 6,
     "processes.evaluator": 4,
     "processes.mover": 3,
     "processes.reaper": 3,
+    "audit.every": "never",
+    "scrub.every": "never",  # No such daemon ran for Rucio either.
     "catalogue.memory": "8GiB",
     "standin.sync": "false",
     "standin.synthetic": "true",

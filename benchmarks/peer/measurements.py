@@ -1,13 +1,17 @@
 """One function for each step. Each takes the harness and a size."""
 
 import json
+import random
+import secrets
 import statistics
 import subprocess
 import sys
 import time
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from time import monotonic as now
 
+from benchmarks import background
 from benchmarks.peer.harness import BATCH, CLIENTS, SCOPE, SOURCE, file_name, report, require, together
 from kestrel.standin import synthetic
 
@@ -183,6 +187,37 @@ def listing(peer, files):
         names = (file_name(dataset, number) for number in range(files))
         require(len(lines) == files and found == {name: (*synthetic.facts(name), 2) for name in names}, "wrong listing")
         report("list_dataset", files=files, **t)
+
+
+def audit(peer, lines):
+    """One file in 1,000 is lost, and one dark. The catalogue's side is read from the catalogue."""
+    store, cluster = "SITE27", peer.cluster
+    prefix = f"data26_13p6TeV.{secrets.token_hex(4)}"
+    names = (f"{prefix}.{number:08x}.physics_Main.AOD.pool" for number in range(-(-lines // BATCH)))
+    datasets = [background.Dataset(name, BATCH - 1, (store,), ruled=False) for name in names]
+    paths, lost, dark = [], set(), set()
+    for loaded in background.load(cluster.database_url, SCOPE, datasets):
+        stray = f"{SCOPE}/stray/{loaded.dataset.name}"
+        paths += [stray, *(loaded.path(number, store) for number in range(1, BATCH - 1))]
+        lost.add(f"{SCOPE}:{loaded.dataset.file(0)}")
+        dark.add(stray)
+        tombstone = cluster.directory.store_state(store) / "deleted" / loaded.path(0, store)
+        for file in (tombstone, cluster.store_root(store) / stray):
+            file.parent.mkdir(parents=True, exist_ok=True)
+            file.touch()
+    random.shuffle(paths)
+    (dump := cluster.dir / "dump").write_text("\n".join(paths) + "\n")
+    taken_at = (datetime.now(UTC) - timedelta(days=4)).isoformat()
+    unfinished = "SELECT EXISTS (SELECT FROM probes UNION ALL SELECT FROM dark_files WHERE state = 'sighted')"
+    with peer.timed() as t:
+        start = now()
+        id_ = cluster.json("audit", "submit", store, dump, "--taken-at", taken_at, timeout=None)["id"]
+        peer.wait(lambda: peer.client.get(f"/v1/dumps/{id_}")["state"] in ("judged", "refused"), 0.05)
+        compared = now() - start
+        peer.wait(lambda: not peer.one(unfinished), 0.05)
+    require({loss["did"] for loss in cluster.json("audit", "lost")} == lost, "the lost files are not those planted")
+    require({file["path"] for file in cluster.json("audit", "dark", store)} == dark, "nor are the dark files")
+    report("audit", lines=len(datasets) * BATCH, lost=len(lost), dark=len(dark), compared_s=compared, **t)
 
 
 def cli(peer, runs):
