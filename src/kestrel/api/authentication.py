@@ -1,6 +1,7 @@
 """Tells who is calling. A token is checked in the catalogue once, and then remembered."""
 
 import time
+from contextlib import suppress
 from uuid import UUID
 
 from aiohttp import web
@@ -8,8 +9,8 @@ from aiohttp import web
 from kestrel.api.oidc import Issuer
 from kestrel.catalogue import access
 from kestrel.model.accounts import Caller
-from kestrel.model.errors import CannotAuthenticate
-from kestrel.runner.batcher import batched_reads
+from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
+from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 
 REVOCATION_POLL = 0.25
@@ -24,7 +25,7 @@ def token_of(request: web.BaseRequest) -> str:
 class Authenticator:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._sessions = batched_reads(context.db, access.sessions, eager=True)
+        self._sessions = Batcher(self._look_up, pace=0)
         self._issuer = Issuer(context)
         self._known: dict[tuple[str, str | None], tuple[Caller, float]] = {}
         self._version: tuple[UUID, tuple[str, str]] | None = None
@@ -42,6 +43,15 @@ class Authenticator:
             known.clear()
         known[key] = session.caller, now + session.seconds_left
         return session.caller
+
+    async def _look_up(self, tokens: list[str]) -> list[access.Session | Exception]:
+        """A good token needs no fence, since the call's own work is fenced. A refusal does."""
+        db = self._context.db
+        with suppress(ServiceUnavailable):
+            found = await db.peek(lambda tx: access.sessions(tx, tokens))
+            if not any(isinstance(one, Exception) for one in found):
+                return found
+        return await db.read(lambda tx: access.sessions(tx, tokens))
 
     async def watch_revocations(self) -> None:
         await self._context.repeat(self._forget_if_revoked, every=REVOCATION_POLL)
