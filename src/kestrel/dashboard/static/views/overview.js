@@ -33,7 +33,7 @@ export async function overview(query) {
     problems(status, found, quotas, audits),
     figures(status, traffic),
     columns(
-      card("Rules in progress", [progressKeys(), " · ", link("all", "rules")], ruleTable(busy.rules, "Every rule is satisfied.", true)),
+      card("Rules in progress", [progressKeys(), link("all", "rules")], ruleTable(busy.rules, "Every rule is satisfied.", true)),
       throughputCard("", query, traffic)),
     columns(
       linksCard("", query, traffic),

@@ -35,7 +35,7 @@ const darkItem = (one) =>
 const auditItem = (one) => item(link(one.store, "findings", { store: one.store }), "needs you", reason(one.waiting.join(" ")));
 
 const quotaItem = (one) =>
-  item([link(one.account, "quotas", { account: one.account }), " ", h("code.dim", one.expression)],
+  item([link(one.account, "quotas", { account: one.account }), h("span.dim", one.expression === "*" ? " at all stores" : ` at ${one.expression}`)],
     `${percent(one.used, one.limit)} of ${size(one.limit)}`, fill(one.used, one.limit));
 
 const fullItem = (one) => item(storeLink(one.name), `${percent(one.bytes, one.capacity)} full`, fill(one.bytes, one.capacity));

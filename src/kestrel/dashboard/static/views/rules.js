@@ -69,8 +69,21 @@ export async function rules(query) {
   return { title: "Rules", command: `kestrel rule list ${whose}${which}`, body };
 }
 
+const waits = (groups) =>
+  table(groups, "",
+    ["Cause", (one) => [h(one.stuck ? "strong.toned.bad" : "span", one.cause), one.error && h("p.dim", one.error)], "prose"],
+    ["Wanted at", (one) => one.store && storeLink(one.store)],
+    ["Links", (one) => one.store && link("show", "transfers", { to: `store:${one.store}` })],
+    ["At fault", (one) => one.at_fault && storeLink(one.at_fault)],
+    ["Files", (one) => count(one.files), "figure"],
+    ["Since", (one) => one.since && when(one.since), "figure"],
+    ["Next try", (one) => one.next_attempt && when(one.next_attempt), "figure"],
+    ["Who can act", (one) => one.who_can_act, "prose"]);
+
 export async function rule({ id = "" }) {
-  const [terms, { rules: [one] }] = await Promise.all([get(route("rules", id)), get("/v1/overview/rules", { id })]);
+  const [terms, { groups }, { rules: [one] }] = await Promise.all([
+    get(route("rules", id)), get(route("v1", "rules", id, "explanation")), get("/v1/overview/rules", { id }),
+  ]);
   const left = timeLeft(one);
   const body = [
     title(["Rule ", h("code", one.id)], badge(one.state)),
@@ -78,7 +91,8 @@ export async function rule({ id = "" }) {
     columns(
       card("What it wants", null, facts({
         Dataset: didLink(one.did),
-        Copies: [`${one.copies} among `, link(h("code", one.where), "stores", { where: one.where })],
+        Copies: link(terms.wish, "stores", { where: one.where }),
+        Erases: terms.erases && "the data, when the rule ends",
         Account: link(one.account, "quotas", { account: one.account }),
         Grouping: terms.grouping.toLowerCase(),
         Activity: terms.activity,
@@ -93,6 +107,7 @@ export async function rule({ id = "" }) {
         Stuck: count(one.stuck),
         "Time left": left,
       })))),
+    groups.length > 0 && card("What it waits for", null, waits(groups)),
   ];
   return { title: `Rule ${id.slice(0, 8)}`, command: `kestrel rule ${one.state === "OK" ? "show" : "explain"} ${one.id}`, body };
 }

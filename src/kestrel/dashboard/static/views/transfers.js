@@ -11,6 +11,7 @@ const SPANS = { "5min": "5 min", "15min": "15 min", "1h": "1 h" };
 const FAILING = 0.1; // The share of failures from which a link is shown in red.
 
 const nameOf = (group) => group.slice(group.indexOf(":") + 1);
+const breakable = (name, end) => (end === "to" ? name.split(/(?=_)/).map((part) => [part, h("wbr")]) : name);
 const spanOf = (query) => query.span ?? "15min";
 
 export const trafficFor = (query, most = 12) =>
@@ -42,9 +43,9 @@ export function linksCard(view, query, { sources, destinations, links, left_out:
   const between = Map.groupBy(links, (one) => one.source);
   const busiest = Math.max(...links.map((one) => one.files));
   const label = (group, end) => h("th", { scope: end === "from" ? "row" : "col" },
-    link(nameOf(group), "transfers", { span: query.span, from: query.from, to: query.to, [end]: group }));
+    link(breakable(nameOf(group), end), "transfers", { span: query.span, from: query.from, to: query.to, [end]: group }));
   return card(heading, [key("busy", "files copied"), key("bad", "share that fails")],
-    h(destinations.length > 7 ? "table.matrix.many" : "table.matrix",
+    h(destinations.length > (view === "transfers" ? 16 : 8) ? "table.matrix.many" : "table.matrix",
       h("thead", h("tr", h("th", "from ↓ to →"), destinations.map((group) => label(group, "to")))),
       h("tbody", sources.map((source) => h("tr", label(source, "from"), destinations.map((destination) =>
         cell(between.get(source)?.find((one) => one.destination === destination), busiest, query)))))),
