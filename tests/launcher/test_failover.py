@@ -3,6 +3,7 @@
 import socket
 import ssl
 import time
+from contextlib import ExitStack
 
 import psycopg
 import pytest
@@ -51,6 +52,23 @@ def test_the_standby_takes_over_from_a_lost_machine(cluster, nodes, probe, fault
         cluster.wait_until(lambda: cluster.primary() == standby)
         probe.wait_for_writes()
     assert f"{primary} has been silent" in cluster.log(f"{standby}-watchdog")
+
+
+def test_a_spare_that_is_ahead_of_the_new_primary_needs_no_rewind(cluster, nodes, probe):
+    primary, standby, spare = nodes.settle()
+    server = cluster.processes(spare)[0]["pid"]
+    sent = "SELECT FROM pg_stat_replication WHERE application_name = %s AND flush_lsn >= %s"
+    with (
+        ExitStack() as later,
+        psycopg.connect(cluster.database_url, target_session_attrs="primary", autocommit=True) as db,
+    ):
+        with cluster.paused(standby):  # Too much for its socket's buffer, so the rest reaches only the spare.
+            [(end,)] = db.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 20000000), true)")
+            cluster.wait_until(lambda: db.execute(sent, [spare, end]).rowcount)
+            later.enter_context(nodes.down(primary))
+        probe.wait_for_writes()
+        assert (cluster.primary(), cluster.processes(spare)[0]["pid"]) == (standby, server)
+    assert "Took the last WAL" in cluster.log(f"{standby}-patroni")
 
 
 def test_a_primary_that_outlives_its_patroni_gives_no_answer(cluster, nodes, probe):

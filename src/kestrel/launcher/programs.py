@@ -1,6 +1,5 @@
 """The API's, the daemons' and the stores' programs on one machine."""
 
-from importlib.util import find_spec
 
 import msgspec
 
@@ -8,7 +7,6 @@ from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.files import write_private
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.roles import ROLES
 from kestrel.launcher.supervisor import Program, kestrel_run
 from kestrel.standin.spec import StandinSpec
 
@@ -18,7 +16,6 @@ def services(plan: Plan, directory: Directory) -> list[Program]:
         Program(role, f"{role}-{number}", kestrel_run(role), plan.environment(directory))
         for role, count in plan.processes.items()
         for number in range(1, count + 1)
-        if find_spec(ROLES[role])
     ]
 
 

@@ -1,6 +1,5 @@
 """Patroni trusts whatever disk it finds. An old one that became primary would lose acknowledged writes."""
 
-import asyncio
 import logging
 import os
 import re
@@ -9,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from kestrel.launcher import binaries
-from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.node import Node
 
 log = logging.getLogger(__name__)
@@ -18,21 +17,12 @@ _SEGMENT = 16 * 2**20
 _SEGMENTS_PER_NAME = 2**32 // _SEGMENT
 
 
-async def set_aside_if_old(node: Node) -> None:
-    """Waits for etcd, which knows how much WAL this node once held. Patroni clones a node that has no data folder."""
-    if not node.data.exists() or not any(node.data.iterdir()):
-        return
-    async with node.session() as session:
-        while True:
-            try:
-                view = await Consensus(session, node.group).view()
-                break
-            except Unanswered:
-                await asyncio.sleep(0.2)
-    if not await asyncio.to_thread(holds_wal, node.data, view.marks.get(node.name, 0)):
+def set_aside_if_old(node: Node, mark: int) -> None:
+    """`mark` is how much WAL this node once held. Patroni clones a node that has no data folder."""
+    if node.data.exists() and any(node.data.iterdir()) and not holds_wal(node.data, mark):
         aside = node.data.with_name("postgres.old")
         log.warning("The disk of %s lacks writes that it once held. It is kept as %s.", node.name, aside)
-        await asyncio.to_thread(shutil.rmtree, aside, ignore_errors=True)
+        shutil.rmtree(aside, ignore_errors=True)
         node.data.rename(aside)
 
 
@@ -41,7 +31,8 @@ def holds_wal(data: Path, mark: int) -> bool:
     if not (data / "global" / "pg_control").exists():  # A clone that was cut short.
         return False
     control = _run("pg_controldata", str(data))
-    control.check_returncode()  # Not knowing is no reason to discard a disk.
+    if control.returncode:  # Not knowing is no reason to discard a disk.
+        raise LaunchError(f"Cannot tell how old {data} is: {control.stderr.strip()}")
     [(high, low)] = re.findall(r"Latest checkpoint location: +(\w+)/(\w+)", control.stdout)
     checkpoint = int(high, 16) << 32 | int(low, 16)
     if checkpoint >= mark:

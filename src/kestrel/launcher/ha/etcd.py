@@ -8,7 +8,7 @@ from typing import Any
 
 from kestrel.launcher import binaries
 from kestrel.launcher.files import write_private
-from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 
 log = logging.getLogger(__name__)
@@ -25,8 +25,20 @@ async def command(node: Node, gave_up: bool) -> list[str]:
         others = Consensus(session, node.others)
         while not (state := await _way_in(node, others, gave_up)):
             await asyncio.sleep(0.2)
-    write_private(node.directory.root / f"{node.name}.joined", "")
-    return [str(binaries.program("etcd")), *_options(node), f"--initial-cluster-state={state}"]
+    return [str(await asyncio.to_thread(binaries.program, "etcd")), *_options(node), f"--initial-cluster-state={state}"]
+
+
+async def wait_for_majority(node: Node) -> View:
+    """From then on, an empty disk at this node means a lost one, and never again a new cluster."""
+    async with node.session() as session:
+        while True:
+            with suppress(Unanswered):
+                view = await Consensus(session, node.group).view()
+                break
+            await asyncio.sleep(0.1)
+    if not node.file("joined").exists():
+        write_private(node.file("joined"), "")
+    return view
 
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
@@ -37,7 +49,7 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     try:
         own = _own_record(node, await others.membership())
     except Unanswered:
-        first_start = not (node.directory.root / f"{node.name}.joined").exists()
+        first_start = not node.file("joined").exists()
         return "existing" if has_disk else "new" if first_start else None
     if own and not own.get("clientURLs") and not has_disk:  # This identity has never run, so it has promised nothing.
         return "new" if own.get("name") else "existing"

@@ -56,6 +56,10 @@ class Node:
     def data(self) -> Path:
         return self.directory.postgres_data(self.name)
 
+    def file(self, suffix: str) -> Path:
+        """A small file of this node. It lies outside the folder of its disk, and so outlives that."""
+        return self.directory.root / f"{self.name}.{suffix}"
+
     def admin_url(self, address: Address) -> str:
         return tls_url(ADMIN, self.admin_password, [address], self.directory)
 

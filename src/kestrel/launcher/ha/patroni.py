@@ -1,5 +1,7 @@
 """Configures and starts a node's Patroni, which runs its PostgreSQL."""
 
+import asyncio
+import shlex
 import sys
 from collections.abc import Mapping
 from typing import Any
@@ -8,7 +10,7 @@ import msgspec
 
 from kestrel.launcher import binaries, postgres, unprivileged
 from kestrel.launcher.files import write_private
-from kestrel.launcher.ha import disk_check
+from kestrel.launcher.ha import catch_up, disk_check, etcd
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node
 from kestrel.launcher.roster import find_postmaster
@@ -27,8 +29,10 @@ _REPLICATION = {
 
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
     if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
-        await disk_check.set_aside_if_old(node)
-    path = node.directory.root / f"{node.name}.patroni.yml"
+        view = await etcd.wait_for_majority(node)
+        await asyncio.to_thread(disk_check.set_aside_if_old, node, view.marks.get(node.name, 0))
+    write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
+    path = node.file("patroni.yml")
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
     node.data.parent.mkdir(exist_ok=True)
     unprivileged.hand_over(node.data)
@@ -73,14 +77,21 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "connect_address": f"{address.host}:{address.postgres}",
             "data_dir": str(node.data),
             "bin_dir": str(binaries.program("postgres").parent),
-            "pgpass": str(node.directory.root / f"{node.name}.pgpass"),
+            "pgpass": str(node.file("pgpass")),
             "authentication": {"superuser": admin, "replication": admin},
+            "pre_promote": _catch_up_command(node),
             "basebackup": [{"checkpoint": "fast"}],
             "parameters": {**parameters, **_REPLICATION, **own_parameters},
             "pg_hba": [f"hostssl {database} all all scram-sha-256" for database in ("all", "replication")],
         },
         "watchdog": {"mode": "off"},
     }
+
+
+def _catch_up_command(node: Node) -> str:
+    files = [str(node.file("peers.pgpass")), str(node.directory.identity.ca_file)]
+    addresses = [f"{each.host}:{each.postgres}" for each in (node.address, *node.others)]
+    return shlex.join([sys.executable, "-P", "-m", catch_up.__name__, *files, *addresses])
 
 
 def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]:

@@ -1,0 +1,66 @@
+"""Run by Patroni just before it promotes a standby: first take whatever more WAL the other standby has.
+
+That WAL was never acknowledged, so nothing is lost without it. But a standby that is ahead of the new primary must
+be rewound before it can follow, and until then nobody is there to confirm a commit.
+
+Arguments: the password file, the authority's certificate, and HOST:PORT of this node and of the others.
+"""
+
+import asyncio
+import sys
+from contextlib import suppress
+from urllib.parse import quote, urlencode
+
+import asyncpg
+
+_ASKING_SECONDS = 1
+_FETCHING_SECONDS = 3
+_POSITION = "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) WHERE pg_is_in_recovery()"
+_FOLLOW = "SELECT format('ALTER SYSTEM SET primary_conninfo = %L', $1::text)"
+
+
+async def catch_up(own_url: str, other_urls: list[str]) -> None:
+    async with asyncio.timeout(_ASKING_SECONDS):
+        url, goal = await _other_standby(other_urls)
+        own = await asyncpg.connect(own_url)
+        if await own.fetchval(_POSITION) >= goal:
+            return
+    try:
+        async with asyncio.timeout(_FETCHING_SECONDS):
+            await _configure(own, await own.fetchval(_FOLLOW, url), "ALTER SYSTEM SET primary_slot_name = ''")
+            while await own.fetchval(_POSITION) < goal:
+                await asyncio.sleep(0.02)
+        print("Took the last WAL from the other standby.")
+    finally:
+        await _configure(own, "ALTER SYSTEM RESET primary_conninfo", "ALTER SYSTEM RESET primary_slot_name")
+
+
+async def _other_standby(urls: list[str]) -> tuple[str, int]:
+    async def ask(url: str) -> tuple[str, int | None]:
+        with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+            return url, await (await asyncpg.connect(url)).fetchval(_POSITION)
+        return url, None
+
+    for answer in asyncio.as_completed([ask(url) for url in urls]):
+        url, position = await answer
+        if position:
+            return url, position
+    raise ConnectionError("no other standby is up")
+
+
+async def _configure(connection: asyncpg.Connection, *statements: str) -> None:
+    for statement in (*statements, "SELECT pg_reload_conf()"):
+        await connection.execute(statement, timeout=_ASKING_SECONDS)
+
+
+def main(password_file: str, ca_file: str, *addresses: str) -> None:
+    query = urlencode({"passfile": password_file, "sslmode": "verify-full", "sslrootcert": ca_file}, quote_via=quote)
+    own, *others = (f"postgresql://postgres@{address}/postgres?{query}" for address in addresses)
+    try:
+        asyncio.run(catch_up(own, others))
+    except Exception as error:  # Any failure of ours would make Patroni give up the promotion.
+        print(f"Promoting without the other standby's WAL: {error!r}")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
