@@ -176,6 +176,7 @@ class _Rows:
             keys += [(Counter.PRESENT, loaded.id, store), (Counter.STORED, store, Occupancy.AVAILABLE)]
             locked = [(Counter.RULE, loaded.rule, LockStatus.OK), (Counter.USAGE, owner, store)]
             keys += locked if dataset.ruled else [(Counter.HELD, owner, store)]
+            keys.append((Counter.CHARGED, owner, int(not dataset.ruled)))
         total = sum(size for size, _ in facts)
         for key in keys:
             self.counts[key][0] += len(ids)

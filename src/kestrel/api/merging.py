@@ -19,7 +19,7 @@ Result = TypeVar("Result")
 
 # A batch costs far more than an item in it, so each waits for a share of what its callers can bear.
 READ_PACE = 0.01
-WRITE_PACE = 0.05
+WRITE_PACE = 0.12
 MOST_MERGED = 100  # A larger call goes by itself, so that it does not hold up the small ones.
 A_TURN = 500  # Items of a large call in one transaction.
 

@@ -18,9 +18,13 @@ counted (kind, subject, part, file) AS (
         WHERE kind = 'file' AND state = 'registered' AND NOT EXISTS (SELECT FROM copies c WHERE c.file = f.id)),
 recount AS (
     SELECT c.kind::counter_kind, subject, part, count(*) AS files, sum(f.bytes) AS bytes
-    FROM counted c JOIN dids f ON f.id = c.file GROUP BY c.kind, subject, part)
+    FROM counted c JOIN dids f ON f.id = c.file GROUP BY c.kind, subject, part),
+whole AS (
+    SELECT * FROM recount UNION ALL
+    SELECT 'charged', subject, (kind = 'held')::int, sum(files), sum(bytes) FROM recount
+    WHERE kind IN ('usage', 'held') GROUP BY kind, subject)
 SELECT kind, subject, part, t.files, t.bytes, r.files AS recounted_files, r.bytes AS recounted_bytes
-FROM totals t FULL JOIN recount r USING (kind, subject, part)
+FROM totals t FULL JOIN whole r USING (kind, subject, part)
 WHERE (coalesce(t.files, 0), coalesce(t.bytes, 0)) <> (coalesce(r.files, 0), coalesce(r.bytes, 0));
 
 -- name: no_last_copy_was_deleted

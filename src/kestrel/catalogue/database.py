@@ -55,7 +55,9 @@ class Database:
     async def peek(self, work: Work[T]) -> T:
         """Runs statements with no transaction and no fence. For hints only: nothing may be promised on the result."""
         async with self._reaching(DEADLINE) as connection:
-            return await work(Tx(connection, self.grid, self.name))
+            result = await work(tx := Tx(connection, self.grid, self.name))
+            await tx.flush()
+            return result
 
     @asynccontextmanager
     async def snapshot(self) -> AsyncIterator[Tx]:

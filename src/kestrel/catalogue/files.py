@@ -69,14 +69,7 @@ async def hold(tx: Tx, ids: Iterable[int], urgency: Urgency = Urgency.ORDINARY) 
 class _Changes:
     def __init__(self, tx: Tx, urgency: Urgency) -> None:
         self._tx, self._urgency = tx, urgency
-        # In the order of writing: a changed lock is dropped and added again.
-        self._rows: dict[str, Rows] = {
-            name: []
-            for name in (
-                SQL.set_states, SQL.drop_replicas, SQL.put_replicas, SQL.drop_locks, SQL.add_locks,
-                SQL.drop_contents, SQL.add_contents, SQL.drop_files,
-            )
-        }  # fmt: skip
+        self._rows: dict[str, Rows] = defaultdict(list)  # By statement.
         self._alike: dict[Hashable, list[tuple[File, File]]] = defaultdict(list)
 
     def add(self, before: File, file: File) -> None:
@@ -85,7 +78,9 @@ class _Changes:
 
     def _add_own_rows(self, before: File, file: File) -> None:
         rows, id_ = self._rows, file.id
-        if file.state is not before.state:
+        if file.state is DidState.ABANDONED and not file.replicas:
+            rows[SQL.drop_files].append((id_,))
+        elif file.state is not before.state:
             rows[SQL.set_states].append((id_, file.state))
         if file.replicas != before.replicas:
             kept = {replica.incarnation for replica in file.replicas}
@@ -93,15 +88,16 @@ class _Changes:
             rows[SQL.put_replicas] += [
                 (id_, *msgspec.structs.astuple(r)) for r in file.replicas if r not in before.replicas
             ]
-        if file.state is DidState.ABANDONED and not file.replicas:
-            rows[SQL.drop_files].append((id_,))
 
     def _add_shared_rows(self, before: File, file: File, ids: Collection[int]) -> None:
         rows = self._rows
-        for lock in before.locks - file.locks:
-            rows[SQL.drop_locks] += [(id_, lock.rule, lock.store) for id_ in ids]
+        old = {(lock.rule, lock.store) for lock in before.locks - file.locks}
         for lock in file.locks - before.locks:
-            rows[SQL.add_locks] += [(id_, lock.rule, lock.store, lock.account, lock.leaving) for id_ in ids]
+            statement = SQL.change_locks if (lock.rule, lock.store) in old else SQL.add_locks
+            rows[statement] += [(id_, lock.rule, lock.store, lock.account, lock.leaving) for id_ in ids]
+            old.discard((lock.rule, lock.store))
+        for rule, store in old:
+            rows[SQL.drop_locks] += [(id_, rule, store) for id_ in ids]
         for dataset in before.datasets - file.datasets:
             rows[SQL.drop_contents] += [(id_, dataset) for id_ in ids]
         for dataset in file.datasets - before.datasets:
@@ -129,8 +125,8 @@ class _Changes:
                     queued[self._queue_for(need, before, file)] |= sizes
             if before.state is file.state and file.lost != before.lost:
                 tx.events += [Event("file.lost" if file.lost else "file.recovered", id_) for id_ in sizes]
-        for statement, rows in self._rows.items():
-            await tx.for_all(statement, rows)
+        for statement, rows in sorted(self._rows.items()):  # In one order, so that few combinations need preparing.
+            tx.defer(statement, rows)
         await tasks.enqueue(tx, queued)
         tx.stirred.update(rule for (kind, rule, _), total in tx.counts.items() if kind is Counter.RULE and any(total))
 

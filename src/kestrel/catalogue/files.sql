@@ -28,6 +28,11 @@ WHERE (r.file, r.incarnation) = (old.file, old.incarnation);
 INSERT INTO locks (file, rule, store, account, leaving)
 SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::int[], $5::boolean[]);
 
+-- name: change_locks
+UPDATE locks l SET account = new.account, leaving = new.leaving
+FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::int[], $5::boolean[]) new (file, rule, store, account, leaving)
+WHERE (l.file, l.rule, l.store) = (new.file, new.rule, new.store);
+
 -- name: drop_locks
 DELETE FROM locks l USING unnest($1::bigint[], $2::bigint[], $3::int[]) old (file, rule, store)
 WHERE (l.file, l.rule, l.store) = (old.file, old.rule, old.store);

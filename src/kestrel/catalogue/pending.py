@@ -36,7 +36,7 @@ class Piece(NamedTuple):
 
 async def add_walks(tx: Tx, walks: Iterable[Walk]) -> None:
     if rows := [(*walk, SMALL) for walk in walks]:
-        await tx.for_all(SQL.add_walks, rows)
+        tx.defer(SQL.add_walks, rows)
         tx.wakes.add(QUEUE)
 
 
@@ -47,7 +47,7 @@ async def add_files(tx: Tx, by_dataset: Mapping[int, Collection[int]], *, releas
         for position, file in enumerate(ids)
     ]
     if rows:
-        await tx.for_all(SQL.add_files, rows)
+        tx.defer(SQL.add_files, rows)
         tx.wakes.add(QUEUE)
 
 

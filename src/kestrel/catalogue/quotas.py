@@ -18,8 +18,8 @@ SQL = statements_beside(__file__)
 async def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> dict[int, Budget]:
     """`with_held` also counts the last copies that no rule wants, as uploads must."""
     found = {}
-    accounts = list(set(accounts))
-    for account, name, limits, usage in await tx.rows(SQL.budgets, accounts, with_held) if accounts else ():
+    accounts, any_store = list(set(accounts)), next(iter(tx.grid.stores), 0)
+    for account, name, limits, usage in await tx.rows(SQL.budgets, accounts, with_held, any_store) if accounts else ():
         covering = [
             Limit(expression, tx.grid.index.matching(expression), math.inf if size is None else size)
             for expression, size in limits
@@ -45,7 +45,7 @@ async def confirm(tx: Tx, planned_on: Mapping[int, Budget], charged: Collection[
 
 async def reserve(tx: Tx, rows: Iterable[tuple[int, int, int, int]]) -> None:
     """Each row is a rule, a store, an account and a number of bytes."""
-    await tx.for_all(SQL.reserve, (row for row in rows if row[3]))
+    tx.defer(SQL.reserve, (row for row in rows if row[3]))
 
 
 async def reserved(tx: Tx, rules: Collection[int]) -> dict[int, dict[int, int]]:

@@ -1,12 +1,18 @@
 -- name: budgets
--- One statement, so that a reservation turning into locks is seen on exactly one side.
-SELECT a.id, a.name, ARRAY(SELECT (expression, bytes) FROM limits WHERE account = a.id),
+-- One statement, so that a reservation turning into locks is seen on exactly one side. If every limit covers every
+-- store, the account's totals will do, and are put down to the store $3.
+SELECT a.id, a.name, coalesce(own.limits, '{}'),
     ARRAY(SELECT (store, sum(bytes)::bigint) FROM (
-              SELECT part AS store, bytes FROM counters WHERE kind = 'usage' AND subject = a.id
-              UNION ALL SELECT part, bytes FROM counters WHERE kind = 'held' AND subject = a.id AND $2
+              SELECT $3::int AS store, bytes FROM counters
+                  WHERE own.whole AND kind = 'charged' AND subject = a.id AND part <= $2::boolean::int
+              UNION ALL SELECT part, bytes FROM counters WHERE NOT own.whole AND kind = 'usage' AND subject = a.id
+              UNION ALL SELECT part, bytes FROM counters WHERE NOT own.whole AND kind = 'held' AND subject = a.id AND $2
               UNION ALL SELECT store, bytes FROM reservations WHERE account = a.id) charges
           GROUP BY store)
-FROM accounts a WHERE a.id = ANY($1::int[]);
+FROM accounts a,
+    LATERAL (SELECT array_agg((expression, bytes)) AS limits, bool_and(expression = '*') AS whole
+             FROM limits WHERE account = a.id) own
+WHERE a.id = ANY($1::int[]);
 
 -- name: reserve
 INSERT INTO reservations (rule, store, account, bytes)

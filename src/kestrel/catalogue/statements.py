@@ -1,6 +1,7 @@
-"""Loads the named statements of a .sql file."""
+"""Loads the named statements of a .sql file, and joins writes into one."""
 
 import re
+from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -9,3 +10,17 @@ def statements_beside(module_file: str) -> SimpleNamespace:
     """The statements in the module's .sql file, each introduced by a line `-- name: NAME`."""
     _, *parts = re.split(r"^-- name: (\w+)\n", Path(module_file).with_suffix(".sql").read_text(), flags=re.MULTILINE)
     return SimpleNamespace(**dict(zip(parts[::2], parts[1::2], strict=True)))
+
+
+@cache
+def as_one(writes: tuple[str, ...]) -> str:
+    """One statement that makes all the writes, and takes their parameters in order."""
+    steps: list[str] = []
+    taken = 0
+    for write in writes:
+        parts = re.split(r"(?<=\$)(\d+)", write.strip().removesuffix(";"))
+        numbers = [taken + int(number) for number in parts[1::2]]
+        parts[1::2] = map(str, numbers)
+        taken = max(numbers)
+        steps.append(f"write_{len(steps)} AS (\n{''.join(parts)}\n)")
+    return f"WITH {', '.join(steps)} SELECT"

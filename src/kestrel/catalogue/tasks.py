@@ -38,7 +38,7 @@ async def enqueue(tx: Tx, queued: Mapping[Queue, Mapping[int, int]]) -> None:
             rows.append((*queue[:-1], _array(queue.sources), _array(part), sum(map(sizes.__getitem__, part))))
         if queue.due is None:
             tx.wakes.add(queue.job)
-    await tx.for_all(SQL.enqueue, rows)
+    tx.defer(SQL.enqueue, rows)
 
 
 async def claim(tx: Tx, job: Job, worker: int, room: int, in_flight: Mapping[int, int]) -> list[Task]:

@@ -7,7 +7,7 @@ from typing import Any
 
 import asyncpg
 
-from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.statements import as_one, statements_beside
 from kestrel.model.counts import CounterKey
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
@@ -40,26 +40,42 @@ class Tx:
         self.events: list[Event] = []
         self.stirred: set[int] = set()  # Rules whose state may have changed.
         self.wakes: set[str] = set()  # Queues that have gained work.
+        self._deferred: dict[str, list[tuple[object, ...]]] = {}
 
     async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        if self._deferred:
+            await self._write_deferred()
         return await self.connection.fetch(statement, *arguments)
 
     async def row(self, statement: str, *arguments: object) -> asyncpg.Record | None:
-        return await self.connection.fetchrow(statement, *arguments)
+        return next(iter(await self.rows(statement, *arguments)), None)
 
     async def column(self, statement: str, *arguments: object) -> list[Any]:
         return [row[0] for row in await self.rows(statement, *arguments)]
 
     async def value(self, statement: str, *arguments: object) -> Any:
-        return await self.connection.fetchval(statement, *arguments)
+        return next(iter(await self.column(statement, *arguments)), None)
 
     async def execute(self, statement: str, *arguments: object) -> None:
-        await self.connection.fetch(statement, *arguments)
+        await self.rows(statement, *arguments)
 
     async def for_all(self, statement: str, rows: Iterable[tuple[object, ...]]) -> list[asyncpg.Record]:
         """Runs the statement once, with each column of the rows as an array. Does nothing if there are no rows."""
         columns = list(zip(*rows, strict=True))
         return await self.rows(statement, *columns) if columns else []
+
+    def defer(self, statement: str, rows: Iterable[tuple[object, ...]]) -> None:
+        """Like `for_all`, for a write with no result. It is sent before the next statement, or the commit.
+
+        Deferred writes travel as one statement, in which they cannot see each other and must not touch the same row.
+        """
+        if rows := list(rows):
+            self._deferred.setdefault(statement, []).extend(rows)
+
+    async def _write_deferred(self) -> None:
+        deferred, self._deferred = self._deferred, {}
+        columns = [column for rows in deferred.values() for column in zip(*rows, strict=True)]
+        await self.connection.fetch(as_one(tuple(deferred)), *columns)
 
     async def lock(self, gate: Gate, ids: Iterable[int], *, shared: bool = False) -> None:
         """Locks until the transaction ends. Ids that agree in their low 31 bits merely take turns."""
@@ -71,13 +87,13 @@ class Tx:
 
     async def flush(self) -> None:
         """Writes the bookkeeping gathered so far. Committing does this too."""
-        counts = [(*key, files, size) for key, (files, size) in self.counts.items() if files or size]
-        events = [(*event[:-1], event.actor or self.actor) for event in self.events]
-        await self.for_all(SQL.add_events, events)
+        self.defer(SQL.add_events, ((*event[:-1], event.actor or self.actor) for event in self.events))
+        self.defer(SQL.stir, ((rule,) for rule in self.stirred))
+        self.defer(SQL.add_counts, ((*key, files, size) for key, (files, size) in self.counts.items() if files or size))
         if self.stirred:
-            await self.execute(SQL.stir, list(self.stirred))
             self.wakes.add("stirred")
-        await self.for_all(SQL.add_counts, counts)
+        if self._deferred:
+            await self._write_deferred()
         self.counts.clear()
         self.events.clear()
         self.stirred.clear()

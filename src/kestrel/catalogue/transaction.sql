@@ -20,4 +20,4 @@ INSERT INTO events (kind, did, rule, store, detail, actor)
 SELECT * FROM unnest($1::text[], $2::bigint[], $3::uuid[], $4::int[], $5::text[], $6::text[]);
 
 -- name: stir
-INSERT INTO stirred (rules) VALUES ($1);
+INSERT INTO stirred (rules) VALUES ($1::bigint[]);

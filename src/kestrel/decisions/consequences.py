@@ -57,11 +57,11 @@ def tallies(file: File) -> list[CounterKey]:
         else:
             placed = True
             keys.append((Counter.RULE, lock.rule, LockStatus.OK if lock.store in present else unmet))
-            keys.append((Counter.USAGE, lock.account, lock.store))
+            keys += (Counter.USAGE, lock.account, lock.store), (Counter.CHARGED, lock.account, 0)
     if lost:
         keys.append((Counter.LOST, file.owner, 0))
     elif len(present) == 1 and not placed:
-        keys.append((Counter.HELD, file.owner, present[0]))
+        keys += (Counter.HELD, file.owner, present[0]), (Counter.CHARGED, file.owner, 1)
     return keys
 
 

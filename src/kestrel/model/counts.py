@@ -11,6 +11,7 @@ class Counter(StrEnum):
     RULE = "rule"  # Rule, LockStatus: its locks.
     USAGE = "usage"  # Account, store: its locks there.
     HELD = "held"  # Account, store: last copies of its files that no rule wants.
+    CHARGED = "charged"  # Account, 0: its locks at all stores. Account, 1: its held copies at all stores.
     LOST = "lost"  # Account, 0: its registered files with no available replica.
     STORED = "stored"  # Store, Occupancy: its replicas.
 

@@ -200,7 +200,7 @@ CREATE TABLE reservations (
 CREATE INDEX reservations_account ON reservations (account);
 
 -- A total is the sum of its shards. `model.counts` says what subject and part are for each kind.
-CREATE TYPE counter_kind AS ENUM ('content', 'present', 'rule', 'usage', 'held', 'lost', 'stored');
+CREATE TYPE counter_kind AS ENUM ('content', 'present', 'rule', 'usage', 'held', 'charged', 'lost', 'stored');
 
 CREATE TABLE counters (
     subject bigint NOT NULL,
