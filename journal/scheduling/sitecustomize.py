@@ -1,6 +1,6 @@
 """The scheduling policies that lost, patched into each mover.
 
-POLICY=oldest-first PYTHONPATH=journal/scheduling python -m benchmarks.transfers contention
+POLICY=oldest-first PYTHONPATH=$PWD/journal/scheduling python -m benchmarks.transfers contention
 """
 
 import os

@@ -14,8 +14,8 @@ BYTES_LIKE_A_FILE = 1 << 20  # So many bytes cost a store about as much as one m
 _arrivals = count()
 
 
-def cost_of(size: float) -> float:
-    return 1 + size / BYTES_LIKE_A_FILE
+def cost_of(size: float, files: int = 1) -> float:
+    return files + size / BYTES_LIKE_A_FILE
 
 
 def path_of(standing: Standing, work: Hashable, links: int = 1, parts: int = 1) -> Path:

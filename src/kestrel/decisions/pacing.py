@@ -1,5 +1,6 @@
 """How many copies a link may have in flight, and whether a slow link is worth using."""
 
+import math
 from enum import Enum, auto
 
 FIRST_LIMIT = 32
@@ -9,6 +10,7 @@ EPOCH = 0.25  # Seconds, at least, between changes.
 HOLD = 6  # Epochs between experiments.
 GAIN, LOSS = 1.15, 0.9
 LONGEST_REST = 10.0
+METER_MEMORY = 30.0
 RESERVE = 4
 PATIENCE = 4
 
@@ -65,6 +67,22 @@ class Window:
             self.resumes_at = now + self._rest
         self.limit, self._move, self._rate = max(1, self.limit // 2), _Move.GROW, 0.0
         self.restart_epoch(now)
+
+
+class Meter:
+    """The bytes that a link has yet to carry, and its recent rate while it was busy."""
+
+    def __init__(self) -> None:
+        self.owed = 0
+        self._bytes = self._seconds = 0.0
+
+    def carried(self, size: int, seconds: float) -> None:
+        fading = math.exp(-seconds / METER_MEMORY)
+        self._bytes, self._seconds = self._bytes * fading + size, self._seconds * fading + seconds
+
+    def time_for(self, size: float) -> float | None:
+        """Seconds until it has carried that much more, if it has been measured for long enough."""
+        return (self.owed + size) * self._seconds / self._bytes if self._seconds > 1 and self._bytes else None
 
 
 def fits(held: int, in_use: int, cap: int) -> bool:

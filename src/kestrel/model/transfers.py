@@ -20,6 +20,10 @@ class Ticket(Struct, array_like=True):
     wait: float  # Seconds until it is due.
     files: list[int] | None  # None until they are needed, since a giant rule has millions.
 
+    def keep(self, files: list[int]) -> None:
+        self.bytes = self.bytes * len(files) // max(self.size, 1)
+        self.files, self.size = files, len(files)
+
 
 class Standing(NamedTuple):
     """What the scheduler needs to know of a rule."""

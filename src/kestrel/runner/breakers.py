@@ -50,6 +50,13 @@ class Breakers:
         if not chart.visit and time.monotonic() - chart.examined_at > TRUSTED_FOR:
             chart.visit = asyncio.create_task(self._visit(store, chart))
 
+    async def answers(self, store: Store) -> bool:
+        """Pings the store now. If it does not answer, it is examined, however lately it passed."""
+        if problem := await self._ping(store, FIRST_TIMEOUT):
+            self._charts[store.id].examined_at = -math.inf
+            self.doubt(store.id)
+        return not problem
+
     def watch(self, stores: Collection[int]) -> None:
         """Takes on those of the stores that are down, since whoever found that out may have died."""
         for store in self._context.db.grid.down:
@@ -88,6 +95,7 @@ class Breakers:
 
     async def _await_return(self, id_: int, chart: _Chart) -> None:
         db = self._context.db
+        self.suspects.discard(id_)
         chart.probation = probation(chart.probation, time.monotonic() - chart.recovered_at)
         answering_since = math.inf
         while (store := db.grid.stores.get(id_)) and store.down:

@@ -8,10 +8,10 @@ from kestrel.catalogue import replicas, space, transfers
 from kestrel.catalogue.replicas import Observation, Verdict
 from kestrel.catalogue.transaction import Tx
 from kestrel.catalogue.transfers import NoRoom, Request, Transfer
-from kestrel.daemons.mover.flows import Backlog, Flow
+from kestrel.daemons.mover.flows import Backlog, Opened
 from kestrel.daemons.mover.ledger import Ledger, Mishap, Side
 from kestrel.daemons.mover.scheduler import Copy, Lane, Scheduler
-from kestrel.decisions.fairness import BYTES_LIKE_A_FILE, cost_of
+from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.routing import route
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
@@ -24,7 +24,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import MISSING, fault_of
 
 SMOOTHING = 0.2
-WAIT_FOR_ROOM = 0.5
+WAIT_FOR_ROOM, LONGEST_WAIT_FOR_ROOM = 0.5, 30.0
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
 
@@ -62,10 +62,11 @@ class Copier:
         books = self._bulk if copy.lane.urgency == Urgency.BULK else self._quick
         while transfer := await books.begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
             if isinstance(transfer, NoRoom):
-                raise self._no_room(copy.opened.flow, copy.file, transfer.bytes)
+                raise self._no_room(copy.opened, copy.file, transfer.bytes)
             file, replica, orphaned = transfer
             if not orphaned:
                 return await self._copy(copy, file, replica, books)
+            self._scheduler.at_desk(copy, False)
             try:
                 fault = await fault_of(self._context, file, replica)
             except StorageError as error:
@@ -78,9 +79,11 @@ class Copier:
         if len(sources := file.holders) > 1:
             current = route(grid, file.seen_at, replica.store, sources, flow.standing)
             if not current.tape:
-                self._scheduler.choose_source(copy, current.sources)
+                self._scheduler.choose_source(copy, current.sources, file.bytes)
         lane, began = copy.lane, time.monotonic()
         assert lane
+        copy.owed = file.bytes
+        lane.meter.owed += file.bytes
         source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
         self._scheduler.at_desk(copy, False)
         try:
@@ -146,34 +149,41 @@ class Copier:
         return Mishap(text, Side.EITHER, suspect=claimed_success)
 
     def _progress(self, copy: Copy, lane: Lane, done: int) -> None:
-        now = copy.heard_at = lane.heard_at = time.monotonic()
-        lane.window.advanced(now, (done - copy.done) / BYTES_LIKE_A_FILE)
-        copy.done = done
+        copy.heard_at = _advance(copy, lane, done, files=0)
 
     def _measure(self, copy: Copy, lane: Lane, file: File, began: float) -> None:
-        now = lane.heard_at = time.monotonic()
-        lane.window.advanced(now, cost_of(max(0, file.bytes - copy.done)))
+        now = _advance(copy, lane, file.bytes, files=1)
         pace = (now - began) / cost_of(file.bytes)
         lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)
         self._ledger.succeeded(lane, file.bytes, now)
 
-    def _no_room(self, flow: Flow, file: int, size: int) -> Later:
+    def _no_room(self, opened: Opened, file: int, size: int) -> Later:
         """The flow rests, so that a long backlog is not looked through again and again."""
-        store = self._context.db.grid.stores[flow.key.store]
-        flow.resumes_at = time.monotonic() + WAIT_FOR_ROOM
+        store = self._context.db.grid.stores[opened.ticket.store]
+        opened.flow.resumes_at = time.monotonic() + WAIT_FOR_ROOM
         if store.cache and size <= (store.capacity or 0):
             self._wanted.setdefault(store.id, {})[file] = size
             self.out_of_room.set()
             if store.id not in self._hopeless:
                 return Later(f"{store.name} is making room.", delay=WAIT_FOR_ROOM, blamed=store.id)
         reason = f"{store.name} is full: it has no room for {format_size(size)} more."
-        return Obstructed(reason, delay=2 * WAIT_FOR_ROOM, blamed=store.id)
+        return Obstructed(reason, delay=min(LONGEST_WAIT_FOR_ROOM, 1 + opened.ticket.attempts / 3), blamed=store.id)
 
     async def make_room(self) -> None:
         wanted, self._wanted = self._wanted, {}
         for store, sizes in wanted.items():
             hopeful = await self._context.db.run(partial(space.make_room, store=store, wanted=sum(sizes.values())))
             (self._hopeless.discard if hopeful else self._hopeless.add)(store)
+
+
+def _advance(copy: Copy, lane: Lane, done: int, files: int) -> float:
+    """Credits the lane with the copy's new bytes, and returns the time."""
+    now, gain = time.monotonic(), min(copy.owed, max(0, done - copy.done))
+    lane.window.advanced(now, cost_of(gain, files))
+    lane.meter.carried(gain, now - lane.heard_at)
+    lane.meter.owed -= gain
+    copy.owed, copy.done, lane.heard_at = copy.owed - gain, done, now
+    return now
 
 
 async def _suspect(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:

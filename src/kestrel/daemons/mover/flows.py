@@ -14,6 +14,7 @@ from kestrel.catalogue import tasks
 from kestrel.catalogue.tasks import Remainder
 from kestrel.decisions.fairness import Path, path_of
 from kestrel.decisions.routing import Obstacle, Route, route
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Standing, Ticket
 from kestrel.runner.batcher import Batcher, batched_writes
@@ -22,6 +23,7 @@ from kestrel.runner.worker import remainder_of
 
 READ_AHEAD = 50  # Files that a flow keeps ready, beyond twice those in flight.
 FIRST_REVIEW = 1.0
+UNSAVED_DELAY = 1.0  # After which a task whose result could not be saved is looked at again.
 REROUTED = Later("Its route has changed.", delay=0)
 
 
@@ -49,6 +51,12 @@ class Flow:
     review_at: float = 0.0
     review_every: float = FIRST_REVIEW
     alive: bool = True  # False once its store has gone to another mover.
+
+    @property
+    def mean_size(self) -> float:
+        """Of the files that are next."""
+        ticket = self.ready[0][0].ticket if self.ready else self.waiting[0] if self.waiting else None
+        return ticket.bytes / max(ticket.size, 1) if ticket else 0
 
     @property
     def length(self) -> int:
@@ -202,23 +210,32 @@ class Backlog:
         if opened.on_finish:
             opened.on_finish(file)
         opened.unfinished -= 1
-        if not opened.unfinished and opened.flow.alive:
-            remainder = remainder_of(opened.ticket.id, opened.ticket.attempts, opened.left)
-            self._settle(remainder).add_done_callback(partial(self._settled, opened.flow, opened.ticket, remainder))
+        if opened.unfinished or not opened.flow.alive:
+            return
+        flow, ticket = opened.flow, opened.ticket
+        remainder = remainder_of(ticket.id, ticket.attempts, opened.left)
+        if len(remainder.files) == ticket.size and not remainder.failures:  # Waiting is not worth a write.
+            return self._postpone(flow, ticket, remainder.delay, remainder.blamed)
+        try:
+            self._settle(remainder).add_done_callback(partial(self._settled, flow, ticket, remainder))
+        except ServiceUnavailable:
+            self._postpone(flow, ticket, UNSAVED_DELAY, None)
 
     def _settled(self, flow: Flow, ticket: Ticket, remainder: Remainder, saving: asyncio.Future[None]) -> None:
         if saving.exception():
-            ticket.wait = 1  # It is looked at again as it was.
+            self._postpone(flow, ticket, UNSAVED_DELAY, None)
         elif remainder.files:
-            ticket.bytes = ticket.bytes * len(remainder.files) // ticket.size
-            ticket.files, ticket.size, ticket.wait = remainder.files, len(remainder.files), remainder.delay
+            ticket.keep(remainder.files)
             ticket.attempts += remainder.failures
-            ticket.blamed = remainder.blamed
+            self._postpone(flow, ticket, remainder.delay, remainder.blamed)
         else:
-            return self.retire(flow, ticket)
+            self.retire(flow, ticket)
+
+    def _postpone(self, flow: Flow, ticket: Ticket, delay: float, blamed: int | None) -> None:
         if flow.alive:
+            ticket.wait, ticket.blamed = delay, blamed or ticket.blamed
             self._queue(flow, ticket)
-            self.feed(flow)
+            asyncio.get_running_loop().call_soon(self.feed, flow)  # Not now: its files may be being put back.
 
     def retire(self, flow: Flow, ticket: Ticket) -> None:
         """For a ticket whose task is gone."""

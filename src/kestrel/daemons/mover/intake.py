@@ -76,7 +76,8 @@ class Intake:
         if tickets:
             listed = await self._db.peek(lambda tx: backlog.files_of(tx, (ticket.id for ticket in tickets)))
             for ticket in tickets:
-                ticket.files = listed.get(ticket.id, [])
+                if ticket.files is None:  # Else it was reviewed meanwhile.
+                    ticket.keep(listed.get(ticket.id, []))
         self._backlog.hungry.difference_update(flows)
         for flow in flows:
             self._backlog.feed(flow)

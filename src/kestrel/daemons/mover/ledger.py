@@ -94,6 +94,8 @@ class Ledger:
                 await self._db.run(partial(health.reset, id_=id_, direction=direction))
                 await self._db.refresh_grid()
             elif evidence.damning:
+                if not await self._breakers.answers(store_now):
+                    continue
                 sickness = self._complaints[id_, direction]
                 log.warning("%s fails too many copies: %s", store_now.name, sickness)
                 await self._db.run(partial(health.trip, id_=id_, direction=direction, sickness=sickness))

@@ -54,7 +54,7 @@ class Recalls:
                     queue.pop()
                 else:
                     tickets = _take(flow, min(REQUEST_FILES, most // 8))
-                    queue.charge(sum(t.size * cost_of(t.bytes / t.size) for t in tickets))
+                    queue.charge(sum(cost_of(ticket.bytes, ticket.size) for ticket in tickets))
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
                 queue.add(path)
@@ -90,6 +90,7 @@ class Recalls:
         found = dict(zip(ids, await asyncio.gather(*map(self._look, ids)), strict=True))
         while tickets:
             ticket = tickets.pop()
+            ticket.keep(left[ticket.id])
             if opened := self._backlog.open(flow, ticket, left[ticket.id]):
                 for id_ in left[ticket.id]:
                     file = found[id_]

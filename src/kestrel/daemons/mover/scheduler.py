@@ -16,7 +16,7 @@ from itertools import count
 from kestrel.daemons.mover.flows import Backlog, Flow, Opened
 from kestrel.decisions import balancing, pacing
 from kestrel.decisions.fairness import FairQueue, cost_of
-from kestrel.decisions.pacing import Window
+from kestrel.decisions.pacing import Meter, Window
 from kestrel.model.settings import BULK_WINDOW
 from kestrel.model.tasks import Urgency
 from kestrel.runner.context import Context
@@ -24,6 +24,7 @@ from kestrel.runner.context import Context
 REPAIR_WEIGHT = 4
 TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
 FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
+TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 MOST_IDLE_LANES = 20_000
 
@@ -52,6 +53,7 @@ class Lane:
     inlet: Gate
     heard_at: float
     queue: FairQueue[Flow] = field(default_factory=FairQueue)
+    meter: Meter = field(default_factory=Meter)
     active: int = 0
     turn: int = 0  # When it last started a copy.
     pace: float | None = None  # Seconds that a copy takes, for each unit of cost.
@@ -67,6 +69,7 @@ class Copy:
     deadline: asyncio.Timeout | None = None  # Set while it talks to the stores.
     heard_at: float = -math.inf  # Its last progress.
     done: int = 0  # Bytes.
+    owed: int = 0
     at_desk: bool = False
     has_choice: bool = False  # Of sources.
     followers: list[Opened] = field(default_factory=list)  # Other tasks that want the same file at the same store.
@@ -177,12 +180,24 @@ class Scheduler:
         if len(sources) == 1 or not self._pace(lane, now):
             return True
         rivals = [self._lane(source, flow) for source in sources]
+        if self._sooner(lane, rivals, flow, flow.mean_size, now):
+            self._resting_flows.add(flow)
+            return False
         best = min(rivals, key=lambda rival: self._pace(rival, now) or UNMEASURED)
         if pacing.worth_using(self._pace(lane, now), self._pace(best, now), flow.length / best.window.limit):
             return True
         best.queue.add(self._backlog.path(flow))
         self.stir([best])
         return False
+
+    def _sooner(self, lane: Lane, rivals: list[Lane], flow: Flow, size: float, now: float) -> Lane | None:
+        """A rival that would carry this file and all the rest before `lane` had carried it. This ends long tails."""
+        if lane.urgency == Urgency.BULK and (ours := lane.meter.time_for(size)) and ours > TAIL:
+            rest = size + flow.length * flow.mean_size
+            for rival in rivals:
+                if (rival.meter.time_for(rest) or math.inf) < ours and self._pace(rival, now) < math.inf:
+                    return rival
+        return None
 
     def _pace(self, lane: Lane, now: float) -> float:
         """Zero if it has not been measured. A lane that is failing is as slow as can be."""
@@ -196,12 +211,12 @@ class Scheduler:
             return lane.inlet
         source, destination = stores[lane.source], stores[lane.store]
         allowance = balancing.standing_share(source.max_outbound, self.movers) + lane.outlet.borrowed
-        for gate, cap, sick in (
-            (lane.inlet, destination.max_inbound, destination.sick_writing_since),
-            (lane.outlet, min(allowance, source.max_outbound), source.sick_reading_since),
+        for id_, gate, cap, sick in (
+            (lane.store, lane.inlet, destination.max_inbound, destination.sick_writing_since),
+            (lane.source, lane.outlet, min(allowance, source.max_outbound), source.sick_reading_since),
         ):
             held = gate.bulk if lane.urgency == Urgency.BULK else lane.active
-            if gate.paused or not pacing.fits(held, gate.active, cap):
+            if gate.paused or id_ in self._suspects or not pacing.fits(held, gate.active, cap):
                 return gate
             if sick and (gate.active or now < gate.next_trial):
                 return gate
@@ -254,7 +269,8 @@ class Scheduler:
 
     def free_slot(self, copy: Copy) -> None:
         if lane := copy.lane:
-            copy.lane = None
+            lane.meter.owed -= copy.owed
+            copy.lane, copy.owed = None, 0
             self._count(copy, lane, -1)
             if not lane.active:
                 self.busy.discard(lane)
@@ -262,19 +278,22 @@ class Scheduler:
             self.reopen(lane.inlet)
             self.reopen(lane.outlet)
 
-    def choose_source(self, copy: Copy, sources: Iterable[int]) -> None:
+    def choose_source(self, copy: Copy, sources: Iterable[int], size: int) -> None:
         """Moves the copy to the fastest source that has a slot, and away from the one at which it last failed."""
         now, first, shunned = time.monotonic(), copy.lane, copy.opened.ticket.blamed
         assert first
         self.free_slot(copy)
         lanes = [self._lane(source, copy.opened.flow) for source in sources]
+        copy.has_choice = len(lanes) > 1
+        sooner = self._sooner(first, lanes, copy.opened.flow, size, now)
+        if sooner and sooner.source != shunned and not self._closed_gate(sooner, now):
+            first, lanes = sooner, [sooner]
         must_move = first.source == shunned or first.source in self._suspects
         usable = [first] + [
             lane
             for lane in lanes
             if (must_move or lane.active < lane.window.limit) and not self._closed_gate(lane, now)
         ]
-        copy.has_choice = len(lanes) > 1
         self._occupy(copy, min(usable, key=lambda lane: (lane.source == shunned, self._pace(lane, now))), now)
 
     def end(self, copy: Copy) -> None:

@@ -69,9 +69,11 @@ class Upkeep:
             return True
         if not lane or now - copy.heard_at < MARKER_GAP:
             return False
-        if copy.has_choice and lane.source in self._breakers.suspects and lane.store not in self._breakers.suspects:
-            return now - lane.heard_at > SILENCE
-        return lane.source in self._grid.down or lane.store in self._grid.down
+        if lane.source in self._grid.down or lane.store in self._grid.down:
+            return True
+        # Only once, since a store that is merely slow would never finish a copy.
+        may_switch = copy.has_choice and copy.opened.ticket.blamed is None and now - lane.heard_at > SILENCE
+        return may_switch and lane.source in self._breakers.suspects and lane.store not in self._breakers.suspects
 
     async def review(self) -> bool:
         """A waiting flow's files may have gained a source or lost their locks. One task is tried, then more if so."""
@@ -119,7 +121,7 @@ class Upkeep:
 
     def _reviewed(self, flow: Flow, ticket: Ticket, left: list[int], now: float) -> bool:
         if changed := len(left) < ticket.size:
-            ticket.files, ticket.size = left, len(left)
+            ticket.keep(left)
         else:
             _put_off(flow, now)
         if left:
