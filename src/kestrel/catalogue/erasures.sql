@@ -15,7 +15,7 @@ ORDER BY r.id FOR NO KEY UPDATE OF r;
 
 -- name: begin
 UPDATE erasures e SET ended = e.ended || new.ended::jsonb, asked_at = now()
-FROM unnest($1::bigint[], $2::text[]) new (did, ended) WHERE e.did = new.did;
+FROM unnest($1::bigint[], $2::text[]) new (did, ended) WHERE e.did = new.did AND e.did = ANY($1);
 
 -- name: wait
 -- The longer it has waited, the less often it is looked at.

@@ -28,7 +28,8 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
         return
     rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
-    await tx.for_all(SQL.remove, (row[:2] for row in rows if row[2] == "null"))
+    if removed := [key for key, value in values.items() if value is None]:
+        await tx.execute(SQL.remove, entry.id, removed)
     if await tx.value(SQL.count, entry.id) > MOST_KEYS:
         raise RequestTooLarge(f"A DID may have {MOST_KEYS} metadata keys. Nothing was changed.")
     await tx.execute(SQL.offer, entry.id, False)

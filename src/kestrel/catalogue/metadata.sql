@@ -7,7 +7,7 @@ SELECT did, key, value::jsonb FROM unnest($1::bigint[], $2::text[], $3::text[]) 
 ON CONFLICT (did, key) DO UPDATE SET value = excluded.value;
 
 -- name: remove
-DELETE FROM metadata WHERE (did, key) IN (SELECT * FROM unnest($1::bigint[], $2::text[]));
+DELETE FROM metadata WHERE did = $1 AND key = ANY($2::text[]);
 
 -- name: count
 SELECT count(*) FROM metadata WHERE did = $1;

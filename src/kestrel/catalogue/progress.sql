@@ -5,7 +5,8 @@ SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, failures.files AS
     r.clauses, r.weight, r.stores, ARRAY(SELECT (store, tape, attributes::text) FROM drifts WHERE next_rule <= r.id) AS drifts,
     hindered.files AS hindered, hindered.store AS hindered_at, hindered.sources AS hindered_from,
     own.walking,
-    own.walking OR EXISTS (SELECT FROM beneath(r.did) b JOIN pending p ON p.did = b.did WHERE p.rule IS NULL) AS pending
+    own.walking OR EXISTS (SELECT FROM beneath(r.did) b,
+                           LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p) AS pending
 FROM rules r,
     LATERAL (SELECT EXISTS (SELECT FROM pending WHERE rule = r.id) AS walking OFFSET 0) own,
     LATERAL (SELECT sum(cardinality(files)) AS files, min(error) AS error FROM tasks

@@ -109,15 +109,15 @@ CREATE INDEX links_child ON links (child, parent);
 CREATE FUNCTION above(bigint[]) RETURNS TABLE (did bigint, ancestor bigint) LANGUAGE sql STABLE AS $$
     WITH RECURSIVE up (did, ancestor) AS (
         SELECT d, d FROM unnest($1) d
-        UNION SELECT up.did, l.parent FROM up, LATERAL (SELECT parent FROM links WHERE child = up.ancestor OFFSET 0) l)
+        UNION SELECT up.did, unnest(ARRAY(SELECT parent FROM links WHERE child = up.ancestor)) FROM up)
     SELECT * FROM up
 $$;
 
--- The given DID and every collection beneath it. OFFSET 0 forces a look-up for each: when one container has most of the
--- links, the planner would rather compare every DID with every link.
+-- The given DID and every collection beneath it. The array hides the links' statistics. When one container has most of
+-- the links, they make the planner compare every DID with every link, or size a huge hash table for each call.
 CREATE FUNCTION beneath(bigint) RETURNS TABLE (did bigint) LANGUAGE sql STABLE AS $$
     WITH RECURSIVE down (did) AS (
-        SELECT $1 UNION SELECT l.child FROM down, LATERAL (SELECT child FROM links WHERE parent = down.did OFFSET 0) l)
+        SELECT $1 UNION SELECT unnest(ARRAY(SELECT child FROM links WHERE parent = down.did)) FROM down)
     SELECT * FROM down
 $$;
 
