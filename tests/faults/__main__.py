@@ -1,0 +1,138 @@
+"""The fault test. `run` does all on one machine; the other commands are its steps, for separate machines."""
+
+import os
+import shutil
+import sys
+from pathlib import Path
+
+import click
+
+from tests.faults import clocks, machine, report, schedule
+from tests.faults.checker import judge
+from tests.faults.deployment import read_layout, write_cluster_file
+from tests.faults.history import History
+from tests.faults.inflict import Inflicter
+from tests.faults.local import run_here
+from tests.faults.record import Fault, Recorder, read_record
+from tests.support.cluster import Cluster
+
+PATH = click.Path(path_type=Path, resolve_path=True)
+SETTINGS = click.option(
+    "--set", "settings", multiple=True, callback=lambda _, __, pairs: dict(p.split("=") for p in pairs)
+)
+
+
+def _options(*decorators):
+    def decorate(command):
+        for decorator in reversed(decorators):
+            command = decorator(command)
+        return command
+
+    return decorate
+
+
+OF_A_RUN = _options(
+    click.option("--seed", required=True),
+    click.option("--seconds", default=120.0),
+    click.option("-k", default=1.0, help="The load, in multiples of the daily mix's uploads and look-ups."),
+    click.option("--without", multiple=True, help="A kind of fault, a part, or catalogue, services or stores."),
+    click.option("--timed", is_flag=True, help="One fault at a time, to see what each costs."),
+)
+OF_A_MACHINE = _options(
+    click.argument("folder", type=PATH),
+    click.argument("record", type=PATH),
+    click.option("--cluster", type=PATH, required=True, help="The cluster file."),
+    click.option("--client", type=PATH, required=True, help="The rucio.cfg that `kestrel deploy` wrote."),
+)
+
+
+@click.group(help=__doc__)
+def main():
+    pass
+
+
+@main.command()
+@click.argument("folder", type=PATH)
+@OF_A_RUN
+@SETTINGS
+@click.option("--plant", help="A bug from planted/sitecustomize.py.")
+@click.option("--patience", default=240.0, help="Seconds in which the cluster must come to rest.")
+def run(folder, **options):
+    """Start a cluster in a new folder, run the test and judge it. A breach leaves the cluster's data there."""
+    _judge(run_here(folder, **options), 0, options["timed"])
+    shutil.rmtree(folder / "home")
+
+
+@main.command()
+@click.argument("folder", type=PATH)
+@click.option("--catalogue", required=True, help="Three hosts, with commas between.")
+@click.option("--services", required=True)
+@click.option("--stores", required=True)
+@SETTINGS
+def describe(folder, settings, **groups):
+    """Write the cluster file for `kestrel deploy`."""
+    layout = {group: groups[group].split(",") for group in ("catalogue", "services", "stores")}
+    print(write_cluster_file(folder, layout, settings, {"postgres": 5433}))
+
+
+@main.command()
+@OF_A_MACHINE
+@OF_A_RUN
+@click.option("--start", type=float, required=True, help="In Unix time, the same on every machine.")
+@click.option("--system-clock", is_flag=True, help="Skew sets this machine's real clock.")
+def play(folder, record, cluster, client, seed, seconds, k, without, timed, start, system_clock):
+    """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
+    here, layout = Cluster(folder), read_layout(cluster)
+    faults = (
+        schedule.one_at_a_time(layout, seconds, without) if timed else schedule.draw(seed, layout, seconds, without)
+    )
+    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=start + seconds)
+    set_clock = clocks.system_clock() if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
+    Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start)
+    for process in users:
+        process.join()
+    sys.exit(any(process.exitcode for process in users))
+
+
+@main.command()
+@OF_A_MACHINE
+@click.option("--patience", default=240.0)
+def census(record, client, patience, **_):
+    """At every site, after the play: wait for rest, and ask about everything."""
+    machine.census(client, record, patience)
+
+
+@main.command()
+@OF_A_MACHINE
+def gather(folder, record, **_):
+    """At every site, after all have done the census: add the stores' logs and disks to the record."""
+    machine.gather(Cluster(folder), record)
+
+
+@main.command()
+@_options(*map(click.argument, ["record", "kind", "part", "host"]))
+@_options(click.argument("began", type=float), click.argument("seconds", type=float))
+def note(record, **fault):
+    """Add a fault that was inflicted from outside, such as a power loss."""
+    Recorder(record, "faults").write(Fault(**fault))
+
+
+@main.command("judge")
+@click.argument("record", type=PATH)
+@click.option("--slack", default=0.0, help="Seconds by which the sites' clocks may differ.")
+@click.option("--timed", is_flag=True, help="Show what each fault cost.")
+def judge_command(record, slack, timed):
+    """Check a folder that holds every machine's record. Exits with 1 on a breach."""
+    _judge(record, slack, timed)
+
+
+def _judge(record, slack, timed):
+    history = History(read_record(record), slack)
+    report.print_verdict(history, verdict := judge(history))
+    if timed:
+        report.print_costs(history)
+    if verdict.breaches or not history.calls["check"]:
+        sys.exit(1)
+
+
+main()

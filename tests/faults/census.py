@@ -1,0 +1,55 @@
+"""After the last fault: waits for the cluster to come to rest, then asks about everything that the users made."""
+
+import asyncio
+import time
+
+from tests.faults.history import file_of
+from tests.faults.record import Call, Damage
+
+BATCH = 200
+
+
+async def take_census(user, lines, patience):
+    calls = [line for line in lines if isinstance(line, Call)]
+    rules = [call.about["rule"] for call in calls if call.op == "add rule"]
+    collections = [call.about["did"] for call in calls if call.op == "create"]
+    damaged = [line for line in lines if isinstance(line, Damage) and line.how != "dark"]
+    mortal = {call.about["rule"] for call in calls if call.op == "add rule" and call.about["lifetime"]}
+    batches = [rules[start : start + BATCH] for start in range(0, len(rules), BATCH)]
+
+    deadline, quiet = time.monotonic() + patience, 0
+    while quiet < 3 and time.monotonic() < deadline:
+        await _each(lambda damage: user.read(file_of(damage.path), damage.store), damaged)
+        answers = await _each(user.progress, batches)
+        settled = all(
+            call.done and all(id_ not in mortal and rule["state"] == "OK" for id_, rule in call.answer.items())
+            for call in answers
+        )
+        quiet = quiet + 1 if settled and await _idle(user.session) else 0
+        await asyncio.sleep(2)
+
+    await _each(lambda batch: user.progress(batch, final=True), batches)
+    await _each(lambda name: user.list_files(name, final=True), collections)
+    await _each(lambda name: user.look_up([name], final=True), collections)
+    await user.session.call("check", "POST", "/v1/check")
+
+
+async def _idle(session):
+    status = await session.call("status", "GET", "/v1/status")
+    erasures = await session.call("erasures", "GET", "/v1/erasures?account=owner")
+    return (
+        status.done
+        and not any(queue["files"] for queue in status.answer["queues"] if queue["job"] in ("copy", "delete"))
+        and erasures.done
+        and all(erasure["stage"] == "final" for erasure in erasures.answer)
+    )
+
+
+async def _each(work, items):
+    slots = asyncio.Semaphore(16)
+
+    async def one(item):
+        async with slots:
+            return await work(item)
+
+    return await asyncio.gather(*map(one, items))

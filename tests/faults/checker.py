@@ -1,0 +1,278 @@
+"""Tests a record against the promises. It was written from them alone, and uses none of Kestrel's code.
+
+Each check yields (promise, complaint) for every case that it could judge. The complaint is false if the case is good.
+"""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import combinations
+
+from tests.faults.history import file_of
+from tests.faults.record import NEVER
+from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA
+
+
+@dataclass
+class Verdict:
+    cases: Counter
+    breaches: dict[str, list[str]]
+
+
+def judge(history):
+    verdict = Verdict(Counter(), defaultdict(list))
+    for check in CHECKS:
+        for promise, complaint in check(history):
+            verdict.cases[promise] += 1
+            if complaint:
+                verdict.breaches[promise].append(complaint)
+    return verdict
+
+
+def _stores_with(file, start, end):
+    return {copy.store for copy in file.copies if copy.there(start, end)}
+
+
+def _final(history, op):
+    return [call for call in history.calls[op] if call.about.get("final")]
+
+
+def _sound_at_the_end(file):
+    return [c for c in file.copies if c.on_disk and (c.on_disk.bytes, c.on_disk.adler32) == file.facts]
+
+
+def _under_fault(history, store, kinds, start, end):
+    faults = (fault for fault in history.faults if fault.kind in kinds and fault.detail == store)
+    return any(fault.began <= end and start <= fault.began + fault.seconds + 1 for fault in faults)
+
+
+def listed_replicas_are_good(h):
+    for call, row, file, store, path in h.listings():
+        copy = h.copies.get((store, path))
+        good = copy in file.copies and copy.there(call.sent - h.slack, call.answered + h.slack)
+        right = (row["bytes"], int(row["adler32"], 16)) == file.facts
+        yield "P1 a listed replica has the file's bytes", not (good and right) and f"{call.id} lists {path}: {copy}"
+    for call in h.finished_uploads():
+        stores = _stores_with(h.files[call.about["file"]], call.sent - h.slack, call.answered + h.slack)
+        yield "P1 an available upload is at its store", call.about["store"] not in stores and f"{call}"
+
+
+def reads_give_the_right_bytes(h):
+    for call in h.calls["get"]:
+        store, copy = call.about["store"], h.copies.get((call.about["store"], call.about["path"]))
+        spoilt = copy and min(copy.damaged, copy.deleted) <= call.answered + h.slack
+        lying = _under_fault(h, store, ("corrupt", "unmounted"), call.sent, call.answered)
+        if call.status in (200, 404) and not spoilt and not lying:
+            wrong = tuple(call.answer) != h.files[call.about["file"]].facts
+            yield "P1 a read gives the file's bytes", wrong and f"{call}"
+
+
+def rules_are_remembered(h):
+    for call in h.calls["progress"]:
+        for rule in (h.rules[id_] for id_ in call.about["rules"] if call.done):
+            shown = rule.id in call.answer
+            if rule.lives(call.sent, call.answered):
+                yield "P2 an acknowledged rule is shown", not shown and f"{call.id} at {call.sent} misses {rule}"
+            elif rule.gone <= call.sent:
+                yield "P2 a removed or refused rule is not", shown and f"{call.id} at {call.sent} shows {rule}"
+
+
+def contents_are_remembered(h):
+    created = {call.about["did"]: call.answered for call in h.calls["create"] if call.done}
+    for call in h.calls["files"] + h.calls["look up"]:
+        did = call.about.get("did") or call.about["dids"][0]
+        if call.status not in (200, 404):
+            continue
+        if created.get(did, NEVER) <= call.sent and did not in h.erasures:
+            yield "P2 an acknowledged dataset is shown", not call.done and f"{call}"
+        shown = {row["name"] for row in call.answer} if call.done else set()
+        for name in h.files_under(did, call.sent, call.answered):
+            if did != name or _protected(h, h.files[name], call.answered):
+                yield "P2 an acknowledged file is shown", name not in shown and f"{call.id} misses {name} in {did}"
+        for name, link in h.children[did].items():
+            if link.gone <= call.sent:
+                yield "P2 a detached file is not", name in shown and f"{call.id} shows {name} in {did}"
+
+
+def _seen_ok(h):
+    for call in h.calls["progress"]:
+        for id_, progress in call.answer.items() if call.done else []:
+            if progress["state"] == "OK":
+                yield call, h.rules[id_]
+
+
+def ok_means_copied(h):
+    for call, rule in _seen_ok(h):
+        for name in h.files_under(rule.did, call.sent, call.answered):
+            stores = _stores_with(h.files[name], call.sent - h.slack, call.answered + h.slack) & set(rule.stores)
+            complaint = len(stores) < rule.copies and f"{call.id} at {call.answered}: {rule} has {name} at {stores}"
+            yield "P3 OK means that the copies exist", complaint
+
+
+def rules_come_true(h):
+    """Judged from the bytes on the disks after the run."""
+    for call in _final(h, "progress"):
+        yield "P3 the cluster answers in the end", not call.done and f"{call.id}"
+        for id_, progress in call.answer.items() if call.done else []:
+            rule = h.rules[id_]
+            if rule.lifetime:
+                continue
+            yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
+            for file in (h.files[name] for name in h.files_under(rule.did, call.sent, call.answered)):
+                stores = {copy.store for copy in _sound_at_the_end(file)} & set(rule.stores)
+                damaged = any(copy.damaged < NEVER for copy in file.copies)
+                promise = "P6 a lost replica is copied again" if damaged else "P3 every rule ends with its bytes"
+                yield promise, len(stores) < rule.copies and f"{rule} has {file}"
+    for call, _, file, store, path in h.listings():
+        if call.about.get("final") and (copy := h.copies.get((store, path))) and copy.deleted == NEVER:
+            yield "P1 what is listed in the end is on the disk", copy not in _sound_at_the_end(file) and f"{copy}"
+
+
+def _deletions(h):
+    """Those of good copies of files."""
+    for file in h.files.values():
+        for copy in file.copies:
+            if -NEVER < copy.written <= copy.deleted < copy.damaged:
+                yield file, copy
+
+
+def locked_replicas_stay(h):
+    """A rule surely locks copies once it was OK, or once a look-up showed them where it must have them."""
+    oks, listed = defaultdict(list), defaultdict(list)
+    for call, rule in _seen_ok(h):
+        oks[rule.id].append(call)
+    for call, _, _, store, path in h.listings():
+        listed[store, path].append(call)
+    for file, copy in _deletions(h):
+        if _under_fault(h, copy.store, ("corrupt",), copy.written, copy.deleted) and _replaced(h, file, copy):
+            continue
+        # Copies that the test spoilt count as present: Kestrel cannot be blamed for their absence.
+        left = {c.store for c in file.copies if c is not copy and c.written <= copy.deleted + h.slack < c.deleted}
+        broken = [
+            rule
+            for did, since, until in h.above(file.name)
+            for rule in h.rules_on[did]
+            if copy.store in rule.stores and copy.deleted + h.slack < min(until, rule.until)
+            for start in [max(since, rule.accepted, file.verified)]
+            for proofs in [oks[rule.id] + listed[copy.store, copy.path] * (len(rule.stores) == rule.copies)]
+            if any(start <= call.sent and copy.written <= call.answered < copy.deleted for call in proofs)
+            if len(left & set(rule.stores)) < rule.copies
+        ]
+        yield "P4 a locked replica stays", broken and f"{copy} was locked by {broken[0]}"
+
+
+def _replaced(h, file, copy):
+    """A store that sent wrong bytes gave good reason to condemn the copy. A report or a new copy there shows it."""
+    return any(other.store == copy.store and copy.written < other.written < NEVER for other in file.copies) or any(
+        call.about["file"] == file.name and call.about["store"] == copy.store for call in h.calls["suspect"]
+    )
+
+
+def _protected(h, file, moment):
+    """Whether no erasure can have unregistered the file by then."""
+    erasures = [h.erasures[did] for did in h.parents[file.name] if did in h.erasures and not h.surely_undone(did)]
+    if all(moment < h.soonest(call.sent, ERASURE_WINDOW) for call in erasures):
+        return True
+    in_a_dataset = any(link.since <= erasures[0].sent and moment < link.until for link in h.parents[file.name].values())
+    rules = (rule for call in erasures for rule in h.rules_on[call.about["did"]])
+    return in_a_dataset or any(rule.lives(moment, moment + h.slack) for rule in rules)
+
+
+def last_copies_stay(h):
+    for file, copy in _deletions(h):
+        if file.verified < NEVER and _protected(h, file, copy.deleted):
+            moment = copy.deleted
+            others = [c for c in file.copies if c.written <= moment + h.slack and moment < min(c.deleted, c.damaged)]
+            yield "P4 the last good copy stays", not others and f"{copy} was the last of {file}"
+    for file in h.files.values():
+        if file.verified < NEVER and not any(d in h.erasures and not h.surely_undone(d) for d in h.parents[file.name]):
+            yield "P4 every file survives the run", not _sound_at_the_end(file) and f"{file}"
+
+
+def dark_files_need_two_dumps(h):
+    dumps = defaultdict(list)
+    for call in h.calls["dump"]:
+        for path in call.about["dark"]:
+            dumps[call.about["store"], path].append(call)
+    for key, copy in h.copies.items():
+        if file_of(copy.path) not in h.files and copy.damaged < copy.deleted < NEVER:
+            ripe = [
+                call.about["taken"]
+                for call in dumps[key]
+                if max(call.sent - h.slack, h.soonest(call.about["taken"], GRACE)) <= copy.deleted
+            ]
+            enough = any(abs(one - other) >= GRACE for one, other in combinations(ripe, 2))
+            yield "P5 a dark file goes only after two ripe dumps", not enough and f"{copy}, in dumps of {ripe}"
+
+
+def quotas_hold(h):
+    """The tight accounts' rules never share a replica, so their bytes add up."""
+    tight = [rule for rule in h.rules.values() if rule.account.startswith("tight")]
+    accepted = [rule for rule in tight if rule.accepted < rule.until]
+    size = {
+        rule.id: sum(h.files[name].facts[0] for name in h.files_under(rule.did, rule.accepted, rule.accepted))
+        for rule in accepted
+    }
+    for rule in accepted:
+        moment = rule.accepted
+        live = (other for other in accepted if other.account == rule.account and other.lives(moment, moment + h.slack))
+        used = sum(size[other.id] for other in live)
+        yield "P7 accepted rules fit the quota", used > TIGHT_QUOTA and f"{used} bytes with {rule}"
+    for call in h.calls["quotas"]:
+        for row in call.answer if call.done else []:
+            if row["limit"] is not None:
+                yield "P7 use stays within the limit", row["used"] > row["limit"] and f"{call.id}: {row}"
+
+
+def paths_are_used_once(h):
+    for copy in h.copies.values():
+        if copy.writes:
+            yield "A path is written once", copy.writes > 1 and f"{copy}"
+
+
+def what_should_go_goes(h):
+    live = {id_ for call in _final(h, "progress") if call.done for id_ in call.answer}
+    timely = {c.about["rule"] for c in h.calls["add rule"] if c.about["lifetime"] and c.done}
+    timely -= {call.about["rule"] for call in h.calls["add rule"] + h.calls["extend"] if h.clock_was_wrong(call)}
+    for id_ in timely:
+        yield "A rule ends with its lifetime", id_ in live and h.rules[id_].did not in h.undone and f"{h.rules[id_]}"
+    listed, once_listed = defaultdict(set), set()
+    for call, _, file, store, path in h.listings():
+        once_listed.add((store, path))
+        if call.about.get("final"):
+            listed[file.name].add((store, path))
+    uploaded = {(call.about["store"], call.about["path"]) for call in h.calls["put"]}  # These may wait for a lock.
+    for name, replicas in listed.items():
+        rules = [rule for did, _, _ in h.above(name) for rule in h.rules_on[did] if rule.id in live]
+        spare = {(store, path) for store, path in replicas - uploaded if all(store not in r.stores for r in rules)}
+        yield "A spare copy is deleted", len(spare) > (not rules) and f"{spare}"
+    for did, call in h.erasures.items():
+        if call.done and did not in h.undone and not h.clock_was_wrong(call):
+            for file in (h.files[name] for name in h.children[did] if len(h.parents[name]) == 1):
+                if file.verified < call.sent and not any(rule.id in live for rule in h.rules_on[did]):
+                    left = [c for c in _sound_at_the_end(file) if (c.store, c.path) in once_listed]
+                    yield "An erased file is gone", left and f"{left}"
+
+
+def answers_are_orderly(h):
+    for call in h.calls["check"]:
+        yield "`kestrel check` finds nothing", (not call.done or call.answer["breaches"]) and f"{call}"
+    for op, calls in h.calls.items():
+        for call in calls if op not in ("get", "put") else []:
+            yield "No call ends in an internal error", call.status == 500 and f"{call}"
+
+
+CHECKS = [
+    listed_replicas_are_good,
+    reads_give_the_right_bytes,
+    rules_are_remembered,
+    contents_are_remembered,
+    ok_means_copied,
+    rules_come_true,
+    locked_replicas_stay,
+    last_copies_stay,
+    dark_files_need_two_dumps,
+    quotas_hold,
+    paths_are_used_once,
+    what_should_go_goes,
+    answers_are_orderly,
+]

@@ -1,0 +1,33 @@
+"""The cluster of a run: three catalogue machines, two or more for the services, and two or more sites."""
+
+import json
+import tomllib
+
+from tests.faults.terms import SETTINGS, TIGHT_QUOTA
+from tests.faults.user import FRIEND, OWNER, SCOPE, TIGHT
+
+RUNS = {"catalogue": ["catalogue"], "services": ["api", "daemons"], "stores": ["stores"]}
+
+
+def store_names(layout):
+    return [*(f"DISK{number}" for number in range(max(5, 2 * len(layout["stores"])))), "TAPE"]
+
+
+def write_cluster_file(folder, layout, settings, ports):
+    grid = [f'[stores.{name}]\ntype = "{name[:4].lower()}"\nsite = "{name.lower()}"' for name in store_names(layout)]
+    grid += [f'[accounts.{OWNER}]\nscopes = ["{SCOPE}"]\nquotas = {{ "*" = "1PB" }}']
+    grid += [f'[accounts.{FRIEND}]\nquotas = {{ "*" = "1PB" }}']
+    grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]
+    lines = ['grid = "grid.toml"', "[ports]", *(f"{name} = {port}" for name, port in ports.items())]
+    lines += ["[settings]", *(f'{key} = "{value}"' for key, value in (SETTINGS | settings).items())]
+    for group, hosts in layout.items():
+        lines += ["[[machines]]", f"hosts = {json.dumps(hosts)}", f"runs = {json.dumps(RUNS[group])}"]
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "grid.toml").write_text("\n".join(grid))
+    (folder / "cluster.toml").write_text("\n".join(lines))
+    return folder / "cluster.toml"
+
+
+def read_layout(cluster_file):
+    machines = tomllib.loads(cluster_file.read_text())["machines"]
+    return {group: machine["hosts"] for group, machine in zip(RUNS, machines, strict=True)}

@@ -1,0 +1,224 @@
+"""What a record proves about each file, copy and rule, whatever became of the calls whose outcome is unknown.
+
+A call takes effect at some moment between its sending and its answer. So a thing surely holds only from the answer to
+the call that made it until the sending of the first call that could end it.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, StoreEvent
+
+SKEW_LINGERS = 2  # Seconds by which a clock may be put right later than planned.
+
+
+def file_of(path):
+    return path.rpartition("/")[2].partition(".")[0]
+
+
+@dataclass
+class Copy:
+    """The life of one path at one store."""
+
+    store: str
+    path: str
+    written: float = NEVER  # When the file's right bytes were all there.
+    deleted: float = NEVER
+    damaged: float = NEVER
+    writes: int = 0
+    on_disk: OnDisk | None = None
+
+    def there(self, start, end):
+        """Whether Kestrel had written it and not deleted it at some moment of that time."""
+        return self.written <= end and self.deleted >= start
+
+
+@dataclass
+class File:
+    name: str
+    facts: tuple[int, int]
+    verified: float = NEVER  # When a client first heard that it was available.
+    copies: list[Copy] = field(default_factory=list)
+
+
+@dataclass
+class Rule:
+    id: str
+    did: str
+    stores: list[str]
+    copies: int
+    account: str
+    lifetime: int | None
+    accepted: float = NEVER
+    until: float = NEVER  # The earliest moment at which it may have ended.
+    gone: float = NEVER  # From when it must not be shown.
+
+    def lives(self, start, end):
+        return self.accepted <= start and end < self.until
+
+
+@dataclass
+class Link:
+    since: float = NEVER
+    until: float = NEVER
+    gone: float = NEVER
+
+
+class History:
+    def __init__(self, lines, slack=0.0):
+        """`slack` is how far the clocks of the stores' and the users' machines may differ."""
+        self.slack = slack
+        self.calls = defaultdict(list)
+        for call in sorted((line for line in lines if isinstance(line, Call)), key=lambda call: call.sent):
+            self.calls[call.op].append(call)
+        self.faults = [line for line in lines if isinstance(line, Fault)]
+        self.skews = [fault for fault in self.faults if fault.kind == "skew"]
+        self.damage = [line for line in lines if isinstance(line, Damage)]
+        self.events = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
+        self.files = {
+            call.about["file"]: File(call.about["file"], (call.about["bytes"], int(call.about["adler32"], 16)))
+            for call in self.calls["upload"]
+        }
+        self.copies = {}
+        self.rules = {}
+        self.rules_on = defaultdict(list)
+        self.children = defaultdict(dict)
+        self.parents = defaultdict(dict)
+        self.erasures = {call.about["did"]: call for call in self.calls["erase"]}
+        self.undone = {call.about["did"]: call for call in self.calls["undo"]}
+        self._follow_stores([line for line in lines if isinstance(line, OnDisk)])
+        self._follow_files()
+        self._follow_links()
+        self._follow_rules()
+
+    def listings(self):
+        """(call, row, file, store, path) for each replica that an answer called available."""
+        for call in self.calls["look up"] + self.calls["download"]:
+            for row in call.answer if call.done else []:
+                if call.op == "download":
+                    name, sources = row["did"].partition(":")[2], [(s["store"], s["url"]) for s in row["sources"]]
+                else:
+                    name, sources = row["name"], [(store, p) for store, paths in row["rses"].items() for p in paths]
+                for store, path in sources:
+                    yield call, row, self.files[name], store, path
+
+    def files_under(self, did, start, end):
+        """The verified files that were surely beneath it for all that time."""
+        if did in self.files:
+            return {did} if self.files[did].verified <= start else set()
+        links = self.children[did].items()
+        below = (
+            self.files_under(child, start, end) for child, link in links if link.since <= start <= end < link.until
+        )
+        return set().union(*below)
+
+    def above(self, did):
+        """(collection, since, until) for each time in which the DID was surely beneath a collection."""
+        for parent, link in self.parents[did].items():
+            yield parent, link.since, link.until
+            for ancestor, since, until in self.above(parent):
+                yield ancestor, max(since, link.since), min(until, link.until)
+
+    def soonest(self, start, seconds):
+        """When a wait of Kestrel's may end at the earliest, given the clocks that were wrong meanwhile."""
+        end = start + seconds
+        wrong = [f for f in self.skews if f.began <= end and f.began + f.seconds + SKEW_LINGERS >= start]
+        return max(start, end - sum(abs(fault.detail) for fault in wrong)) - self.slack
+
+    def clock_was_wrong(self, call):
+        return any(f.began <= call.answered and f.began + f.seconds + SKEW_LINGERS >= call.sent for f in self.skews)
+
+    def _copy(self, store, path):
+        if not (copy := self.copies.get((store, path))):
+            copy = self.copies[store, path] = Copy(store, path)
+            if file := self.files.get(file_of(path)):
+                file.copies.append(copy)
+        return copy
+
+    def _follow_stores(self, on_disk):
+        logged = set()
+        for event in self.events:
+            copy, file = self._copy(event.store, event.path), self.files.get(file_of(event.path))
+            if event.op == "delete":
+                if event.outcome == "ok" or (event.outcome == "missing" and copy.writes):
+                    copy.deleted = min(copy.deleted, event.time)
+            elif event.outcome in ("ok", "partial"):
+                logged.add((event.store, event.path))
+                copy.writes += 1
+                if file and (event.bytes, event.adler32) == file.facts:
+                    copy.written = min(copy.written, event.time)
+        for damage in self.damage:
+            self._copy(damage.store, damage.path).damaged = damage.time
+        for found in on_disk:
+            self._copy(found.store, found.path).on_disk = found
+        for key, copy in self.copies.items():
+            if key not in logged and (file := self.files.get(file_of(copy.path))):
+                self._allow_for_a_kill(copy, file)
+
+    def _allow_for_a_kill(self, copy, file):
+        """A store that is killed between a write and its log line leaves a file that the log does not show."""
+        if (found := copy.on_disk) and copy.damaged == NEVER:
+            copy.written = found.modified if (found.bytes, found.adler32) == file.facts else NEVER
+        elif min(copy.deleted, copy.damaged) < NEVER:
+            copy.written = -NEVER
+
+    def _follow_files(self):
+        heard = [(call, file) for call, _, file, _, _ in self.listings()]
+        heard += [(call, self.files[call.about["file"]]) for call in self.finished_uploads()]
+        for call, file in heard:
+            file.verified = min(file.verified, call.answered)
+
+    def finished_uploads(self):
+        return [call for call in self.calls["finish"] if call.done and call.answer[0]["state"] == "available"]
+
+    def _link(self, parent, child):
+        return self.parents[child].setdefault(parent, self.children[parent].setdefault(child, Link()))
+
+    def _follow_links(self):
+        for call in self.calls["upload"]:
+            link = self._link(call.about["did"], call.about["file"])
+            if call.done and not call.answer[0]["error"]:
+                link.since = min(link.since, call.answered)
+        late = set()  # A failed try of these attachments may land after their detachment.
+        for call in self.calls["attach"]:
+            for child in call.about["children"]:
+                self._link(call.about["did"], child).since = call.answered if call.done else NEVER
+            if call.failed_tries or not call.status:
+                late.add(call.about["did"])
+        for call in self.calls["detach"]:
+            for child in call.about["children"]:
+                link = self._link(call.about["did"], child)
+                link.until = call.sent
+                link.gone = call.answered if call.done and call.about["did"] not in late else NEVER
+        for did, call in self.erasures.items():
+            for link in self.children[did].values() if not self.surely_undone(did) else []:
+                link.until = min(link.until, call.sent)
+
+    def surely_undone(self, did):
+        erase, undo = self.erasures[did], self.undone.get(did)
+        return bool(erase.done and not erase.failed_tries and undo and undo.done and undo.answer["cancelled"])
+
+    def _follow_rules(self):
+        for call in self.calls["add rule"]:
+            rule = Rule(
+                call.about["rule"], *(call.about[k] for k in ("did", "stores", "copies", "account", "lifetime"))
+            )
+            self.rules[rule.id] = rule
+            self.rules_on[rule.did].append(rule)
+            if call.done and not call.answer[0]["error"]:
+                rule.accepted = call.answered
+            elif call.done and not call.failed_tries:
+                rule.gone = -NEVER
+            if rule.lifetime:
+                rule.until = self.soonest(call.sent, rule.lifetime)
+        for call in self.calls["extend"]:
+            rule, extended = self.rules[call.about["rule"]], self.soonest(call.sent, call.about["lifetime"])
+            rule.until = extended if call.done and not call.failed_tries else min(rule.until, extended)
+        for call in self.calls["remove rule"]:
+            rule = self.rules[call.about["rule"]]
+            rule.until = min(rule.until, call.sent)
+            rule.gone = call.answered if call.done else NEVER
+        for did, call in self.erasures.items():
+            for rule in self.rules_on[did]:
+                if rule.account == call.about["account"]:
+                    rule.until = min(rule.until, call.sent)

@@ -1,0 +1,116 @@
+"""Carries out the faults of one machine, and records those that happened."""
+
+import asyncio
+import os
+import signal
+import time
+from contextlib import contextmanager, suppress
+
+from kestrel.launcher.ha.health import wait_until_redundant
+from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.plan import Plan
+from tests.faults import network
+from tests.faults.record import Fault
+from tests.faults.schedule import CUTS, DAEMONS, DISKS, SKEWS, STORE_MODES
+from tests.support.nodes import Nodes
+
+
+class Inflicter:
+    def __init__(self, machine, layout, recorder, set_clock):
+        """`set_clock` takes the seconds by which this machine's clock is to be wrong."""
+        self._machine, self._layout, self._recorder, self._set_clock = machine, layout, recorder, set_clock
+        self._host = Plan.load(machine.directory).host
+        self._node = dict(zip(layout["catalogue"], NODE_NAMES, strict=True)).get(self._host)
+        self._has_old_disk = False
+
+    def run(self, faults, start):
+        self._heal()
+        zero = time.monotonic() + start - time.time()  # The wall clock is among the things that go wrong.
+        mine = [fault for fault in faults if fault.host in (self._host, self._node and "primary")]
+        for fault in mine:
+            if not self._has_old_disk and any(each.kind == "old disk" for each in mine):
+                Nodes(self._machine).copy_disk(self._node)
+                self._has_old_disk = True
+            if (wait := zero + fault.at - time.monotonic()) < -1:
+                continue
+            time.sleep(max(wait, 0))
+            rows = self._machine.processes()
+            if fault.host == "primary" and not any(row.get("primary") for row in rows):
+                continue
+            if prepared := self._prepare(fault, rows):
+                action, detail = prepared
+                began = time.monotonic()
+                seconds = max(zero + fault.at + fault.seconds - began, 0.5)
+                self._recorder.write(Fault(fault.kind, fault.part, self._host, start + began - zero, seconds, detail))
+                with action:
+                    time.sleep(max(began + seconds - time.monotonic(), 0))
+
+    def _heal(self):
+        """A power loss may have cut an earlier run short in mid-fault."""
+        for store in self._machine.stores:
+            self._machine.fault(store, "ok")
+
+    def _prepare(self, fault, rows):
+        """A context in which the fault is in force, and its detail for the record."""
+
+        def pick(items):
+            return items[int(fault.dice * len(items))]
+
+        if fault.kind == "skew":
+            return self._skewed(pick(SKEWS)), pick(SKEWS)
+        if fault.kind in CUTS:
+            peers = [host for group in self._layout.values() for host in group if host != self._host]
+            groups = [[host for host in group if host != self._host] for group in self._layout.values()]
+            peers = pick([peers, peers, groups[0], groups[0], groups[0][:1], *groups[1:]])
+            return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
+        if fault.kind in DISKS:
+            return self._redundant() and (self._other_disk(fault.kind), self._node)
+        if fault.kind in STORE_MODES:
+            store = pick(self._machine.stores)
+            return self._machine.faulty(store, "down" if fault.kind == "refuse" else fault.kind), store
+        whole = {
+            "catalogue machine": ["catalogue", "patroni", "etcd", "watchdog"],
+            "service machine": ["api", *DAEMONS],
+        }
+        roles = whole.get(fault.part) or ["catalogue" if fault.part == "postgres" else fault.part]
+        if not (rows := [row for row in rows if row["role"] in roles]):
+            return None
+        rows = rows if fault.part in whole else [pick(rows)]
+        names = [row["name"] for row in rows]
+        if fault.kind in ("down", "pause"):
+            return (self._machine.held if fault.kind == "down" else self._machine.paused)(*names), names
+        return self._signalled(fault.kind, rows[0]), names
+
+    @contextmanager
+    def _signalled(self, kind, row):
+        if kind == "kill":
+            self._machine.kill(row["name"])
+        else:
+            with suppress(ProcessLookupError):
+                os.kill(row["pid"], signal.SIGINT if row["role"] == "catalogue" else signal.SIGTERM)
+        yield
+
+    @contextmanager
+    def _skewed(self, seconds):
+        self._set_clock(seconds)
+        try:
+            yield
+        finally:
+            self._set_clock(0)
+
+    def _redundant(self):
+        """The promises allow for the loss of one catalogue disk at a time."""
+        node = Plan.load(self._machine.directory).catalogue.node(self._machine.directory, self._node)
+        with suppress(TimeoutError):
+            return asyncio.run(asyncio.wait_for(wait_until_redundant(node, NODE_NAMES), 2))
+
+    @contextmanager
+    def _other_disk(self, kind):
+        nodes = Nodes(self._machine)
+        with nodes.down(self._node):
+            if kind == "old disk":
+                nodes.put_back_old_disk(self._node)
+                self._has_old_disk = False
+            else:
+                nodes.wipe_disk(self._node)
+            yield

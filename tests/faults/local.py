@@ -1,0 +1,72 @@
+"""A whole run on this machine."""
+
+import os
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import nullcontext
+from pathlib import Path
+
+from kestrel.launcher.deployment import deploy
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.ports import free_ports
+from tests.faults import clocks, network
+from tests.faults.deployment import write_cluster_file
+from tests.faults.schedule import CUTS
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False, patience=240, plant=None):
+    """Leaves the record in folder/record. Partitions need root, and clock skew a C compiler."""
+    folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
+    net = "192.0.2" if isolated else "127.0.0"
+    layout = {"catalogue": [11, 12, 13], "services": [21, 22], "stores": [31, 32]}
+    layout = {group: [f"{net}.{last}" for last in lasts] for group, lasts in layout.items()}
+    hosts = [host for group in layout.values() for host in group]
+    ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
+    home = Directory(folder / "home")
+    deploy(write_cluster_file(folder, layout, settings or {}, ports), home)
+    without = [*without, *([] if isolated else CUTS), *([] if skewed else ["skew"])]
+
+    with network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes:
+
+        def everywhere(hosts, arguments, environment=lambda host: {}):
+            started = [
+                subprocess.Popen(
+                    [*prefixes[host], sys.executable, "-m", *map(str, arguments(host, home.machine(host).root))],
+                    cwd=REPOSITORY,
+                    env=os.environ | environment(host),
+                    stdout=subprocess.DEVNULL,
+                )
+                for host in hosts
+            ]
+            failed = [host for host, process in zip(hosts, started, strict=True) if process.wait()]
+            assert not failed, f"{arguments('HOST', 'DIR')} failed on {failed}"
+
+        def step(name, hosts, *options):
+            common = [f"--cluster={folder}/cluster.toml", f"--client={home.client_config}"]
+            everywhere(
+                hosts,
+                lambda host, root: ["tests.faults", name, root, folder / "record" / host, *common, *options],
+                lambda host: {"SKEWED_CLOCK": str(folder / f"{host}.clock")},
+            )
+
+        def environment(host):
+            path = [str(Path(__file__).with_name("planted")), *filter(None, [os.getenv("PYTHONPATH")])]
+            planted = {"PYTHONPATH": os.pathsep.join(path), "PLANTED_BUG": plant} if plant else {}
+            return planted | (clocks.preloaded(folder, host) if skewed else {})
+
+        try:
+            up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
+            everywhere(hosts, lambda _, root: [*up, root], environment)
+            options = [f"--start={time.time() + 3}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
+            step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
+            step("census", layout["stores"], f"--patience={patience}")
+            step("gather", layout["stores"])
+        finally:
+            everywhere(hosts, lambda _, root: ["kestrel", "down", "--dir", root])
+            for host in hosts:
+                shutil.copytree(home.machine(host).root / "logs", folder / "logs" / host)
+    return folder / "record"

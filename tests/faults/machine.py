@@ -1,0 +1,62 @@
+"""One machine's part in a run."""
+
+import asyncio
+import multiprocessing
+import random
+import zlib
+
+from tests.faults.census import take_census
+from tests.faults.deployment import store_names
+from tests.faults.record import OnDisk, Recorder, StoreEvent, read_record
+from tests.faults.session import Session
+from tests.faults.user import ACCOUNTS, User
+from tests.faults.workload import Workload, files_under
+
+K_A_PROCESS = 1.5
+
+
+def start_users(machine, layout, config_file, record, *, k, seed, until):
+    """Returns their processes. The load is shared between the sites."""
+    roots = {store: machine.store_root(store) for store in machine.stores if "TAPE" not in store}
+    share = k / len(layout["stores"])
+    count = int(share // K_A_PROCESS) + 1 if roots else 0
+
+    def work(number):
+        async def play(user):
+            rng = random.Random(f"{seed}/{min(roots)}/{number}")
+            await Workload(user, rng, store_names(layout), roots).run(share / count, until, audits=number == 0)
+
+        _as_user(config_file, record, play)
+
+    processes = [multiprocessing.get_context("fork").Process(target=work, args=[number]) for number in range(count)]
+    for process in processes:
+        process.start()
+    return processes
+
+
+def census(config_file, record, patience):
+    _as_user(config_file, record, lambda user: take_census(user, read_record(record, "users"), patience))
+
+
+def _as_user(config_file, record, work):
+    async def main():
+        async with Session(config_file, Recorder(record, "users")) as session:
+            await session.sign_in(ACCOUNTS)
+            await work(User(session))
+
+    asyncio.run(main())
+
+
+def gather(machine, record):
+    """The disks are read first, so that the logs explain whatever is missing from them."""
+    recorder = Recorder(record, "stores")
+    for store in machine.stores:
+        root = machine.store_root(store)
+        for path in files_under(root):
+            try:
+                content, modified = (root / path).read_bytes(), (root / path).stat().st_mtime
+            except FileNotFoundError:
+                continue
+            recorder.write(OnDisk(store, path, len(content), zlib.adler32(content), modified))
+        for e in machine.store_log(store):
+            recorder.write(StoreEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome))

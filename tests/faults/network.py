@@ -1,0 +1,69 @@
+"""Separate machines on one: each gets a network namespace, on a bridge that leads nowhere else. It needs root."""
+
+import os
+import subprocess
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from tests.support.cluster import wait_until
+
+_DEVICE = "kestrel0"
+_NOBODY = "02:00:00:00:00:01"
+
+
+def available():
+    probe = ["unshare", "--net", "ip", "link", "add", "name", "one", "type", "veth", "peer", "name", "two"]
+    with suppress(OSError):
+        return os.geteuid() == 0 and subprocess.run(probe, capture_output=True).returncode == 0
+    return False
+
+
+def _ip(prefix, *commands):
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+@contextmanager
+def _namespace():
+    """Yields the process that holds it open, and the prefix that runs a command in it."""
+    with subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE) as holder:
+        link = Path(f"/proc/{holder.pid}/ns/net")
+        wait_until(lambda: link.readlink() != Path("/proc/self/ns/net").readlink())
+        yield holder.pid, ["nsenter", f"--net={link}"]
+
+
+@contextmanager
+def machines(hosts):
+    """Yields each host's command prefix. The hosts are addresses of one /24 network."""
+    with ExitStack() as stack:
+        _, switch = stack.enter_context(_namespace())
+        _ip(switch, "link add name switch type bridge", "link set dev switch up")
+        prefixes = {}
+        for number, host in enumerate(hosts):
+            pid, prefixes[host] = stack.enter_context(_namespace())
+            _ip(
+                switch,
+                f"link add name port{number} type veth peer name {_DEVICE} netns {pid}",
+                f"link set dev port{number} master switch up",
+            )
+            _ip(
+                prefixes[host],
+                f"address add {host}/24 dev {_DEVICE}",
+                f"link set dev {_DEVICE} up",
+                "link set dev lo up",
+                "rule add pref 100 lookup local",  # Makes room for the rules that drop what comes in.
+                "rule del pref 0",
+            )
+        yield prefixes
+
+
+@contextmanager
+def cut(peers, *, incoming, outgoing):
+    """Drops packets silently. It fails outside one of our namespaces, which alone have that device."""
+    _ip([], f"link set dev {_DEVICE} up")
+    rules = [f"pref 10 from {peer} iif {_DEVICE} blackhole" for peer in peers if incoming]
+    neighbours = [f"{peer} lladdr {_NOBODY} dev {_DEVICE}" for peer in peers if outgoing]
+    _ip([], *(f"rule add {rule}" for rule in rules), *(f"neighbour replace {each}" for each in neighbours))
+    try:
+        yield
+    finally:
+        _ip([], *(f"rule del {rule}" for rule in rules), *(f"neighbour del {each}" for each in neighbours))

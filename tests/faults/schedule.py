@@ -1,0 +1,75 @@
+"""Draws the faults of a run from its seed. Every machine draws the same list, and carries out its own share."""
+
+import random
+from dataclasses import dataclass
+
+DAEMONS = ["evaluator", "mover", "verifier", "expirer", "reaper", "auditor"]
+SIGNALS = ["kill", "restart", "down", "pause"]
+CUTS = ["partition", "deaf", "mute"]
+DISKS = ["old disk", "empty disk"]
+STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
+SKEWS = [-7200, -90, -5, 5, 90, 7200]
+
+
+def _each(kinds, parts):
+    return [(kind, part) for kind in kinds for part in parts]
+
+
+# The stores' clocks stay right: they stamp the record. Tokens see only the difference, so the others' skew covers it.
+MENUS = {
+    "catalogue": _each(SIGNALS, ["postgres", "patroni", "etcd"])
+    + _each(["kill", "pause"], ["watchdog"])
+    + _each(["down", "pause", "skew", *CUTS, *CUTS, *DISKS], ["catalogue machine"]),
+    "services": _each(SIGNALS, ["api", *DAEMONS])
+    + _each(["down", "pause", "skew", "skew", *CUTS], ["service machine"]),
+    "stores": _each([*SIGNALS, *STORE_MODES], ["store"]) + _each(CUTS, ["store machine"]),
+}
+SECONDS = {"catalogue": (2, 12), "services": (1, 7), "stores": (1, 6)}
+GAPS = {"catalogue": (3, 12), "services": (0.5, 4), "stores": (2, 8)}
+
+# One fault at a time, each long enough that the cluster must route around it.
+TIMED = [
+    *[("services", "kill", part) for part in ["api", *DAEMONS[:-1]]],
+    *[("services", "pause", part) for part in ["api", "evaluator", "mover"]],
+    *[("services", kind, "service machine") for kind in ["down", "partition"]],
+    *[("catalogue", "kill", part) for part in ["postgres", "patroni", "etcd"]],
+    *[("catalogue", kind, "catalogue machine") for kind in ["down", "pause", "partition", "empty disk"]],
+    ("stores", "kill", "store"),
+]
+TIMED_SECONDS = 15
+
+
+@dataclass(frozen=True)
+class Planned:
+    at: float
+    seconds: float
+    kind: str
+    part: str
+    host: str  # Or "primary", for whichever catalogue machine then is.
+    dice: float  # Picks among the processes, peers or amounts.
+
+
+def draw(seed, layout, seconds, without=()):
+    """The catalogue has one fault at a time, and so has each other machine. Those lanes overlap freely."""
+    lanes = [("catalogue", ["primary"] * 3 + layout["catalogue"])]
+    lanes += [(group, [host]) for group in ("services", "stores") for host in layout[group]]
+    faults = []
+    for number, (group, hosts) in enumerate(lanes):
+        rng, now, deck = random.Random(f"{seed}/{number}"), 0.0, []
+        menu = [entry for entry in MENUS[group] if not {group, *entry} & set(without)]
+        while menu:
+            deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
+            at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
+            if (now := at + lasts) > seconds:
+                break
+            faults.append(Planned(at, lasts, *deck.pop(), rng.choice(hosts), rng.random()))
+    return sorted(faults, key=lambda fault: fault.at)
+
+
+def one_at_a_time(layout, seconds, without=()):
+    faults, at = [], 20
+    for group, kind, part in (entry for entry in TIMED if not set(entry) & set(without)):
+        host = "primary" if group == "catalogue" else layout[group][-1]
+        faults.append(Planned(at, TIMED_SECONDS, kind, part, host, 0.0))
+        at += TIMED_SECONDS + (3 if kind == "kill" and group != "catalogue" else 8 if group != "catalogue" else 20)
+    return [fault for fault in faults if fault.at + fault.seconds <= seconds]

@@ -1,0 +1,109 @@
+"""A client that records every call. It shares no code with Kestrel's own."""
+
+import asyncio
+import configparser
+import itertools
+import json
+import random
+import ssl
+import time
+import zlib
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+
+from tests.faults.record import Call
+
+TRY_SECONDS = 4
+PATIENCE_SECONDS = 60
+REPEATED = (429, 502, 503, 504)
+
+
+def path_of(url):
+    return urlsplit(url).path.removeprefix("/data/")
+
+
+class Session:
+    """Each try goes to a random API server, so an answer from one is followed by a question to another."""
+
+    def __init__(self, config_file, recorder):
+        config = configparser.ConfigParser(interpolation=None)
+        config.read(config_file)
+        self._config = config["client"]
+        self._servers = self._config["kestrel_hosts"].split()
+        self._numbers = itertools.count()
+        self._tokens = {}
+        self.recorder = recorder
+
+    async def __aenter__(self):
+        context = ssl.create_default_context(cafile=self._config["ca_cert"])
+        connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=100)
+        self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(TRY_SECONDS))
+        return self
+
+    async def __aexit__(self, *_):
+        await self._http.close()
+
+    async def sign_in(self, accounts):
+        login = {"username": self._config["username"], "password": self._config["password"]}
+        self._tokens["root"] = (await self._secret("/v1/login", login))["token"]
+        self._tokens |= (await self._secret("/v1/tokens", {"accounts": accounts}))["tokens"]
+
+    async def _secret(self, path, body):
+        while not (call := await self._repeat(Call("", "", {}, time.time()), "POST", path, body, "root")).status:
+            pass
+        assert call.done, call.answer
+        return call.answer
+
+    async def call(self, op, method, path, body=None, *, account="root", **about):
+        """`op` and `about` say what the request means, for the checker."""
+        call = await self._repeat(self._begin(op, about | {"account": account}), method, path, body, account)
+        if call.status:
+            self.recorder.write(msgspec.structs.replace(call, answer=_unsigned(call.answer)))
+        return call
+
+    async def at_store(self, method, url, data=None, **about):
+        call = self._begin(method.lower(), about | {"path": path_of(url)})
+        try:
+            async with self._http.request(method, url, data=data) as response:
+                content = await response.read()
+        except (aiohttp.ClientError, OSError):
+            return call
+        call.answered, call.status, call.answer = time.time(), response.status, [len(content), zlib.adler32(content)]
+        return self.recorder.write(call)
+
+    def _begin(self, op, about):
+        return self.recorder.write(Call(f"{self.recorder.name}-{next(self._numbers)}", op, about, time.time()))
+
+    async def _repeat(self, call, method, path, body, account):
+        headers = {"X-Rucio-Auth-Token": self._tokens[account]} if account in self._tokens else {}
+        payload = {"data" if isinstance(body, bytes) else "json": body}
+        for tries, server in enumerate(itertools.cycle(random.sample(self._servers, len(self._servers)))):
+            try:
+                async with self._http.request(method, server + path, headers=headers, **payload) as response:
+                    content = await response.read()
+                if response.status not in REPEATED:
+                    call.answered, call.status, call.answer = time.time(), response.status, _decode(response, content)
+                    return call
+                call.failed_tries.append(str(response.status))
+            except (aiohttp.ClientError, OSError) as error:
+                call.failed_tries.append(type(error).__name__)
+            if time.time() > call.sent + PATIENCE_SECONDS:
+                return call
+            await asyncio.sleep(min(0.05 * tries, 0.5))
+
+
+def _decode(response, content):
+    if response.content_type == "application/x-json-stream":
+        return [json.loads(line) for line in content.splitlines()]
+    return json.loads(content) if content and response.content_type == "application/json" else None
+
+
+def _unsigned(value):
+    """An answer with its URLs cut down to their paths, so that the record holds no token."""
+    if isinstance(value, dict):
+        return {key: _unsigned(each) for key, each in value.items() if key != "pfns"}
+    if isinstance(value, list):
+        return [_unsigned(each) for each in value]
+    return path_of(value) if isinstance(value, str) and value.startswith("https://") else value

@@ -1,0 +1,7 @@
+"""The settings of a run that are not the defaults. They are the waits that would otherwise take days."""
+
+GRACE = 6
+ERASURE_WINDOW = 5
+TIGHT_QUOTA = 250_000
+
+SETTINGS = {"audit.grace": f"{GRACE}s", "audit.every": "never", "erasure.window": f"{ERASURE_WINDOW}s"}

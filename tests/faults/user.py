@@ -1,0 +1,126 @@
+"""What a user can do, with each acknowledged write followed at once by a question about it."""
+
+import asyncio
+import gzip
+import time
+import uuid
+import zlib
+from datetime import UTC, datetime
+
+SCOPE = "run"
+OWNER, FRIEND = "owner", "friend"
+TIGHT = [f"tight{number}" for number in range(4)]
+ACCOUNTS = [OWNER, FRIEND, *TIGHT]
+
+
+def _dids(names):
+    return {"dids": [{"scope": SCOPE, "name": name} for name in names]}
+
+
+class User:
+    def __init__(self, session):
+        self.session = session
+        self._call = session.call
+
+    async def create(self, name, kind="DATASET"):
+        call = await self._call("create", "POST", f"/dids/{SCOPE}/{name}", {"type": kind}, account=OWNER, did=name)
+        return call.done or call.status == 409
+
+    async def close(self, name):
+        return (await self._call("close", "PUT", f"/dids/{SCOPE}/{name}/status", {"open": False}, did=name)).done
+
+    async def attach(self, parent, children):
+        path = f"/dids/{SCOPE}/{parent}/dids"
+        await self._call("attach", "POST", path, _dids(children), account=OWNER, did=parent, children=children)
+        await self.list_files(parent)
+
+    async def detach(self, parent, children):
+        path = f"/dids/{SCOPE}/{parent}/dids"
+        await self._call("detach", "DELETE", path, _dids(children), account=OWNER, did=parent, children=children)
+        await self.list_files(parent)
+
+    async def list_files(self, name, **about):
+        return await self._call("files", "GET", f"/dids/{SCOPE}/{name}/files", did=name, **about)
+
+    async def upload(self, name, content, store, dataset, *, sends=None, finishes=True):
+        """`sends` are the bytes that really go to the store. Returns whether the file became available."""
+        facts = {"bytes": len(content), "adler32": f"{zlib.adler32(content):08x}"}
+        body = {"store": store, "dataset": f"{SCOPE}:{dataset}", "files": [{"did": f"{SCOPE}:{name}", **facts}]}
+        about = {"file": name, "store": store}
+        started = await self._call("upload", "POST", "/v1/uploads", body, account=OWNER, did=dataset, **about, **facts)
+        if not (started.done and started.answer[0]["url"]):
+            return False
+        await self.session.at_store("PUT", started.answer[0]["url"], sends or content, **about)
+        if not finishes:
+            return False
+        body = {"attempts": [started.answer[0]["attempt"]]}
+        finished = await self._call("finish", "POST", "/v1/uploads/finish", body, account=OWNER, **about)
+        return finished.done and finished.answer[0]["state"] == "available"
+
+    async def add_rule(self, did, stores, *, copies=1, lifetime=None, account=OWNER, grouping="DATASET"):
+        """Returns the rule's id if it was accepted."""
+        id_ = uuid.uuid4().hex
+        rule = {"did": f"{SCOPE}:{did}", "where": "|".join(stores), "copies": copies, "id": id_, "grouping": grouping}
+        body = {"rules": [rule | ({"lifetime": f"{lifetime}s"} if lifetime else {})]}
+        about = {"rule": id_, "did": did, "stores": stores, "copies": copies, "lifetime": lifetime}
+        call = await self._call("add rule", "POST", "/v1/rules", body, account=account, **about)
+        await self.progress([id_])
+        return id_ if call.done and not call.answer[0]["error"] else None
+
+    async def extend(self, rule, lifetime):
+        await self._call(
+            "extend", "PUT", f"/v1/rules/{rule}", {"lifetime": f"{lifetime}s"}, rule=rule, lifetime=lifetime
+        )
+
+    async def remove(self, rule):
+        await self._call("remove rule", "DELETE", f"/rules/{rule}", {}, rule=rule)
+        await self.progress([rule])
+
+    async def progress(self, rules, **about):
+        return await self._call("progress", "POST", "/v1/rules/progress", {"ids": rules}, rules=rules, **about)
+
+    async def wait(self, rule, seconds=20):
+        """Whether the rule turned OK."""
+        deadline, pause = time.monotonic() + seconds, 0.05
+        while rule and time.monotonic() < deadline:
+            if (call := await self.progress([rule])).done:
+                if rule not in call.answer:
+                    return False
+                if call.answer[rule]["state"] == "OK":
+                    return True
+            await asyncio.sleep(pause := min(pause * 2, 2))
+        return False
+
+    async def look_up(self, names, **about):
+        """{file: {store: [URL]}}"""
+        call = await self._call("look up", "POST", "/replicas/list", _dids(names), dids=names, **about)
+        return {row["name"]: row["rses"] for row in call.answer} if call.done else {}
+
+    async def read(self, name, store=None):
+        """Reads the best disk replica, or the one at that store, and reports it if it is missing or wrong."""
+        call = await self._call("download", "POST", "/v1/downloads", {"dids": [f"{SCOPE}:{name}"]}, dids=[name])
+        for row in call.answer if call.done else []:
+            for source in [each for each in row["sources"] if not each["tape"] and store in (None, each["store"])][:1]:
+                about = {"file": name, "store": source["store"]}
+                got = await self.session.at_store("GET", source["url"], **about)
+                if got.status == 404 or (got.done and got.answer != [row["bytes"], int(row["adler32"], 16)]):
+                    body = {"replicas": [{"did": f"{SCOPE}:{name}", "store": source["store"]}]}
+                    await self._call("suspect", "POST", "/v1/suspects", body, account=FRIEND, **about)
+
+    async def erase(self, name):
+        await self._call("erase", "POST", f"/v1/erasures/{SCOPE}/{name}", account=OWNER, did=name)
+
+    async def undo_erasure(self, name):
+        await self._call("undo", "DELETE", f"/v1/erasures/{SCOPE}/{name}", account=OWNER, did=name)
+
+    async def quotas(self):
+        await self._call("quotas", "GET", "/v1/quotas")
+
+    async def submit_dump(self, store, taken, paths):
+        body = {"store": store, "taken_at": datetime.fromtimestamp(taken, UTC).isoformat()}
+        if (begun := await self._call("begin dump", "POST", "/v1/dumps", body, store=store)).done:
+            route = f"/v1/dumps/{begun.answer['id']}"
+            part = gzip.compress("".join(f"{path}\n" for path in paths).encode(), 1)
+            if (await self._call("dump part", "PUT", f"{route}/parts/0", part)).done:
+                dark = [path for path in paths if "/dark" in path]
+                await self._call("dump", "POST", f"{route}/finish", {"parts": 1}, store=store, taken=taken, dark=dark)

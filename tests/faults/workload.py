@@ -1,0 +1,184 @@
+"""The users of one site. They work on many datasets at once, and damage the disks of the site's own stores."""
+
+import asyncio
+import itertools
+import os
+import time
+from collections import deque
+from contextlib import suppress
+
+from tests.faults.record import Damage
+from tests.faults.session import path_of
+from tests.faults.terms import GRACE
+from tests.faults.user import FRIEND, SCOPE, TIGHT
+
+DATASETS_A_SECOND = 2.3  # For K = 1. With 10 files each, that is the daily mix's rate of uploads.
+LOOK_UPS_A_SECOND = 100
+MOST_AT_ONCE = 1000
+
+
+class Workload:
+    def __init__(self, user, rng, stores, roots):
+        """`roots` are the folders of the disk stores on this machine."""
+        self._user, self._rng, self._stores, self._roots = user, rng, stores, roots
+        self._disks = [store for store in stores if "TAPE" not in store]
+        self._recorder = user.session.recorder
+        self._numbers = itertools.count()
+        self._recent = deque(maxlen=2000)
+
+    async def run(self, k, until, *, audits):
+        """Datasets that are still in hand 20 s after the end are dropped, as by a client that dies."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(until - time.time() + 20), asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._at_rate(k * DATASETS_A_SECOND, self._dataset, until, tasks))
+                tasks.create_task(self._at_rate(k * LOOK_UPS_A_SECOND, self._look_up, until, tasks))
+                for store in self._roots if audits else []:
+                    tasks.create_task(self._audit(store, until))
+
+    async def _at_rate(self, rate, work, until, tasks):
+        running, due = set(), time.time()
+        while (due := due + self._rng.expovariate(rate)) < until:
+            await asyncio.sleep(due - time.time())
+            if len(running) < MOST_AT_ONCE:
+                running.add(task := tasks.create_task(work()))
+                task.add_done_callback(running.discard)
+
+    def _name(self, kind):
+        return f"{kind}-{self._recorder.name}-{next(self._numbers)}"
+
+    def _other(self, *taken, among=None, count=1):
+        return self._rng.sample([store for store in among or self._stores if store not in taken], count)
+
+    async def _look_up(self):
+        if self._recent:
+            name = self._rng.choice(self._recent)
+            await (self._user.read(name) if self._rng.random() < 0.05 else self._user.look_up([name]))
+
+    async def _dataset(self):
+        user, rng, name = self._user, self._rng, self._name("set")
+        home = rng.choice(list(self._roots) if rng.random() < 0.5 else self._disks)
+        if not (await user.create(name) and (keeper := await user.add_rule(name, [home]))):
+            return
+        passing = await user.add_rule(name, self._other(home), lifetime=rng.randint(8, 25))
+        count = min(round(rng.paretovariate(1.2) * 3), 150)
+        files = [file for file in await asyncio.gather(*(self._upload(name, home) for _ in range(count))) if file]
+        if not files:
+            return
+        self._recent += files
+        await asyncio.gather(user.list_files(name), user.wait(passing))
+        endings = [self._extend, self._churn, self._share, self._overdraw, self._erase, self._let_go]
+        await rng.choice(endings + [self._damage] * 2 * (home in self._roots))(name, files, home, keeper)
+        await user.look_up([name])
+
+    async def _upload(self, dataset, store):
+        name, content, dice = self._name("file"), os.urandom(self._rng.randint(1024, 16384)), self._rng.random()
+        if dice < 0.02:  # The right size, and the wrong bytes.
+            await self._user.upload(name, content, store, dataset, sends=content[::-1])
+        elif dice < 0.03:
+            return await self._user.upload(name, content, store, dataset, finishes=False)
+        for _ in range(4):
+            if await self._user.upload(name, content, store, dataset):
+                return name
+            await asyncio.sleep(2)
+
+    # How a dataset's story ends.
+
+    async def _extend(self, name, files, home, keeper):
+        stores, grouping = self._other(home, count=3), self._rng.choice(["DATASET", "NONE"])
+        if rule := await self._user.add_rule(name, stores, copies=2, lifetime=8, grouping=grouping):
+            await self._user.wait(rule, 3)
+            await self._user.extend(rule, 25)
+            await asyncio.sleep(10)
+            await self._user.wait(rule)
+
+    async def _churn(self, name, files, home, keeper):
+        """A rule comes back while the reaper is at work on the copies of the one before."""
+        stores = self._other(home)
+        for _ in range(3):
+            if rule := await self._user.add_rule(name, stores, account=FRIEND):
+                await self._user.look_up([name])
+                await self._user.wait(rule)
+                await self._user.remove(rule)
+                await asyncio.sleep(self._rng.expovariate(5))
+
+    async def _share(self, name, files, home, keeper):
+        """A rule, an attachment and a link into a container race."""
+        user, other, container = self._user, self._name("set"), self._name("all")
+        if await user.create(other) and await user.create(container, "CONTAINER"):
+            adding = user.add_rule(self._rng.choice([other, container]), self._other(home), account=FRIEND)
+            rule, *_ = await asyncio.gather(adding, user.attach(other, files), user.attach(container, [other]))
+            await user.wait(rule)
+            await user.detach(other, files[:1])
+            if self._rng.random() < 0.3:
+                await user.erase(name)
+
+    async def _overdraw(self, name, files, home, keeper):
+        if await self._user.close(name):
+            account = self._rng.choice(TIGHT)
+            stores = self._other(home, count=3)
+            await asyncio.gather(*(self._user.add_rule(name, [s], lifetime=20, account=account) for s in stores))
+            await self._user.quotas()
+
+    async def _erase(self, name, files, home, keeper):
+        dice = self._rng.random()
+        objection = self._user.add_rule(name, [home], lifetime=25, account=FRIEND) if dice < 0.4 else asyncio.sleep(0)
+        await asyncio.gather(self._user.erase(name), objection)
+        if dice > 0.7:
+            await asyncio.sleep(self._rng.uniform(0, 7))
+            await self._user.undo_erasure(name)
+
+    async def _let_go(self, name, files, home, keeper):
+        """All the rules end together, so that several reapers meet on the same files."""
+        rule = await self._user.add_rule(name, self._other(home, count=2), copies=2, account=FRIEND)
+        await self._user.wait(rule)
+        await asyncio.sleep(self._rng.uniform(0, 20))
+        await asyncio.gather(*(self._user.remove(each) for each in (keeper, rule) if each))
+
+    async def _damage(self, name, files, home, keeper):
+        """Spoils a home copy while a rule holds a second one, which may then lose its rule unannounced."""
+        [second] = self._other(home, among=self._disks)
+        rule = await self._user.add_rule(name, [second], account=FRIEND)
+        if not await self._user.wait(rule):
+            return
+        file, how = self._rng.choice(files), self._rng.choice(["lost", "lost", "rotten", "quietly rotten"])
+        replicas = (await self._user.look_up([file])).get(file, {})
+        if home in replicas and second in replicas:
+            self._spoil(home, path_of(replicas[home][0]), how)
+        # A store's cached checksum hides quiet rot, and the promises trust a copy that was written this recently.
+        if how == "quietly rotten" or self._rng.random() < 0.3:
+            await self._user.read(file, home)
+        else:
+            await self._user.remove(rule)
+
+    def _spoil(self, store, path, how):
+        file = self._roots[store] / path
+        with suppress(FileNotFoundError):
+            before = file.stat()
+            self._recorder.write(Damage(time.time(), store, path, how))
+            if how == "lost":
+                return file.unlink()
+            with file.open("r+b") as opened:
+                opened.write(b"rotten")
+            if how == "quietly rotten":
+                os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    # Dumps.
+
+    async def _audit(self, store, until):
+        """Hands in stale dumps. Some dark files are left out of all but one of them, and so must stay."""
+        root, shown = self._roots[store], set()
+        while time.time() < until:
+            await asyncio.sleep(self._rng.uniform(0.5, 2.5) * GRACE)
+            dark = f"{SCOPE}/stray/{self._name(self._rng.choice(['dark', 'dark', 'darkonce']))}"
+            self._recorder.write(Damage(time.time(), store, dark, "dark"))
+            (root / dark).parent.mkdir(parents=True, exist_ok=True)
+            (root / dark).write_bytes(os.urandom(100))
+            taken = time.time()
+            paths = [path for path in await asyncio.to_thread(files_under, root) if path not in shown]
+            shown |= {path for path in paths if "darkonce" in path}
+            await asyncio.sleep(self._rng.uniform(0, GRACE))
+            await self._user.submit_dump(store, taken, paths)
+
+
+def files_under(root):
+    return [f"{folder}/{name}"[len(f"{root}/") :] for folder, _, names in os.walk(root / SCOPE) for name in names]
