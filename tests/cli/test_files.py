@@ -11,6 +11,8 @@ site = "home"
 [stores.AWAY]
 site = "away"
 [stores.FLAKY]
+[stores.HUNG]
+site = "hung"
 [stores.SLOW]
 standin = { rate = "1MB" }
 [stores.TAPE]
@@ -152,3 +154,20 @@ def test_one_connection_carries_file_after_file(cluster, run):
     cluster.cli("upload", run.folder, "--to", "HOME", "--dataset", run.did, "--parallel", 1)
     assert {event.outcome for event in cluster.store_log("HOME") if run.tag in event.path} == {"ok"}
     assert not any("COPYING" in file.states.values() for file in cluster.client.replicas(run.did, all_states=True))
+
+
+def test_an_existing_dataset_gets_its_rule_only_if_it_takes_the_files(cluster, run):
+    cluster.cli("dataset", "create", run.did)
+    upload(cluster, run)
+    cluster.cli("dataset", "close", run.did)
+    closed = cluster.cli("upload", run.folder, "--to", "AWAY", "--dataset", run.did, "--prefix", "new/", check=False)
+    assert (closed.returncode, "closed" in closed.stderr) == (1, True)
+    assert [rule["where"] for rule in cluster.json("rule", "list", run.did)] == ["HOME"]
+
+
+def test_a_download_leaves_a_hung_store_for_another(cluster, run):
+    upload(cluster, run)
+    cluster.cli("rule", "add", run.did, "--where", "HUNG", "--wait")
+    with cluster.faulty("HUNG", "hang"):
+        assert cluster.json("download", run.did, "--to", run.out, "--site", "hung")["reported"] == []
+    assert read(run.out) == run.contents

@@ -57,5 +57,5 @@ async def summary(tx: Tx, span: timedelta, source: str | None, destination: str 
     sources = most_telling(cells, lambda cell: cell.source, most)
     destinations = most_telling(cells, lambda cell: cell.destination, most)
     shown = [cell for cell in cells if cell.source in sources and cell.destination in destinations]
-    errors = [FailingLink(*row) for row in await tx.rows(SQL.recent + SQL.failing, *chosen, MOST_ERRORS)]
+    errors = [FailingLink(*row) for row in await tx.rows(SQL.recent + SQL.failing, *chosen, MOST_ERRORS, BUCKET)]
     return Traffic(step.total_seconds(), points, sources, destinations, shown, len(cells) - len(shown), errors)

@@ -7,7 +7,8 @@ WITH recent AS (
 
 -- name: over_time
 SELECT at, sum(files)::bigint, sum(bytes)::bigint, sum(failed)::bigint FROM (
-    SELECT date_bin($4, bucket, 'epoch') AS at, files, bytes, failed FROM recent
+    SELECT date_bin($4, bucket, 'epoch') AS at, sum(files) AS files, sum(bytes) AS bytes, sum(failed) AS failed
+    FROM recent GROUP BY bucket
     UNION ALL
     SELECT at, 0, 0, 0 FROM generate_series(date_bin($4, now() - $1, 'epoch'), now(), $4) at) steps
 WHERE at > now() - $1 AND at <= now() - $4 GROUP BY at ORDER BY at;
@@ -23,8 +24,12 @@ WHERE source IN (SELECT unnest($4)) IS TRUE AND destination IN (SELECT unnest($6
 GROUP BY 1, 2;
 
 -- name: failing
-SELECT s.name, d.name, files, failed, error FROM (
-    SELECT source, destination, sum(files)::bigint AS files, sum(failed)::bigint AS failed,
-        (array_agg(error ORDER BY bucket DESC) FILTER (WHERE error IS NOT NULL))[1] AS error
-    FROM recent GROUP BY 1, 2 HAVING sum(failed) > 0 ORDER BY 4 DESC, 1, 2 LIMIT $4) worst
+SELECT s.name, d.name, (
+        SELECT sum(files)::bigint
+        FROM generate_series(date_bin($5, now() - $1, 'epoch') + $5, now(), $5) at, LATERAL (
+            SELECT files FROM link_totals
+            WHERE (bucket, source, destination) = (at, worst.source, worst.destination) OFFSET 0) each),
+    failed, error
+FROM (SELECT source, destination, sum(failed)::bigint AS failed, (array_agg(error ORDER BY bucket DESC))[1] AS error
+      FROM recent WHERE failed > 0 GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT $4) worst
 JOIN stores s ON s.id = source JOIN stores d ON d.id = destination ORDER BY failed DESC, source, destination;

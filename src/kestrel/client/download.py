@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -11,7 +12,7 @@ import msgspec
 from kestrel.client.crew import Crew, Meter
 from kestrel.client.naming import local_paths
 from kestrel.client.records import Downloaded
-from kestrel.client.stores import Facts, StoreFailure, Stores, facts_of
+from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, facts_of
 from kestrel.client.transport import Transport
 from kestrel.model.errors import KestrelError
 from kestrel.model.names import Did
@@ -42,7 +43,7 @@ class Download:
         self._stores = Stores(api.profile.ca_file)
         self._result = Downloaded({did: folder / path for did, path in local_paths(files).items()})
         self._folders: set[Path] = set()  # Those known to exist.
-        self._silent: set[str] = set()  # Stores that gave no answer when last asked.
+        self._silences: Counter[str] = Counter()  # By store.
 
     def run(self) -> Downloaded:
         with closing(self._stores):
@@ -93,7 +94,8 @@ class Download:
                 self._result.on_tape.add(did)
             if failures:
                 self._result.failed[did] = f"{'; '.join(failures)}."
-                again.append(did)
+                if any(self._silences[source.store] < SILENCES for source in sources if not source.tape):
+                    again.append(did)
             else:
                 reason = "It is only on tape" if sources else "It has no available replica"
                 among = f" among {self._preference['where']}" if self._preference["where"] else ""
@@ -104,24 +106,29 @@ class Download:
     def _fetch_from_any(self, did: Did, sources: list[Source], suspects: list[tuple[Did, str]]) -> list[str] | None:
         """None on success, or else what went wrong at each store."""
         failures = []
-        for source in sorted(sources, key=lambda source: source.store in self._silent):
+        sources = sorted(sources, key=lambda source: self._silences[source.store])
+        for source in sources:
+            if self._silences[source.store] >= SILENCES:
+                failures.append(f"{source.store} is not answering")
+                continue
             meter = Meter(self._crew)
+            patience = PATIENT if source is sources[-1] or did in self._result.failed else HASTY
             try:
-                if self._fetch(did, source.url, meter):
-                    self._silent.discard(source.store)
+                if self._fetch(did, source.url, meter, patience):
+                    self._silences[source.store] = 0
                     return None
                 failures.append(f"{source.store} sent the wrong bytes")
                 suspects.append((did, source.store))
             except StoreFailure as failure:
                 failures.append(f"{source.store}: {failure}")
                 if failure.status is None:
-                    self._silent.add(source.store)
+                    self._silences[source.store] += 1
                 elif failure.status in (404, 410):
                     suspects.append((did, source.store))
             meter.undo()
         return failures
 
-    def _fetch(self, did: Did, url: str, meter: Meter) -> bool:
+    def _fetch(self, did: Did, url: str, meter: Meter, patience: int) -> bool:
         path, facts = self._result.paths[did], self._files[did]
         if path.parent not in self._folders:
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -130,7 +137,7 @@ class Download:
         with ExitStack() as unless_saved:
             with partial.open("xb") as file:
                 unless_saved.callback(partial.unlink)
-                if self._stores.get(url, file, facts.size, meter) != facts:
+                if self._stores.get(url, file, facts.size, meter, patience) != facts:
                     return False
             partial.replace(path)
             unless_saved.pop_all()

@@ -14,11 +14,13 @@ from typing import IO, NamedTuple
 import pycurl
 
 CHUNK = 1 << 20
+SILENCES = 12  # Requests in a row with no answer, after which a store counts as away.
+PATIENT = 30  # Seconds with no byte moving. A store that is merely busy may take its time over a file.
+HASTY = 5  # When another store has the file too.
 OPTIONS = {
     pycurl.PROTOCOLS: pycurl.PROTO_HTTP | pycurl.PROTO_HTTPS,
     pycurl.CONNECTTIMEOUT: 5,  # Includes the TLS handshake, which is where a hung store shows.
     pycurl.LOW_SPEED_LIMIT: 1,
-    pycurl.LOW_SPEED_TIME: 30,  # A store that is merely busy may take its time over a file.
     pycurl.FOLLOWLOCATION: True,
     pycurl.MAXREDIRS: 5,
     pycurl.MAXCONNECTS: 32,
@@ -107,9 +109,9 @@ class Stores:
                 return pycurl.SEEKFUNC_OK
 
             options = {pycurl.UPLOAD: True, pycurl.INFILESIZE_LARGE: size, pycurl.SEEKFUNCTION: rewind}
-            self._perform(url, options, _Exchange(lambda _: True, send))
+            self._perform(url, options | {pycurl.LOW_SPEED_TIME: PATIENT}, _Exchange(lambda _: True, send))
 
-    def get(self, url: str, into: IO[bytes], most: int, moved: Moved) -> Facts:
+    def get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
         """Stops reading once more than `most` bytes have come."""
         tally = _Tally(moved)
         waiting = bytearray()  # TLS delivers 16 KiB at a time, which is too little to be worth handing over the lock.
@@ -125,7 +127,7 @@ class Stores:
                 flush()
             return tally.facts.size <= most
 
-        self._perform(url, {pycurl.HTTPGET: True}, _Exchange(receive, lambda _: b""))
+        self._perform(url, {pycurl.HTTPGET: True, pycurl.LOW_SPEED_TIME: patience}, _Exchange(receive, lambda _: b""))
         flush()
         return tally.facts
 

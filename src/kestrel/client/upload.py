@@ -8,14 +8,13 @@ from typing import Any
 
 from kestrel.client.crew import BATCH_FILES, Crew, Meter
 from kestrel.client.records import Uploaded
-from kestrel.client.stores import Facts, StoreFailure, Stores, facts_of
+from kestrel.client.stores import SILENCES, Facts, StoreFailure, Stores, facts_of
 from kestrel.client.transport import Transport
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.names import Did
 
 TRIES = 3
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
-SILENCES = 12  # Writes in a row with no answer, after which the store counts as away.
 
 
 class Upload:

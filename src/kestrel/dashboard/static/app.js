@@ -21,6 +21,7 @@ const VIEWS = new Map(Object.entries({
   "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, findings, "new-rule": newRule,
 }));
 const REFRESH_MS = 4000;
+const REST = 10; // A costly view rests this many times as long as it took, to spare the catalogue.
 
 const main = document.querySelector("main");
 const trouble = document.querySelector("#trouble");
@@ -61,6 +62,7 @@ async function draw(again = false) {
   for (const tab of document.querySelectorAll("nav a")) {
     tab.ariaCurrent = [`#/${path}`, `#/${path}s`].includes(tab.hash) ? "page" : null;
   }
+  const started = Date.now();
   let page;
   try {
     const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw());
@@ -74,7 +76,7 @@ async function draw(again = false) {
     if (again && !(error.status < 429)) warn(`${error.message} The figures below are old. Trying again.`);
     else show({ title: "Error", body: banner("bad", error.message), still: true });
   }
-  if (!page?.still) timer = setTimeout(draw, REFRESH_MS, true);
+  if (!page?.still) timer = setTimeout(draw, Math.max(REFRESH_MS, page ? REST * (Date.now() - started) : 0), true);
 }
 
 function leave() {
