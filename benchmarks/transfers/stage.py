@@ -98,8 +98,8 @@ def small_size(chance):
 
 def cpu_seconds(cluster, role):
     total = 0
-    for row in cluster.processes(role):
-        parent = psutil.Process(row["pid"])
+    for pid in {row["pid"] for row in cluster.processes(role)}:
+        parent = psutil.Process(pid)
         total += sum(sum(each.cpu_times()[:4]) for each in [parent, *parent.children(recursive=True)])
     return total
 

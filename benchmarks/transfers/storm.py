@@ -1,5 +1,6 @@
 """A giant rule over 30 stores, one of which goes down with much of it queued, while small rules keep coming."""
 
+import math
 import random
 import time
 from bisect import bisect
@@ -34,20 +35,18 @@ class Outage(NamedTuple):
 @click.command(help=__doc__)
 @click.option("--files", default=3_000_000)
 @click.option("--fault", "faults", type=click.Choice(["down", "hang"]), multiple=True, default=["down", "hang"])
-@click.option("--seconds", default=30, help="Of each outage, and of the calm before and after it.")
-@click.option("--movers", default=4)
+@click.option("--seconds", default=20, help="Of each outage, and of the calm before and after it.")
+@click.option("--movers", default=6)
 @stage.folder_option
 def storm(files, faults, seconds, movers, folder):
     weights = OTHERS | {VICTIM: VICTIM_WEIGHT}
-    stores = dict.fromkeys(SOURCES, "") | {
-        name: f'attributes = {{ role = "copy", zipf = "{round(1000 * weight)}" }}' for name, weight in weights.items()
-    }
+    stores = dict.fromkeys(SOURCES, "") | {name: _destination(weight) for name, weight in weights.items()}
     settings = {"processes.mover": movers, "processes.evaluator": 3, "catalogue.memory": "8GiB"}
     chance = random.Random()
     giant = [Dataset(f"giant{n}", DATASET_FILES, (SOURCES[n % 5],)) for n in range(files // DATASET_FILES)]
     count = SMALL_RATE * seconds * (2 * len(faults) + 1)
     small = [Dataset(f"small{n}", stage.small_size(chance), (chance.choice(SOURCES),), "cho") for n in range(count)]
-    with stage.running(stores, settings | {"standin.stores_per_process": 3}, folder) as cluster:
+    with stage.running(stores, settings | {"standin.stores_per_process": 2}, folder) as cluster:
         background.load(cluster.database_url, stage.SCOPE, giant, container="giant")
         background.load(cluster.database_url, stage.SCOPE, small)
         began, client = time.time(), cluster.client
@@ -71,6 +70,11 @@ def storm(files, faults, seconds, movers, folder):
     print(f"Small rules: {timed.summary('small', calm)}")
     for outage in outages:
         _report(outage, copies, timed, seconds)
+
+
+def _destination(weight):
+    attributes = f'attributes = {{ role = "copy", zipf = "{round(1000 * weight)}" }}'
+    return f"{attributes}\nstandin = {{ processes = {math.ceil(4 * weight)} }}"
 
 
 def _send_small(timed, datasets, chance):

@@ -9,8 +9,9 @@ from kestrel.catalogue.replicas import Observation, Verdict
 from kestrel.catalogue.transaction import Tx
 from kestrel.catalogue.transfers import NoRoom, Request, Transfer
 from kestrel.daemons.mover.flows import Backlog, Opened
+from kestrel.daemons.mover.lanes import Copy, Lane
 from kestrel.daemons.mover.ledger import Ledger, Mishap, Side
-from kestrel.daemons.mover.scheduler import Copy, Lane, Scheduler
+from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.decisions.fairness import cost_of
 from kestrel.decisions.routing import route
 from kestrel.model.files import File, Replica, ReplicaState

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from kestrel.catalogue import health, traffic
 from kestrel.catalogue.health import Direction
 from kestrel.catalogue.traffic import Totals
-from kestrel.daemons.mover.scheduler import Lane
+from kestrel.daemons.mover.lanes import Lane
 from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
 from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context

@@ -7,7 +7,8 @@ from kestrel.catalogue import tasks, transfers
 from kestrel.catalogue.tasks import Remainder
 from kestrel.catalogue.transaction import Tx
 from kestrel.daemons.mover.flows import Backlog, Flow
-from kestrel.daemons.mover.scheduler import Copy, Scheduler
+from kestrel.daemons.mover.lanes import Copy
+from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.decisions.closures import Closures, closures
 from kestrel.decisions.routing import Obstacle
 from kestrel.model.grid import Grid
