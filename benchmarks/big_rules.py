@@ -10,6 +10,7 @@ import statistics
 import tempfile
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 
 import click
@@ -31,9 +32,22 @@ def timed(action):
     return action(), time.monotonic() - started
 
 
-def watch_memory(cluster, peaks, stop):
+def processes_of(cluster):
+    return [(one["role"], psutil.Process(one["pid"])) for one in cluster.json("ps")]
+
+
+def cpu_seconds(processes):
+    """By role. On a shared machine these vary less than the clock does."""
+    spent = Counter()
+    for role, parent in processes:
+        for process in [parent, *parent.children()]:
+            with suppress(psutil.Error):
+                spent[role] += sum(process.cpu_times()[:4])
+    return spent
+
+
+def watch_memory(processes, peaks, stop):
     """PostgreSQL's processes share its buffers, so only their private memory counts."""
-    processes = [(one["role"], psutil.Process(one["pid"])) for one in cluster.json("ps")]
     while not stop.wait(0.5):
         for role, parent in processes:
             with suppress(psutil.Error):
@@ -43,10 +57,12 @@ def watch_memory(cluster, peaks, stop):
 
 
 def measure(cluster, did, files, **options):
-    client = cluster.client
+    client, processes = cluster.client, processes_of(cluster)
     tries = [timed(lambda: client.add_rule(did, where=WHERE, dry_run=True, **options))[1] for _ in range(5)]
+    before = cpu_seconds(processes)
     rule, acknowledged = timed(lambda: client.add_rule(did, where=WHERE, **options))
     _, locked = timed(lambda: cluster.wait_until(lambda: not client.progress(rule.id).pending, 900, every=0.25))
+    spent = cpu_seconds(processes) - before
     state = client.progress(rule.id)
     assert (state.ok + state.replicating, state.bytes, rule.files) == (files, rule.bytes, files), state
     assert cluster.sql("SELECT count(*) FROM locks")[0]["count"] == files
@@ -58,7 +74,9 @@ def measure(cluster, did, files, **options):
     print(
         f"{did} {options or ''}: dry run {statistics.median(tries) * 1000:.0f} ms, "
         f"acknowledged {acknowledged * 1000:.0f} ms, {files:,} locks in {locked:.1f} s; "
-        f"removal acknowledged {removed * 1000:.0f} ms, released in {released:.1f} s",
+        f"removal acknowledged {removed * 1000:.0f} ms, released in {released:.1f} s\n"
+        f"  CPU while locking: {', '.join(f'{role} {seconds:.0f} s' for role, seconds in spent.most_common(4))};"
+        f" the machine's load is {os.getloadavg()[0]:.0f}",
         flush=True,
     )
 
@@ -105,7 +123,7 @@ def main(files, datasets, cores, alone, settings):
             ]
             cluster.client.post("/dids/bulkdidsmeta", {"dids": named})
         peaks, stop = {}, threading.Event()
-        threading.Thread(target=watch_memory, args=(cluster, peaks, stop), daemon=True).start()
+        threading.Thread(target=watch_memory, args=(processes_of(cluster), peaks, stop), daemon=True).start()
         time_reads(cluster, files)
         measure(cluster, "demo:all", datasets * FILES_A_DATASET)
         measure(cluster, "demo:big", files)

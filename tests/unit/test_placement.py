@@ -16,7 +16,8 @@ from kestrel.model.stores import Store
 
 STORES = [Store(n, f"S{n}", "", attributes={"site": site, "w": str(n)}) for n, site in enumerate("xxyyz", start=1)]
 GRID = Grid(STORES)
-UNLIMITED = Budget("ada", [Limit("*", GRID.index.everything, float("inf"))])
+NOW = datetime.now(UTC)
+UNLIMITED = Budget("ada", [Limit("*", frozenset(range(100)), float("inf"))])
 
 subsets = st.frozensets(st.integers(1, 5), min_size=1)
 clauses = st.builds(
@@ -58,7 +59,7 @@ def test_a_placement_is_found_whenever_one_exists(wishes, given_limits, current,
     possible = [stores for stores in sound if affordable(given_limits, set(stores) - current)]
     unit = Unit(1, 1, 10, current=current, paid=dict.fromkeys(current, 10))
     try:
-        chosen = Placer(terms, GRID, random.Random(chance.random())).place(unit, Budget("ada", given_limits))
+        chosen = Placer(terms, GRID, random.Random(chance.random()), NOW).place(unit, Budget("ada", given_limits))
     except InsufficientTargetRSEs:
         assert not sound
     except InsufficientAccountLimit:
@@ -69,7 +70,7 @@ def test_a_placement_is_found_whenever_one_exists(wishes, given_limits, current,
 
 
 def draws(copies=1, unit=None, grid=GRID, free=None, **terms):
-    placer = Placer(Terms((Clause(copies, "*"),), **terms), grid, random.Random(1), free)
+    placer = Placer(Terms((Clause(copies, "*"),), **terms), grid, random.Random(1), NOW, free)
     return [placer.place(unit or Unit(1, 1, 10), UNLIMITED) for _ in range(1500)]
 
 
@@ -89,3 +90,14 @@ def test_stores_that_have_the_data_room_and_health_come_first():
 
 def test_stores_are_drawn_in_proportion_to_their_weight():
     assert all(abs(count - 100 * store) < 50 for (store,), count in Counter(draws(weight="w")).items())
+
+
+def test_the_shortlist_among_many_stores_keeps_the_weights_and_the_preferences():
+    def store(n):
+        attributes = {"site": f"site{n % 3}", "w": "9" if n < 45 else "1"}
+        return Store(n, f"S{n}", "", attributes=attributes, down_from=NOW if n % 2 else None)
+
+    grid = Grid(map(store, range(90)))
+    assert 1300 < sum(store < 45 for (store,) in draws(grid=grid, weight="w")) < 1400
+    for stores in draws(3, Unit(1, 2, 10, {88: 1}), grid, free=dict.fromkeys(range(20), 0)):
+        assert 88 in stores and {n % 3 for n in stores} == {0, 1, 2} and all(n >= 20 and n % 2 == 0 for n in stores)

@@ -103,7 +103,7 @@ class _Coverage:
 
     def _placer(self, rule: Rule) -> Placer:
         if rule.id not in self._placers:
-            self._placers[rule.id] = Placer(rule.terms, self._grid, planning.CHANCE, self._free, rule.avoid)
+            self._placers[rule.id] = planning.placer_for(rule.terms, self._grid, self._free, rule.avoid)
         return self._placers[rule.id]
 
     def _choose(self, rule: Rule, unit: Unit) -> Stores:

@@ -1,8 +1,11 @@
 """Works out where a rule's copies go and what they cost: from totals if it can, and else by counting the files."""
 
+import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
+from datetime import UTC, datetime
+from functools import partial
 from typing import NamedTuple
 
 from kestrel.catalogue.statements import statements_beside
@@ -12,11 +15,13 @@ from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
-from kestrel.model.rules import Grouping, Rule
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Grouping, Rule, Terms
 
 SQL = statements_beside(__file__)
 
 RUNS = 1024  # Under a tight quota, files that go alone are packed as at most this many runs.
+MANY_UNITS = 500
 CHANCE = random.Random()
 
 
@@ -43,6 +48,10 @@ async def free_space(tx: Tx) -> dict[int, int]:
     return {store: size - used.get(store, 0) for store, size in capacity.items()}
 
 
+def placer_for(terms: Terms, grid: Grid, free: Mapping[int, int] | None = None, avoid: Collection[int] = ()) -> Placer:
+    return Placer(terms, grid, CHANCE, datetime.now(UTC), free, avoid)
+
+
 async def keep_grid(tx: Tx) -> None:
     """Whoever has chosen stores calls this before committing, so that no change to a store misses the choice."""
     if not await tx.value(SQL.keep_grid, tx.grid.version):
@@ -53,7 +62,8 @@ async def plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best
     """Raises the refusal. With `best_effort`, what cannot be placed keeps the stores that still fit."""
     did, grouping, units, rule, _ = subject
     try:
-        return _from_totals(subject, budget, placer, best_effort=best_effort)
+        from_totals = partial(_from_totals, subject, budget, placer, best_effort=best_effort)
+        return await _at_length(tx, from_totals) if len(units) > MANY_UNITS else from_totals()
     except InsufficientAccountLimit:
         if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
             raise
@@ -61,7 +71,14 @@ async def plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best
     rows = await (
         tx.rows(SQL.runs, did, *payer, RUNS) if grouping is Grouping.NONE else tx.rows(SQL.shares, did, *payer)
     )
-    return plans.from_groups(grouping, units, [Group(*row) for row in rows], budget, placer)
+    groups = [Group(*row) for row in rows]
+    return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+
+
+async def _at_length(tx: Tx, work: Callable[[], Plan]) -> Plan:
+    """Long planning must neither stall the process's other calls, nor be taken by the catalogue for a frozen client."""
+    await tx.execute("SET LOCAL idle_in_transaction_session_timeout = '15s'")
+    return await asyncio.to_thread(work)
 
 
 def _from_totals(subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool) -> Plan:

@@ -11,7 +11,7 @@ from kestrel.catalogue import pending, planning, quotas, rules
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.decisions import plans
-from kestrel.decisions.placement import Placer, Stores
+from kestrel.decisions.placement import Stores
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import DuplicateRule
 from kestrel.model.events import Event
@@ -68,7 +68,7 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
     for unit in units if was is not Grouping.NONE else ():
         unit.current = placed.get(unit.id, ()) if old.stores is None else old.stores
         unit.paid = dict.fromkeys(unit.current, unit.bytes) if paid else {}
-    placer = Placer(new.terms, tx.grid, planning.CHANCE, await planning.free_space(tx), new.avoid)
+    placer = planning.placer_for(new.terms, tx.grid, await planning.free_space(tx), new.avoid)
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])

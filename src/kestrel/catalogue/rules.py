@@ -14,7 +14,7 @@ from kestrel.catalogue.dids import Author, Entry
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Retry, Tx
 from kestrel.decisions import plans
-from kestrel.decisions.placement import Placer, weight_of
+from kestrel.decisions.placement import weight_of
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import (
     AccessDenied,
@@ -33,6 +33,7 @@ from kestrel.model.units import LONGEST
 
 SQL = statements_beside(__file__)
 
+EXPIRY_QUEUE = "expiry"
 MOST_COPIES = 200
 LONGEST_TEXT = 4000
 
@@ -119,7 +120,7 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
             check_lifetime(request.lifetime)
             if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
                 request = replace(request, by_upload=True)
-            placer = Placer(request.terms, tx.grid, planning.CHANCE, free)
+            placer = planning.placer_for(request.terms, tx.grid, free)
             subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
             plan = await planning.plan(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
@@ -221,6 +222,8 @@ async def set_lifetime(
     check_lifetime(lifetime)
     rule = await take(tx, uuid, author)
     expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
+    if lifetime == timedelta(0):  # Rucio's scripts remove rules this way.
+        tx.wakes.add(EXPIRY_QUEUE)
     detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
 

@@ -2,7 +2,6 @@
 
 from kestrel.catalogue import planning, quotas, rules
 from kestrel.catalogue.transaction import Tx
-from kestrel.decisions.placement import Placer
 
 SHORT_RULES = """
     SELECT *, EXISTS (SELECT FROM pending p WHERE p.rule = r.id) AS walking FROM rules r WHERE shortfall IS NOT NULL"""
@@ -20,8 +19,8 @@ async def hopeful(tx: Tx, earlier: dict[int, Outlook]) -> tuple[list[int], dict[
     for rule in (rules.from_row(row) for row in short if not row["walking"]):
         outlook = outlooks[rule.id] = {
             (clause, store.id, store.site): budgets[rule.account].room(store.id)
-            for clause, stores in enumerate(Placer(rule.terms, tx.grid, planning.CHANCE).eligible)
-            for store in stores
+            for clause, stores in enumerate(planning.placer_for(rule.terms, tx.grid).eligible)
+            for store in stores.values()
             if store.can_write
         }
         before = earlier.get(rule.id)

@@ -1,6 +1,8 @@
 """The expirer: ends the rules whose time has come, and carries out erasures."""
 
+from collections.abc import Coroutine
 from functools import partial
+from typing import Any
 
 from kestrel.catalogue import erasing, rules
 from kestrel.catalogue.database import Work
@@ -25,4 +27,10 @@ async def unless_paused(step: Work[bool], tx: Tx) -> bool:
 
 async def main(context: Context) -> None:
     """Each step has a loop of its own, so that emptying a huge dataset holds up no expiry."""
-    await together(*(context.repeat(partial(context.db.run, partial(unless_paused, s)), every=0.5) for s in STEPS))
+
+    def repeated(step: Work[bool]) -> Coroutine[Any, Any, None]:
+        wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is expire_rules else None
+        run = partial(context.db.run, partial(unless_paused, step))
+        return context.repeat(run, every=0.5, woken_by=wake, pace=0.02)
+
+    await together(*map(repeated, STEPS))

@@ -3,8 +3,10 @@
 import math
 import random
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from datetime import datetime
+from itertools import accumulate
 
 from kestrel.decisions.budget import Budget
 from kestrel.model.errors import InsufficientTargetRSEs, KestrelError
@@ -47,7 +49,7 @@ def weight_of(store: Store, key: str | None) -> float | None:
 
 
 class Placer:
-    """`free` is the space left at stores that have a capacity.
+    """`free` is the space left at stores that have a capacity, and `now` tells which are in a downtime.
 
     A store in `avoid` gets a unit that is not complete there only if nothing else fits.
     """
@@ -57,34 +59,50 @@ class Placer:
         terms: Terms,
         grid: Grid,
         chance: random.Random,
+        now: datetime,
         free: Mapping[int, int] | None = None,
         avoid: Collection[int] = (),
     ) -> None:
         self.terms, self._grid, self._chance, self._free, self._avoid = terms, grid, chance, free or {}, avoid
         self.eligible = [
-            [
-                store
-                for store in map(grid.stores.__getitem__, grid.index.matching(clause.expression))
-                if self._fit(store)
-            ]
+            {id_: grid.stores[id_] for id_ in grid.index.matching(clause.expression) if self._fit(grid.stores[id_])}
             for clause in terms.clauses
         ]
-        self._weights = {
-            store.id: weight_of(store, terms.weight) or 1e-300 for stores in self.eligible for store in stores
-        }
-
-    @property
-    def stores(self) -> Collection[int]:
-        return self._weights.keys()
+        self.stores = {id_: store for stores in self.eligible for id_, store in stores.items()}
+        self._weights = {id_: weight_of(store, terms.weight) or 1e-300 for id_, store in self.stores.items()}
+        self._unwell = {id_ for id_, s in self.stores.items() if s.sick_writing_since or s.in_downtime(now)}
+        self._wheels = [
+            (list(stores), list(accumulate(map(self._weights.__getitem__, stores)))) for stores in self.eligible
+        ]
 
     def place(self, unit: Unit, budget: Budget) -> Stores:
         """Returns the stores, or raises the refusal. Charges nothing."""
-        if kept := self.keeps(unit, budget):
-            return kept
-        ranked = self._ranked(unit, self.eligible)
+        if chosen := self.keeps(unit, budget) or self._from_shortlist(unit, budget):
+            return chosen
+        ranked = [self._ranked(unit, stores.values()) for stores in self.eligible]
         if chosen := self._best(unit, ranked, budget, unit.cost):
             return chosen
         raise self._refusal(unit, ranked, budget)
+
+    def _from_shortlist(self, unit: Unit, budget: Budget) -> Stores | None:
+        """Ranks the stores that know the unit and a few drawn at random. The result counts if no other could beat it.
+
+        So placing one of many datasets or files costs no more among 1,000 stores than among 10.
+        """
+        draws = 2 * self.terms.copies + 2
+        if len(self.stores) < 2 * draws or not all(self.eligible):
+            return None
+        known = {*unit.present, *unit.current, *unit.paid}
+        ranked = []
+        for stores, (ids, weights) in zip(self.eligible, self._wheels, strict=True):
+            drawn = dict.fromkeys(
+                id_ for id_ in self._chance.choices(ids, cum_weights=weights, k=draws) if id_ not in known
+            )
+            listed = [stores[id_] for id_ in (*known, *drawn) if id_ in stores]
+            ranked.append(self._ranked(unit, listed, in_order=drawn))
+        chosen = self._best(unit, ranked, budget, unit.cost) or ()
+        spread = len({self.stores[id_].site for id_ in chosen}) == self.terms.copies
+        return chosen if spread and not any(any(self._drawbacks(unit, id_)) for id_ in chosen) else None
 
     def keeps(self, unit: Unit, budget: Budget | None = None) -> Stores | None:
         """The stores, if the current ones are enough. Without a budget, they are taken to be paid for."""
@@ -105,7 +123,7 @@ class Placer:
         return tuple(kept)
 
     def _current(self, unit: Unit) -> list[list[Store]]:
-        return self._ranked(unit, [[s for s in stores if s.id in unit.current] for stores in self.eligible])
+        return [self._ranked(unit, [stores[id_] for id_ in unit.current if id_ in stores]) for stores in self.eligible]
 
     def _avoids(self, unit: Unit, store: Store) -> bool:
         return store.id in self._avoid and not unit.complete_at(store.id)
@@ -113,25 +131,31 @@ class Placer:
     def _fit(self, store: Store) -> bool:
         return not store.draining and weight_of(store, self.terms.weight) is not None
 
-    def _ranked(self, unit: Unit, candidates: list[list[Store]]) -> list[list[Store]]:
+    def _drawbacks(self, unit: Unit, id_: int) -> tuple[bool, bool, bool]:
+        """Whether the store is to be avoided, is too full, or is unwell. None matters if the unit is there already."""
+        if unit.complete_at(id_):
+            return False, False, False
+        missing = unit.bytes - unit.present.get(id_, 0)
+        return id_ in self._avoid, self._free.get(id_, math.inf) < missing, id_ in self._unwell
+
+    def _ranked(self, unit: Unit, stores: Iterable[Store], in_order: Collection[int] = ()) -> list[Store]:
+        """Those `in_order` were drawn by weight already, so they keep their order where nothing else parts them."""
+
         def rank(store: Store) -> tuple[object, ...]:
             id_ = store.id
-            there = unit.present.get(id_, -1)
-            incomplete = there < unit.bytes
+            avoided, full, unwell = self._drawbacks(unit, id_)
+            luck = 0 if id_ in in_order else self._chance.expovariate(self._weights[id_])
             return (
-                incomplete and id_ in self._avoid,
+                avoided,
                 id_ not in unit.current,
-                incomplete and self._free.get(id_, math.inf) < unit.bytes - max(there, 0),
-                incomplete and store.sick_writing_since is not None,
+                full,
+                unwell,
                 -unit.paid.get(id_, 0),
-                -there,
-                self._chance.expovariate(self._weights[id_]),
+                -unit.present.get(id_, -1),
+                luck,
             )
 
-        return [
-            sorted([s for s in stores if s.can_write or s.id in unit.current or unit.complete_at(s.id)], key=rank)
-            for stores in candidates
-        ]
+        return sorted([s for s in stores if s.can_write or s.id in unit.current or unit.complete_at(s.id)], key=rank)
 
     def _best(self, unit: Unit, ranked: list[list[Store]], budget: Budget, cost: Cost) -> Stores | None:
         def affordable(store: Store) -> bool:
