@@ -1,13 +1,16 @@
 """No acknowledged write is lost and no read is stale, whatever happens to one catalogue node."""
 
+import asyncio
+import re
 import socket
 import ssl
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
 
+from kestrel.catalogue.database import Database
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from tests.support.nodes import Nodes
@@ -71,14 +74,23 @@ def test_a_spare_that_is_ahead_of_the_new_primary_needs_no_rewind(cluster, nodes
     assert "Took the last WAL" in cluster.log(f"{standby}-patroni")
 
 
+async def stale_answers(url):
+    answers = []
+    with closing(Database(url)) as database, suppress(TimeoutError):
+        await database.refresh_grid()
+        answers.append(await database.peek(lambda tx: tx.value("SELECT 'unfenced'")))
+        answers.append(await asyncio.wait_for(database.read(lambda tx: tx.value("SELECT 'fenced'")), 3))
+    return answers
+
+
 def test_a_primary_that_outlives_its_patroni_gives_no_answer(cluster, nodes, probe):
     primary, standby, _ = nodes.settle()
     [address] = [each for each in Plan.load(cluster.directory).catalogue.group if each.name == primary]
     with cluster.paused(f"{primary}-patroni"):
         cluster.wait_until(lambda: cluster.primary() == standby)
         probe.wait_for_writes()
-        with psycopg.connect(cluster.database_url, host=address.host, port=address.postgres) as deposed:
-            assert deposed.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
+        only_deposed = re.sub("@[^/]*/", f"@{address.host}:{address.postgres}/", cluster.database_url)
+        assert asyncio.run(stale_answers(only_deposed)) == ["unfenced"]
 
 
 def test_a_killed_patroni_is_back_before_its_lease_ends(cluster, nodes, probe):

@@ -52,6 +52,17 @@ def test_a_leaked_key_is_withdrawn_at_once(cluster, traffic):
     assert cluster.sql("SELECT id FROM signing_keys") == [{"id": key}]
 
 
+def test_three_nodes_resume_and_can_be_given_more_connections(cluster):
+    def limit():
+        return int(cluster.sql("SHOW max_connections")[0]["max_connections"])
+
+    before, files = limit(), cluster.sql("SELECT count(*) FROM dids")
+    cluster.stop()
+    cluster.start(settings={"catalogue.spare_connections": 150})
+    cluster.cli("restart", "catalogue", timeout=280)
+    assert (limit(), cluster.sql("SELECT count(*) FROM dids")) == (before + 50, files)
+
+
 def migrate_as_the_next_release(cluster, monkeypatch, path, script):
     path.write_text(script)
     monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, path])

@@ -26,6 +26,8 @@ from kestrel.model.accounts import ROOT
 from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
 
 _CHECKSUMS = "SHA256SUMS"  # pg_restore loads a table whose file is cut short without a word.
+# Events are ordered by transaction id, and another server's ids may lie in this one's future.
+_RENUMBER_EVENTS = "UPDATE events SET tx = '1' WHERE (SELECT max(tx) FROM events) > pg_current_xact_id()"
 _JOBS = "--jobs=4"
 
 
@@ -75,6 +77,7 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
         assert plan.founding
         await access.set_password(tx, ROOT, await passwords.hashed(plan.founding.root_password))
         await settings.change(tx, {TOKEN_ISSUER.key: plan.founding.contents.settings[TOKEN_ISSUER.key]})
+        await tx.execute(_RENUMBER_EVENTS)
         known = plan.standins.keys() & (await stores.hold(tx)).keys()
         await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
 

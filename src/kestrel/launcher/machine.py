@@ -15,6 +15,7 @@ from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
+from kestrel.launcher.ha.patroni import raise_connection_limit
 from kestrel.launcher.plan import Contents, Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
@@ -77,7 +78,11 @@ class Machine:
         await wait_until_serving(plan, directory, [program.name for program in stores + services])
         if isinstance(catalogue, Replicated) and catalogue.hosted:
             self._awaited = "the catalogue's standbys"
-            await wait_until_redundant(catalogue.node(directory, catalogue.hosted[0]), catalogue.hosted)
+            await wait_until_redundant(node := catalogue.node(directory, catalogue.hosted[0]), catalogue.hosted)
+            if await raise_connection_limit(node, self._sizing().connections):
+                log.warning(
+                    "The catalogue needs more connections. On each of its machines, run: kestrel restart catalogue"
+                )
 
     async def _prepare_catalogue(self) -> None:
         catalogue = self._plan.catalogue

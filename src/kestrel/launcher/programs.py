@@ -1,6 +1,5 @@
 """The API's, the daemons' and the stores' programs on one machine."""
 
-
 import msgspec
 
 from kestrel.launcher import standins

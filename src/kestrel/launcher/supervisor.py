@@ -11,7 +11,6 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.roster import Entry, Roster, Running
 
 log = logging.getLogger(__name__)
@@ -91,7 +90,7 @@ class Supervisor:
             try:
                 code = await self._run(program, entry, await program.command(failures > 0))
                 trouble = f"{program.name} ended with status {code}."
-            except (OSError, LaunchError) as error:
+            except Exception as error:  # Whatever went wrong, the program must not be forgotten.
                 code, trouble = 1, f"{program.name} could not start: {error}"
             log.warning("%s", trouble)
             entry.restarts += 1

@@ -71,11 +71,13 @@ class Node:
         return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls), timeout=aiohttp.ClientTimeout(total=2))
 
 
-async def ask_patroni(session: aiohttp.ClientSession, address: Address, verb: str, route: str) -> dict[str, Any]:
+async def ask_patroni(
+    session: aiohttp.ClientSession, address: Address, verb: str, route: str, body: object = None
+) -> dict[str, Any]:
     """Its answer, or nothing if it gives none."""
     with suppress(aiohttp.ClientError, TimeoutError):
         url = f"{address.https(address.patroni)}/{route}"
-        async with session.request(verb, url, json={} if verb == "POST" else None) as response:
+        async with session.request(verb, url, json=body) as response:
             answer: dict[str, Any] = await response.json()
             return answer
     return {}

@@ -12,7 +12,7 @@ from kestrel.launcher import binaries, postgres, unprivileged
 from kestrel.launcher.files import write_private
 from kestrel.launcher.ha import catch_up, disk_check, etcd
 from kestrel.launcher.ha.consensus import SCOPE
-from kestrel.launcher.ha.node import Node
+from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.roster import find_postmaster
 
 _REPLICATION = {
@@ -37,6 +37,18 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
     node.data.parent.mkdir(exist_ok=True)
     unprivileged.hand_over(node.data)
     return unprivileged.command(sys.executable, "-P", "-m", "patroni", path)
+
+
+async def raise_connection_limit(node: Node, wanted: int) -> bool:
+    """The limit is shared through etcd, and takes effect at each node's next start. Returns whether it was too low."""
+    async with node.session() as session:
+        shared = await ask_patroni(session, node.address, "GET", "config")
+        if shared.get("postgresql", {}).get("parameters", {}).get("max_connections", wanted) >= wanted:
+            return False
+        await ask_patroni(
+            session, node.address, "PATCH", "config", {"postgresql": {"parameters": {"max_connections": wanted}}}
+        )
+        return True
 
 
 def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:

@@ -79,7 +79,7 @@ class _Watchdog:
             last_position = position
             if looks >= _STRANDED_LOOKS:
                 log.warning("%s cannot catch up with a primary that answers: cloning it again.", self._node.name)
-                await ask_patroni(self._session, self._node.address, "POST", "reinitialize")
+                await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {})
                 looks = 0
 
     async def _stranded_at(self) -> int | None:
