@@ -53,8 +53,8 @@ def start_work(cluster, unit):
     cluster.wait_until(lambda: not any(client.progress(rule.id).pending for rule in client.rules()))
     used = sum(quota["used"] for quota in client.get("/v1/quotas", account="mei"))
     cluster.cli("quota", "set", "mei", "*", f"{int(used / 0.96)}B")
-    for number, store in enumerate(STORES):
-        cluster.cli("store", "set", store, "--capacity", f"{unit * (300 + 40 * number)}kB")
+    for store, capacity in zip(STORES, (175, 120, 110, 170, 80, 130, 70, 90), strict=True):
+        cluster.cli("store", "set", store, "--capacity", f"{unit * capacity}kB")
 
 
 def break_things(cluster, folder):

@@ -85,6 +85,7 @@ def test_a_cause_leads_to_its_rules_and_on_to_the_store(page):
 
 
 def test_the_grid_counts_the_copies_and_zooms(page):
+    expect(page.locator(".matrix th.bad")).to_have_text(["SAOPAULO DISK"])
     page.get_by_role("link", name=re.compile("GENEVA_DISK → CHICAGO_DISK: 100 copied")).click()
     heading(page).to_have_text("From GENEVA_DISK to CHICAGO_DISK")
     expect(page.locator(".matrix td")).to_have_text(["100"])

@@ -40,6 +40,7 @@ class Traffic:
     points: list[Point]
     sources: list[str]
     destinations: list[str]
+    sick: list[str]  # The groups that hold a sick store. Its breaker has stopped the copies that would fail.
     links: list[Cell]
     left_out: int  # Cells beyond those rows and columns.
     errors: list[FailingLink]
@@ -58,4 +59,6 @@ async def summary(tx: Tx, span: timedelta, source: str | None, destination: str 
     destinations = most_telling(cells, lambda cell: cell.destination, most)
     shown = [cell for cell in cells if cell.source in sources and cell.destination in destinations]
     errors = [FailingLink(*row) for row in await tx.rows(SQL.recent + SQL.failing, *chosen, MOST_ERRORS, BUCKET)]
-    return Traffic(step.total_seconds(), points, sources, destinations, shown, len(cells) - len(shown), errors)
+    ill = [store.id for store in tx.grid.stores.values() if store.sick_reading_since or store.sick_writing_since]
+    sick = sorted({named[id_] for named in (rows, columns) for id_ in ill if id_ in named})
+    return Traffic(step.total_seconds(), points, sources, destinations, sick, shown, len(cells) - len(shown), errors)

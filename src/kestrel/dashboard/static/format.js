@@ -4,7 +4,8 @@ export const count = (number) => Math.round(number).toLocaleString("en");
 
 export const plural = (number, one, many = `${one}s`) => `${count(number)} ${number === 1 ? one : many}`;
 
-export const brief = (number) => number.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+export const brief = (number, digits = 3) =>
+  number.toLocaleString("en", { notation: "compact", maximumSignificantDigits: number < 1000 ? 3 : digits });
 
 export function size(bytes) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];

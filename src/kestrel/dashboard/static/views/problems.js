@@ -1,7 +1,7 @@
 // What needs someone's attention, one card for each kind.
 
 import { h } from "../dom.js";
-import { count, percent, plural, size, when } from "../format.js";
+import { count, duration, percent, plural, secondsSince, size } from "../format.js";
 import { banner, descending, fill, fullness, link, NEARLY_FULL, storeLink } from "../parts.js";
 import { darkFiles } from "./findings.js";
 
@@ -9,7 +9,9 @@ const SHOWN = 3;
 const ROLES = ["evaluator", "mover", "verifier", "expirer", "reaper", "auditor"];
 
 const item = (subject, figure, ...detail) => h("li", h("div", h("span", subject), h("span.dim.figure", figure)), detail);
-const reason = (text) => text && h("p", { title: text }, text);
+// A card has no room for the request that failed, nor for the store's name again. The tooltip has both.
+const gist = (text) => text.replace(/ \([A-Z]+ http.*\)$/, "").replace(/^[A-Z0-9_-]+: |(?<=: )[A-Z0-9_-]+: /, "");
+const reason = (text, since) => text && h("p", { title: text }, since && `For ${duration(secondsSince(since))}. `, gist(text));
 
 function problem(tone, heading, items, [view, query]) {
   const more = items.length > SHOWN && link(`all ${count(items.length)}`, view, query);
@@ -22,7 +24,7 @@ export const causeName = ({ cause, store }) =>
 
 const stuckItem = (one) =>
   item(link(causeName(one), "rules", { state: "stuck", cause: one.cause, store: one.store }),
-    `${plural(one.rules, "rule")}, ${when(one.since).replace(" ago", "")}`, reason(one.example));
+    plural(one.rules, "rule"), reason(one.example, one.since));
 
 const lostItem = (one) =>
   item([link("No copy left", "findings"), `, owned by ${one.account}`],

@@ -8,7 +8,7 @@ const MOST = 200;
 export const quotaTable = (list) =>
   table(list, "No quotas.",
     ["Account", (one) => link(one.account, "rules", { state: "all", account: one.account })],
-    ["Where", (one) => link(h("code", one.expression), "stores", { where: one.expression }), "name"],
+    ["Where", (one) => link(one.expression === "*" ? "all stores" : h("code", one.expression), "stores", { where: one.expression }), "name"],
     ["Use", (one) => fill(one.used, one.limit), "wide"],
     ["", (one) => one.limit !== null && percent(one.used, one.limit), "figure"],
     ["Used", (one) => size(one.used), "figure"],

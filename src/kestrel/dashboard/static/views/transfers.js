@@ -11,7 +11,6 @@ const SPANS = { "5min": "5 min", "15min": "15 min", "1h": "1 h" };
 const FAILING = 0.1; // The share of failures from which a link is shown in red.
 
 const nameOf = (group) => group.slice(group.indexOf(":") + 1);
-const breakable = (name, end) => (end === "to" ? name.split(/(?=_)/).map((part) => [part, h("wbr")]) : name);
 const spanOf = (query) => query.span ?? "15min";
 
 export const trafficFor = (query, most = 12) =>
@@ -35,17 +34,19 @@ function cell(one, busiest, query) {
   const tip = `${nameOf(one.source)} → ${nameOf(one.destination)}: ${count(one.files)} copied (${size(one.bytes)}), ${count(one.failed)} failed`;
   const href = address("transfers", { span: query.span, from: one.source, to: one.destination });
   return h(failing ? "td.bad" : "td", { style: { "--heat": `${heat}%` } },
-    h("a", { href, title: tip, "aria-label": tip }, failing ? `✕ ${percent(one.failed, tried)}` : brief(one.files)));
+    h("a", { href, title: tip, "aria-label": tip }, failing ? `✕ ${percent(one.failed, tried)}` : brief(one.files, 2)));
 }
 
-export function linksCard(view, query, { sources, destinations, links, left_out: leftOut }, heading = "Links") {
+export function linksCard(view, query, { sources, destinations, sick, links, left_out: leftOut }, heading = "Links") {
   if (!links.length) return card(heading, null, h("p.empty", `Nothing was copied in the last ${SPANS[spanOf(query)] ?? query.span}.`));
   const between = Map.groupBy(links, (one) => one.source);
   const busiest = Math.max(...links.map((one) => one.files));
-  const label = (group, end) => h("th", { scope: end === "from" ? "row" : "col" },
-    link(breakable(nameOf(group), end), "transfers", { span: query.span, from: query.from, to: query.to, [end]: group }));
-  return card(heading, [key("busy", "files copied"), key("bad", "share that fails")],
-    h(destinations.length > (view === "transfers" ? 16 : 8) ? "table.matrix.many" : "table.matrix",
+  const many = destinations.length > (view === "transfers" ? 16 : 8);
+  const label = (group, end) => h(sick.includes(group) ? "th.bad.toned" : "th",
+    { scope: end === "from" ? "row" : "col", title: sick.includes(group) && "A store here is sick." },
+    link(end === "to" && !many ? nameOf(group).replace(/_(?=[^_]*$)/, "\n") : nameOf(group), "transfers", { span: query.span, from: query.from, to: query.to, [end]: group }));
+  return card(heading, [key("busy", "files copied"), key("bad", "failing or sick")],
+    h(many ? "table.matrix.many" : "table.matrix",
       h("thead", h("tr", h("th", "from ↓ to →"), destinations.map((group) => label(group, "to")))),
       h("tbody", sources.map((source) => h("tr", label(source, "from"), destinations.map((destination) =>
         cell(between.get(source)?.find((one) => one.destination === destination), busiest, query)))))),
