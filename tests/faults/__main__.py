@@ -36,7 +36,7 @@ OF_A_RUN = _options(
     click.option("--seconds", default=120.0),
     click.option("-k", default=1.0, help="The load, in multiples of the daily mix's uploads and look-ups."),
     click.option("--without", multiple=True, help="A kind of fault, a part, or catalogue, services or stores."),
-    click.option("--timed", is_flag=True, help="One fault at a time, to see what each costs."),
+    click.option("--timed", is_flag=True, help="One fault at a time and no dumps, to see what each costs."),
 )
 OF_A_MACHINE = _options(
     click.argument("folder", type=PATH),
@@ -86,7 +86,7 @@ def play(folder, record, cluster, client, seed, seconds, k, without, timed, star
     faults = (
         schedule.one_at_a_time(layout, seconds, without) if timed else schedule.draw(seed, layout, seconds, without)
     )
-    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=start + seconds)
+    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=start + seconds, audits=not timed)
     set_clock = clocks.system_clock() if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start)
     for process in users:

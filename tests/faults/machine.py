@@ -15,7 +15,7 @@ from tests.faults.workload import Workload, files_under
 K_A_PROCESS = 1.5
 
 
-def start_users(machine, layout, config_file, record, *, k, seed, until):
+def start_users(machine, layout, config_file, record, *, k, seed, until, audits):
     """Returns their processes. The load is shared between the sites."""
     roots = {store: machine.store_root(store) for store in machine.stores if "TAPE" not in store}
     share = k / len(layout["stores"])
@@ -24,7 +24,9 @@ def start_users(machine, layout, config_file, record, *, k, seed, until):
     def work(number):
         async def play(user):
             rng = random.Random(f"{seed}/{min(roots)}/{number}")
-            await Workload(user, rng, store_names(layout), roots).run(share / count, until, audits=number == 0)
+            await Workload(user, rng, store_names(layout), roots).run(
+                share / count, until, audits=audits and number == 0
+            )
 
         _as_user(config_file, record, play)
 

@@ -1,0 +1,56 @@
+"""Bugs for the checker to find. With this folder on PYTHONPATH, Kestrel's processes get those named in PLANTED_BUG."""
+
+import os
+import sys
+
+
+def no_fence():
+    """Answers are given without waiting for the standby."""
+    from kestrel.catalogue import database
+
+    database.FENCE = "SELECT set_config('synchronous_commit', 'local', true)"
+
+
+def unfenced_reads():
+    """Writes still wait for the standby, but reads and refusals do not."""
+    from kestrel.catalogue import database
+
+    database.FENCE = "SELECT"
+
+
+def reused_path():
+    """A file gets the same path at a store each time, once the row of the last attempt is gone."""
+    from kestrel.decisions import transitions
+
+    begin = transitions.begin
+
+    def begin_at_the_usual_path(file, store, state, **options):
+        usual = 2**40 + store
+        if all(replica.incarnation != usual for replica in file.replicas):
+            options["incarnation"] = usual
+        return begin(file, store, state, **options)
+
+    transitions.begin = begin_at_the_usual_path
+
+
+def no_witness():
+    """The reaper believes the catalogue that another copy is good."""
+    from kestrel.daemons import reaper
+
+    async def no_fault(*_, **__):
+        return None
+
+    reaper.fault_of = no_fault
+
+
+def ok_too_early():
+    """Work that the evaluator has not yet done does not count."""
+    from kestrel.catalogue import progress
+
+    from_row = progress._progress
+    progress._progress = lambda row, *rest: from_row(dict(row.items()) | {"pending": False}, *rest)
+
+
+if "run" in sys.orig_argv and "store" not in sys.orig_argv:
+    for name in os.environ["PLANTED_BUG"].split(","):
+        globals()[name]()

@@ -1,0 +1,103 @@
+"""The checker on small made-up records: one good story, and that story with one thing wrong."""
+
+import pytest
+
+from tests.faults.checker import judge
+from tests.faults.history import History
+from tests.faults.record import Call, Damage, Fault, OnDisk, StoreEvent
+from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA
+
+SIZE, SUM = TIGHT_QUOTA * 2 // 3, 0xABC
+PATHS = {"A": "run/0/f.1-a", "B": "run/0/f.1-b"}
+DARK = "run/stray/dark-1"
+
+
+def call(moment, op, answer=None, **about):
+    return Call(f"{op} at {moment}", op, {"account": "owner"} | about, moment, moment + 0.1, 200, answer)
+
+
+def rule(moment, id_, store, **about):
+    terms = {"rule": id_, "did": "set", "stores": [store], "copies": 1, "lifetime": None}
+    return call(moment, "add rule", [{"error": None}], **terms | about)
+
+
+def ok(moment, id_, **about):
+    return call(moment, "progress", {id_: {"state": "OK"}}, rules=[id_], **about)
+
+
+def at_store(moment, op, store, path=None):
+    return StoreEvent(moment, store, op, path or PATHS[store], SIZE, SUM, "ok")
+
+
+def listing(moment, *stores):
+    row = {"name": "f", "bytes": SIZE, "adler32": f"{SUM:08x}", "rses": {store: [PATHS[store]] for store in stores}}
+    return call(moment, "look up", [row], dids=["f"])
+
+
+def dump(taken):
+    return call(taken + 1, "dump", store="A", taken=taken, dark=[DARK])
+
+
+STORY = [
+    call(0, "upload", [{"error": None}], did="set", file="f", store="A", bytes=SIZE, adler32=f"{SUM:08x}"),
+    at_store(1, "put", "A"),
+    call(2, "finish", [{"state": "available"}], file="f", store="A"),
+    rule(3, "r", "B"),
+    at_store(5, "copy", "B"),
+    ok(6, "r"),
+    listing(7, "A", "B"),
+    Damage(0, "A", DARK, "dark"),
+]
+REMOVAL = call(8, "remove rule", rule="r")
+ERASURE = [call(8, "erase", did="set"), at_store(9, "delete", "A")]
+SHORT_RULE = [REMOVAL, rule(10, "s", "B", lifetime=20), ok(11, "s"), at_store(15, "delete", "B")]
+
+
+def breaches(extra):
+    gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
+    disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
+    return {promise.split()[0] for promise in judge(History(STORY + extra + disks)).breaches}
+
+
+@pytest.mark.parametrize(
+    "extra",
+    [
+        [ok(9, "r", final=True)],
+        [REMOVAL, at_store(9, "delete", "B")],
+        [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
+        [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
+        [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
+        [dump(1), dump(1 + GRACE), at_store(2 + 2 * GRACE, "delete", "A", DARK)],
+        [rule(8, "s", "A", account="tight0")],
+    ],
+)
+def test_what_the_promises_allow_is_no_breach(extra):
+    assert not breaches(extra)
+
+
+@pytest.mark.parametrize(
+    ("promise", "extra"),
+    [
+        ("P1", [listing(4, "B")]),
+        ("P1", [at_store(8, "delete", "A"), listing(9, "A")]),
+        ("P2", [call(8, "progress", {}, rules=["r"])]),
+        ("P2", [REMOVAL, ok(9, "r")]),
+        ("P2", [call(8, "files", [], did="set")]),
+        ("P3", [ok(4, "r")]),
+        ("P3", [call(9, "progress", {"r": {"state": "STUCK"}}, rules=["r"], final=True)]),
+        ("P4", [at_store(8, "delete", "B")]),
+        ("P4", SHORT_RULE),
+        ("P4", [REMOVAL, at_store(9, "delete", "A"), at_store(10, "delete", "B")]),
+        ("P4", [Damage(8, "A", PATHS["A"], "lost"), REMOVAL, at_store(9, "delete", "B")]),
+        ("P4", [*ERASURE, at_store(10, "delete", "B")]),
+        ("P4", [*ERASURE, call(10, "undo", {"cancelled": True}, did="set"), at_store(99, "delete", "B")]),
+        ("P5", [dump(1), at_store(99, "delete", "A", DARK)]),
+        ("P5", [dump(1), dump(2), at_store(99, "delete", "A", DARK)]),
+        ("P5", [dump(1), dump(1 + GRACE), at_store(3 + GRACE, "delete", "A", DARK)]),
+        ("P6", [Damage(8, "B", PATHS["B"], "lost"), ok(99, "r", final=True)]),
+        ("P7", [rule(8, "s", "A", account="tight0"), rule(9, "t", "B", account="tight0")]),
+        ("A", [at_store(8, "copy", "B")]),
+    ],
+)
+def test_a_breach_is_found_and_named(promise, extra):
+    assert breaches(extra) == {promise}
