@@ -51,6 +51,7 @@ class Dataset(NamedTuple):
     ruled: bool = True  # The owner has a rule that locks every replica. Without one there must be a single store.
     expression: str | None = None  # The rule's, if it is to allow other stores too.
     open: bool = True
+    attached: bool = True  # If not, its files are in no dataset, which takes a quarter less disk. It has no rule then.
 
     def file(self, number):
         return f"{self.name}.{number:08d}"
@@ -167,7 +168,8 @@ class _Rows:
             f"{id_}\t{born}\t{size}\t{adler32}\t{rest}\t{name}\n"
             for id_, name, (size, adler32) in zip(ids, names, facts, strict=True)
         ]
-        self._add_for_each("contents", ids, [(loaded.id,)])
+        if dataset.attached:
+            self._add_for_each("contents", ids, [(loaded.id,)])
         self._add_for_each("replicas", ids, [(store, store, "available", born, born) for store in loaded.store_ids])
         if dataset.ruled:
             self._add_for_each("locks", ids, [(loaded.rule, store, owner) for store in loaded.store_ids])
@@ -178,7 +180,7 @@ class _Rows:
             keys += locked if dataset.ruled else [(Counter.HELD, owner, store)]
             keys.append((Counter.CHARGED, owner, int(not dataset.ruled)))
         total = sum(size for size, _ in facts)
-        for key in keys:
+        for key in keys if dataset.attached else [key for key in keys if key[0] in (Counter.STORED, Counter.HELD)]:
             self.counts[key][0] += len(ids)
             self.counts[key][1] += total
 

@@ -60,7 +60,8 @@ def read(folder, data):
     (folder / "dump").write_bytes(data)
     reader = DumpReader(folder / "dump")
     (folder / "lines").write_bytes(b"".join(reader.blocks()))
-    return duckdb.connect().execute(reader.rows(at_start=True), {"lines": str(folder / "lines")}).fetchall()
+    rows = duckdb.connect().execute(reader.rows(at_start=True), {"lines": str(folder / "lines")}).fetchall()
+    return [row for row in rows if row[0]]
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -130,14 +131,14 @@ def test_a_dump_of_unknown_age_is_refused(name):
         taken_between(None, "a/b\n", name, NOW)
 
 
-@pytest.mark.parametrize("prefix", ["", "/data/", "/pnfs/example.org/data/atlas/", "root://se:1094//eos/t/"])
 @pytest.mark.parametrize("listed", [True, False])
-async def test_the_sites_prefix_is_found(rig, audit, prefix, listed):
+async def test_the_sites_prefix_is_found(rig, audit, listed):
     if listed:
         await rig.upload("good", "A")
     rig.sites["A"].plant("t/stray", b"junk")
-    await audit.judge("A", "".join(f"{prefix}{path}\n" for path in audit.paths("A")).encode())
-    assert await audit.dark() == {"t/stray": "sighted"}
+    for prefix in ("", "/data/", "/pnfs/example.org/data/atlas/", "root://se:1094//eos/t/"):
+        dump = await audit.judge("A", "".join(f"{prefix}{path}\n" for path in audit.paths("A")).encode())
+        assert (dump.files, dump.unlisted, await audit.dark()) == (1 + listed, 1, {"t/stray": "sighted"})
 
 
 async def test_a_prefix_that_fits_no_line_is_refused(rig, audit):

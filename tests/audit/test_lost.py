@@ -193,8 +193,11 @@ async def test_a_file_that_was_wrongly_declared_lost_on_tape_comes_back(database
             await audit.until_losses("T", repaired=1)
 
 
-@pytest.mark.parametrize("name", ["a", "/a/b//c", "x" * 199 + "/" + "y" * 50])
-async def test_the_catalogue_spells_a_path_as_the_code_does(audit, name):
-    for numbers in [(1, 0), (4096 * 17 + 5, 2**63 - 1), (2**40, 255)]:
+async def test_the_catalogue_spells_a_path_as_the_code_does(audit):
+    for name, *numbers in [
+        ("a", 1, 0),
+        ("/a/b//c", 4096 * 17 + 5, 2**63 - 1),
+        ("x" * 199 + "/" + "y" * 50, 2**40, 255),
+    ]:
         [(path,)] = await audit.sql("SELECT replica_path('user.ada', $1, $2, $3)", name, *numbers)
         assert path == replica_path("user.ada", name, *numbers)

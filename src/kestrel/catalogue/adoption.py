@@ -46,7 +46,6 @@ async def register(tx: Tx, store: Store, checked: list[Existing]) -> list[bool |
 
     Returns, for each, whether its replica is new.
     """
-    await _wait_for_old_deletions(tx)
     datasets = await dids.find_steady(tx, {one.upload.dataset for one in checked if one.upload.dataset})
     owners = await dids.scope_owners(tx, (one.upload.did.scope for one in checked))
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
@@ -83,7 +82,7 @@ async def _wait_for_old_deletions(tx: Tx) -> None:
     safe = tx.grid[RESUME_AFTER]
     if safe and (left := (safe - await tx.value("SELECT now()")).total_seconds()) > 0:
         raise ServiceUnavailable(
-            f"Deletions from before the restore may land for another {left:.0f} s. Try again then."
+            f"Deletions from before the last restore or import may land for another {left:.0f} s. Try again then."
         )
 
 
@@ -104,6 +103,8 @@ async def _admit(
         if file.id not in claims and path not in claimed and not file.at(store.id, ReplicaState.AVAILABLE):
             claims[file.id] = Claim(path, file.id)
             claimed.add(path)
+    if claims:
+        await _wait_for_old_deletions(tx)
     standings = await paths.claim(tx, store.id, claims.values())
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():

@@ -1,13 +1,15 @@
 """Reads what the audit has found."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from typing import TypeVar
 from uuid import UUID
 
 import asyncpg
 import msgspec
 
 from kestrel.catalogue import dumps
+from kestrel.catalogue.database import Database
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.audit import DarkState, Dump, DumpState, LossOutcome
@@ -15,6 +17,9 @@ from kestrel.model.findings import DarkFinding, Loss, StoreAudit
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
+
+Key = TypeVar("Key")
+Item = TypeVar("Item")
 
 PAGE = 2000
 
@@ -57,6 +62,19 @@ def _for_an_operator(audit: StoreAudit, probing: str | None, collecting: str | N
 
 async def recent_dumps(tx: Tx, store: int) -> list[Dump]:
     return [dumps.from_row(row) for row in await tx.rows(SQL.recent_dumps, store)]
+
+
+async def pages(
+    db: Database, page: Callable[..., Awaitable[dict[Key, Item]]], start: Key, *filters: object
+) -> AsyncIterator[list[Item]]:
+    """Reads one of the listings below from `start` on, each page in a statement of its own."""
+
+    async def read(tx: Tx) -> dict[Key, Item]:
+        return await page(tx, *filters, start)
+
+    while items := await db.read(read):
+        yield list(items.values())
+        start = next(reversed(items))
 
 
 async def dark_page(tx: Tx, store: int, state: DarkState, after: UUID) -> dict[UUID, DarkFinding]:

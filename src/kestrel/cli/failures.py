@@ -10,10 +10,10 @@ from kestrel.cli.root import Exit
 SHOWN = 10
 
 
-def exit_if_any(failures: Mapping[str, str], *advice: str) -> None:
+def exit_if_any(failures: Mapping[str, str], *advice: str, noun: str = "file") -> None:
     if not failures:
         return
-    output.warn(f"{output.plural(len(failures), 'file')} failed:")
+    output.warn(f"{output.plural(len(failures), noun)} failed:")
     for name, reason in sorted(failures.items())[:SHOWN]:
         output.warn(f"  {name}: {reason}")
     if len(failures) > SHOWN:

@@ -84,14 +84,17 @@ class Client(Transport):
             raise InvalidObject("There are no files to upload there.")
         if dataset in files:
             raise InvalidObject(f"Nothing was uploaded: {files[dataset]} would have the name of its own dataset.")
-        rule_owed = self._prepare(dataset, to, rule)
+        rule_owed = self.prepare_dataset(dataset, to, rule)
         done = Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
         if rule_owed and len(done.failed) < len(files):  # Only now, so that a refused upload leaves no rule behind.
-            with suppress(DuplicateRule):
-                self.add_rule(dataset, where=to, by_upload=True)
+            self.add_owed_rule(dataset, to)
         return done
 
-    def _prepare(self, dataset: Did, store: str, rule: bool) -> bool:
+    def add_owed_rule(self, dataset: Did, store: str) -> None:
+        with suppress(DuplicateRule):
+            self.add_rule(dataset, where=store, by_upload=True)
+
+    def prepare_dataset(self, dataset: Did, store: str, rule: bool) -> bool:
         """Makes the dataset with its rule. If it exists, says whether it lacks the rule, and raises if none fits."""
         self.get(route("rses", store))  # A misspelt store must not leave an empty dataset behind.
         rules = [{"copies": 1, "rse_expression": store, "grouping": "DATASET"}] if rule else []
@@ -99,7 +102,7 @@ class Client(Transport):
             self.post(route("dids", *dataset), {"type": "DATASET", "rules": rules})
             return False
         if (kind := self.get(route("dids", *dataset))["type"]) != "DATASET":
-            raise InvalidObject(f"Nothing was uploaded: {dataset} is a {kind.lower()}, not a dataset.")
+            raise InvalidObject(f"{dataset} is a {kind.lower()}, not a dataset. Nothing was changed.")
         try:
             return rule and bool(self.add_rule(dataset, where=store, dry_run=True))
         except DuplicateRule:

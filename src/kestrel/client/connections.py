@@ -29,7 +29,8 @@ class Reply:
         self._response = connection.getresponse()
         self._content: bytes | None = None
         self.status, self.reason = self._response.status, self._response.reason
-        self.content_type = self._response.headers.get_content_type()
+        self.headers = self._response.headers
+        self.content_type = self.headers.get_content_type()
 
     def read(self) -> bytes:
         if self._content is None:

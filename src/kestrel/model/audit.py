@@ -6,6 +6,8 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from kestrel.model.names import INCARNATION_SUFFIX, Did
+
 DUMPS_FOLDER = "dumps"
 LARGEST_PART = 8 << 20  # Of a dump, in one request and one row.
 # Servers read ? and \ in ways of their own, so a path with one could reach another file than it names.
@@ -17,6 +19,13 @@ def is_data_path(path: str) -> bool:
     segments = path.split("/")
     reserved = segments[0] == DUMPS_FOLDER or segments[0].startswith(".kestrel-")
     return not reserved and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, segments))
+
+
+def did_in_path(path: str) -> Did | None:
+    """The file for which Kestrel wrote this path, unless its name was too long to be spelt out."""
+    scope, _, rest = path.partition("/")
+    name, found = INCARNATION_SUFFIX.subn("", rest.partition("/")[2])
+    return Did(scope, name.replace("~", "/")) if found and 0 < len(name) < 200 else None
 
 
 class DumpState(StrEnum):

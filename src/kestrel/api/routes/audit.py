@@ -1,8 +1,8 @@
 """What the audit has found, and what people decide about it."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from datetime import datetime
-from typing import Annotated, TypeVar
+from typing import Annotated
 from uuid import UUID
 
 import msgspec
@@ -19,8 +19,6 @@ from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.findings import DarkFinding, Declaration, Loss, SoleCopy, StoreAudit
 from kestrel.model.names import parse_did
 
-Key = TypeVar("Key")
-Item = TypeVar("Item")
 Names = Annotated[list[Annotated[str, Meta(max_length=5000)]], Meta(max_length=MOST_HELD)]
 Number = Annotated[int, Meta(ge=0, le=2**62)]
 
@@ -62,17 +60,6 @@ class WrittenOff(msgspec.Struct):
     error: Failure | None
 
 
-async def _pages(
-    call: Call, page: Callable[..., Awaitable[dict[Key, Item]]], start: Key, *filters: object
-) -> AsyncIterator[list[Item]]:
-    async def read(tx: Tx) -> dict[Key, Item]:
-        return await page(tx, *filters, start)
-
-    while items := await call.read(read):
-        yield list(items.values())
-        start = next(reversed(items))
-
-
 @route("GET", "/v1/audit", Who.USER)
 async def show_audit(call: Call, query: OneStore) -> list[StoreAudit]:
     grid = await call.current_grid()
@@ -84,7 +71,7 @@ async def show_audit(call: Call, query: OneStore) -> list[StoreAudit]:
 async def list_dark_files(call: Call, store: str, query: DarkFilter) -> AsyncIterator[list[DarkFinding]]:
     id_ = (await call.store(store)).id
     for state in query.state or list(DarkState)[1:]:
-        async for page in _pages(call, findings.dark_page, UUID(int=0), id_, state):
+        async for page in findings.pages(call.context.db, findings.dark_page, UUID(int=0), id_, state):
             yield page
 
 
@@ -92,7 +79,7 @@ async def list_dark_files(call: Call, store: str, query: DarkFilter) -> AsyncIte
 async def list_losses(call: Call, store: str, query: LossFilter) -> AsyncIterator[list[Loss]]:
     id_ = (await call.store(store)).id
     for outcome in query.outcome or LossOutcome:
-        async for page in _pages(call, findings.losses_page, 0, id_, outcome):
+        async for page in findings.pages(call.context.db, findings.losses_page, 0, id_, outcome):
             yield page
 
 
@@ -101,8 +88,8 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
     """Registered files that have no copy left."""
     store = (await call.store(query.store)).id if query.store else None
     if name := query.account:
-        await call.read(lambda tx: accounts.require(tx, [name]))
-    async for page in _pages(call, findings.lost_page, 0, query.account, store):
+        await call.read(lambda tx: accounts.named(tx, name))
+    async for page in findings.pages(call.context.db, findings.lost_page, 0, query.account, store):
         yield page
 
 

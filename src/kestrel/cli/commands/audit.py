@@ -1,3 +1,5 @@
+import csv
+import sys
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Any, TypeVar
@@ -121,3 +123,19 @@ def dumps(store: str) -> None:
         ["dump", "name", "sender", "taken", "result"],
         lambda dump: [str(dump.id), dump.name, dump.sender, output.when(dump.earliest), describe(dump)],
     )
+
+
+@audit.command()
+@click.argument("store")
+def manifest(store: str) -> None:
+    """Print a store's dark files as a manifest for `kestrel register`, as after a restore.
+
+    Read it first: what an unfinished write left looks like a whole file, and only paths that Kestrel wrote have a name.
+    """
+    files = connect().stream("GET", route("v1", "audit", store, "manifest"), timeout=600)
+    if output.wants_json():
+        output.listing(files, [], list)
+    else:
+        writer = csv.DictWriter(sys.stdout, ["did", "path", "bytes", "adler32"], lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(files)

@@ -6,6 +6,7 @@ hide a finding until a later dump, and could not make one.
 
 import os
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -50,22 +51,35 @@ class Comparison:
 
     def first_paths(self, reader: DumpReader) -> list[str]:
         (lines := self._folder / "head").write_bytes(reader.first_lines + b"\n")
-        return [path for path, *_ in self._db.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()]
+        rows = self._db.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()
+        return [path for path, *_ in rows if path]
 
     def add_dump(self, reader: DumpReader, prefix: str) -> None:
-        lines, blocks = self._folder / "lines", reader.blocks()
-        for number in count():
-            with lines.open("wb") as chunk:
+        """One chunk is unpacked while the one before it is parsed."""
+        parsing: Future[None] | None = None
+        with ThreadPoolExecutor(1) as parser:
+            for number, lines in enumerate(self._chunks(reader.blocks())):
+                if parsing:
+                    parsing.result()
+                parsing = parser.submit(self._add_lines, lines, reader.rows(at_start=number == 0), prefix)
+            assert parsing
+            parsing.result()
+
+    def _chunks(self, blocks: Iterator[bytes]) -> Iterator[Path]:
+        block: bytes | None = b""
+        while block is not None:
+            with (lines := self._folder / f"lines-{next(self._numbers)}").open("wb") as chunk:
                 while chunk.tell() < CHUNK and (block := next(blocks, None)) is not None:
                     chunk.write(block)
                 chunk.write(b"\n")
-            query = f"""
-                SELECT hash(inside) AS key, inside AS path, bytes, adler32 FROM (
-                    SELECT path[length($prefix) + 1:] AS inside, bytes, adler32
-                    FROM ({reader.rows(at_start=number == 0)}) WHERE starts_with(path, $prefix))"""
-            self._keep("dump", query, {"lines": str(lines), "prefix": prefix})
-            if block is None:
-                break
+            yield lines
+
+    def _add_lines(self, lines: Path, rows: str, prefix: str) -> None:
+        query = f"""
+            SELECT CASE WHEN inside <> '' THEN hash(inside) END AS key, inside AS path, bytes, adler32 FROM (
+                SELECT CASE WHEN starts_with(path, $prefix) THEN substring(path, {len(prefix) + 1}) END AS inside, *
+                FROM ({rows}))"""
+        self._keep("dump", query, {"lines": str(lines), "prefix": prefix})
         lines.unlink()
 
     def add_replicas(self, csv: Path) -> None:
@@ -77,7 +91,7 @@ class Comparison:
 
     def compare(self) -> Counts:
         for side in ("dump", "replicas"):
-            self._db.read_parquet(str(self._folder / f"{side}-*.parquet")).create_view(side)
+            self._db.read_parquet(str(self._folder / f"{side}-*.parquet")).filter("key IS NOT NULL").create_view(side)
         self._db.execute("""
             CREATE TABLE odd AS
             SELECT d.key, r.file, r.expected AND d.bytes <> r.bytes AS other_size,
@@ -109,7 +123,7 @@ class Comparison:
         target = str(self._folder / f"{side}-{next(self._numbers)}.parquet")
         with self._db.cursor() as cursor:
             cursor.execute(
-                f"COPY ({query}) TO $target (FORMAT parquet, COMPRESSION zstd)", parameters | {"target": target}
+                f"COPY ({query}) TO $target (FORMAT parquet, COMPRESSION lz4)", parameters | {"target": target}
             )
 
     def _pages(self, query: str) -> Iterator[list[Any]]:

@@ -46,24 +46,28 @@ class DumpReader:
         return self._lines(BLOCK)
 
     def rows(self, *, at_start: bool) -> str:
-        """A query for path, bytes and adler32 of the lines in the file $lines. Paths have no slash in front."""
+        """A query for path, bytes and adler32 of the lines in the file $lines. Paths have no slash in front.
+
+        A line that names no file has no path. It is not filtered out, because DuckDB would push that filter down by
+        working out each step again. Lines that are not UTF-8 are left out: no replica has such a path.
+        """
         path, size, checksum = _columns(self.layout)
         skip = self.layout.skip if at_start and isinstance(self.layout, Delimited) else 0
-        # Lines that are not UTF-8 are left out: no replica has such a path.
         return rf"""
-            SELECT CASE WHEN path[1] IN ('.', '/') OR contains(path, '//') THEN
-                    CASE WHEN path[1] = '/' AND NOT contains(path, '//') THEN path[2:]
-                    ELSE regexp_replace(regexp_replace(path, '^(\w+://[^/]*)?(\.?/)*', ''), '//+', '/', 'g') END
-                ELSE path END AS path,
+            WITH lines AS (
+                FROM read_csv($lines, columns = {{line: 'VARCHAR'}}, delim = chr(1), quote = '', escape = '',
+                    new_line = '\n', header = false, auto_detect = false, ignore_errors = true, skip = {skip})
+                WHERE NOT starts_with(line, '#')),
+            fields AS (SELECT {path} AS path, {size}::VARCHAR AS size, {checksum}::VARCHAR AS checksum FROM lines),
+            trimmed AS (SELECT {", ".join(map(_trimmed, ("path", "size", "checksum")))} FROM fields)
+            SELECT CASE WHEN path = '' OR ends_with(path, '/') THEN NULL
+                    WHEN starts_with(path, './') OR contains(path, '//')
+                        THEN regexp_replace(regexp_replace(path, '^(\w+://[^/]*)?(\.?/)*', ''), '//+', '/', 'g')
+                    WHEN starts_with(path, '/') THEN substring(path, 2) ELSE path END AS path,
                 TRY_CAST(size AS BIGINT) AS bytes,
                 CASE WHEN checksum <> '' THEN TRY_CAST('0x' || CASE WHEN strlen(checksum) <= 8 THEN checksum
                     ELSE regexp_replace(checksum, '(?i)^((ad|adler32)[:=]|0x)', '') END AS UINTEGER) END AS adler32
-            FROM (
-                SELECT {path} AS path, {size}::VARCHAR AS size, {checksum}::VARCHAR AS checksum
-                FROM read_csv($lines, columns = {{line: 'VARCHAR'}}, delim = chr(1), quote = '', escape = '',
-                    new_line = '\n', header = false, auto_detect = false, ignore_errors = true, skip = {skip})
-                WHERE NOT starts_with(line, '#'))
-            WHERE path <> '' AND NOT ends_with(path, '/')"""
+            FROM trimmed"""
 
     def _lines(self, size: int) -> Iterator[bytes]:
         blocks = self._unpacked(size)
@@ -132,13 +136,15 @@ def _columns(layout: Layout) -> list[str]:
     if isinstance(layout, Patterned):
         return [f"regexp_extract(line, '{pattern}', 1)" if pattern else "NULL" for pattern in layout]
     if layout.delimiter is None:
-        return [_trimmed("line"), "NULL", "NULL"]
+        return ["line", "NULL", "NULL"]
     line = r"regexp_replace(trim(line), '\s+', ' ', 'g')" if layout.delimiter == " " else "line"
     return [
-        "NULL" if column is None else _trimmed(f"split_part({line}, '{layout.delimiter}', {column + 1})")
+        "NULL" if column is None else f"split_part({line}, '{layout.delimiter}', {column + 1})"
         for column in (layout.path, layout.bytes, layout.adler32)
     ]
 
 
-def _trimmed(text: str) -> str:
-    return f"trim({text}, ' \"\t')"
+def _trimmed(column: str) -> str:
+    """DuckDB's trim costs more than all the rest of reading a line, so it is left out where it has nothing to do."""
+    edge = f"""starts_with({column}, '"') OR contains({column}, ' ') OR contains({column}, '\t')"""
+    return f"""CASE WHEN {edge} THEN trim({column}, ' "\t') ELSE {column} END AS {column}"""

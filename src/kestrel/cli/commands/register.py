@@ -1,0 +1,67 @@
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import click
+
+from kestrel.cli import cli, connect, failures, output
+from kestrel.cli.arguments import DID
+from kestrel.cli.progress import Progress
+from kestrel.client import Client, manifest
+from kestrel.client.transport import route
+from kestrel.model.errors import InvalidObject
+from kestrel.model.names import Did
+
+
+@cli.command()
+@click.argument("file", metavar="MANIFEST", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--at", "store", metavar="STORE", required=True, help="Where the files lie.")
+@click.option("--dataset", type=DID, help="The dataset that they join. It is made if need be.")
+@click.option("--no-rule", is_flag=True, help="Do not give the dataset a rule at this store.")
+@click.option("--account", help="The owner of the files that are new.  [default: yours]")
+@click.option("--prefix", help="What the paths have in front of the store's root, if not its URL.")
+@click.option("--dry-run", is_flag=True, help="Only list what the manifest says.")
+def register(
+    file: Path, store: str, dataset: Did | None, no_rule: bool, account: str | None, prefix: str | None, dry_run: bool
+) -> None:
+    """Register files that already lie at a store, without moving a byte.
+
+    The manifest is a table with the heading did,path,bytes,adler32. Without a did, a file is named by its path, in the
+    dataset's scope. Each file is checked at the store before it is listed. Repeat the command to resume.
+    """
+    if not file.is_file():
+        raise InvalidObject("The manifest is read twice, so it must be a file and not a pipe.")
+    client, started = connect(), time.monotonic()
+    reading = (file, dataset.scope if dataset else None, [prefix] if prefix else _roots(client, store))
+    total = sum(1 for _ in manifest.read_manifest(*reading))  # A bad line is found before anything is changed.
+    if dry_run:
+        entries_read = (entry._asdict() for entry in manifest.read_manifest(*reading))
+        output.listing(entries_read, manifest.Entry._fields[:4], lambda entry: list(entry.values())[:4])
+        return
+    rule_owed = dataset and client.prepare_dataset(dataset, store, not no_rule)
+    new = size = 0
+    failed: dict[str, str] = {}
+    with Progress("Registering", total) as progress:
+        for batch in manifest.batches(manifest.read_manifest(*reading)):
+            entries = [entry._replace(dataset=str(dataset) if dataset else None) for entry in batch]
+            for entry, is_new, error in manifest.register(client, store, entries, account):
+                new, size = new + is_new, size + is_new * entry.bytes
+                if error:
+                    failed[f"{entry.did} at {entry.path}"] = error
+            progress.advance(len(batch))
+    if dataset and rule_owed and len(failed) < total:
+        client.add_owed_rule(dataset, store)
+    skipped = total - new - len(failed)
+    output.show(
+        {"store": store, "registered": new, "bytes": size, "skipped": skipped, "failed": failed},
+        f"Verified and registered {output.moved(new, size, started)} at {store}."
+        + (f" {skipped:,} already registered." if skipped else ""),
+    )
+    failures.exit_if_any(failed, "Those were left as they are. Repeating the command tries only them again.")
+
+
+def _roots(client: Client, store: str) -> list[str]:
+    """The ways in which a full path or URL may spell the store's root."""
+    client.get(route("rses", store))
+    url = next(one["url"] for one in client.get("/v1/stores") if one["name"] == store)
+    return [url, url.replace("https", "davs", 1), urlsplit(url).path]

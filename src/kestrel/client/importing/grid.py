@@ -1,0 +1,109 @@
+"""Imports stores, accounts, limits and scopes."""
+
+import math
+import re
+import threading
+from contextlib import suppress
+from typing import Any
+from urllib.parse import urlsplit
+
+from kestrel.client.importing.ledger import Ledger
+from kestrel.client.importing.source import Rucio
+from kestrel.client.transport import Transport, route
+from kestrel.model.errors import Duplicate, UnsupportedOperation
+
+SWITCHES = ("availability_read", "availability_write", "availability_delete")
+_SECRET = re.compile(r"secret|password|token|access_key", re.IGNORECASE)  # Every user can read attributes.
+
+
+class GridImport:
+    def __init__(self, rucio: Rucio, kestrel: Transport, ledger: Ledger) -> None:
+        self._rucio, self._kestrel, self._ledger = rucio, kestrel, ledger
+        self._accounts: set[str] = set()
+        self._adding_account = threading.Lock()
+        self._roots: dict[str, list[str]] = {}  # By store: what may stand before a replica's path in its URL.
+
+    def run(self) -> list[str]:
+        """Returns the scopes."""
+        urls = {store["name"]: store["url"] for store in self._kestrel.get("/v1/stores")}
+        for name in [rse["rse"] for rse in self._rucio.values("/rses/")]:
+            with self._ledger.trying(f"store {name}"):
+                self._import_store(name, urls.get(name))
+        for account in self._rucio.values("/accounts/"):
+            self.require_account(account["account"])
+        scopes = []
+        for scope in self._rucio.get("/scopes/owner/"):
+            with self._ledger.trying(f"scope {scope['scope']}"):
+                self.require_account(scope["account"])
+                with suppress(Duplicate):
+                    self._kestrel.post(route("accounts", scope["account"], "scopes", scope["scope"]))
+                scopes.append(scope["scope"])
+                self._ledger.count("scopes")
+        return scopes
+
+    def has_store(self, name: str) -> bool:
+        return name in self._roots
+
+    def path_at(self, store: str, url: str) -> str | None:
+        path = re.sub("//+", "/", urlsplit(url).path)
+        return next((path.removeprefix(root) for root in self._roots[store] if path.startswith(root)), None)
+
+    def _import_store(self, name: str, url: str | None) -> None:
+        """A store that Kestrel has already keeps its address and its switches."""
+        rse = self._rucio.get(route("rses", name))
+        if url is None:
+            _web_protocol(rse)
+            self._kestrel.post(route("rses", name), {"rse_type": rse["rse_type"]})
+        if not url:
+            protocol = _web_protocol(rse)
+            self._kestrel.post(route("rses", name, "protocols", protocol["scheme"]), protocol)
+            self._kestrel.put(route("rses", name), {switch: rse[switch] for switch in SWITCHES})
+        prefixes = [urlsplit(url or "").path, *(protocol["prefix"] for protocol in rse["protocols"])]
+        roots = [re.sub("//+", "/", f"/{prefix}/") for prefix in prefixes if prefix]
+        self._roots[name] = sorted(roots, key=len, reverse=True)
+        for key, value in self._rucio.get(route("rses", name, "attr") + "/").items():
+            if key != name and not _SECRET.search(key):
+                with self._ledger.trying(f"attribute {key} of {name}"):
+                    self._kestrel.post(route("rses", name, "attr", key), {"value": value})
+        self._ledger.count("stores")
+
+    def require_account(self, name: str) -> None:
+        """Rucio lists only active accounts, and the others may still own something."""
+        with self._adding_account:
+            if name not in self._accounts:
+                self._accounts.add(name)
+                with self._ledger.trying(f"account {name}"):
+                    self._import_account(name)
+
+    def _import_account(self, name: str) -> None:
+        path = route("accounts", name)
+        account = self._rucio.get(path)
+        with suppress(Duplicate):
+            self._kestrel.post(path, {"type": account["account_type"], "email": account["email"]})
+        self._ledger.count("accounts")
+        if account["status"] != "ACTIVE":  # Rucio tells nothing more of such an account.
+            self._kestrel.put(path, {"status": "SUSPENDED"})
+            return
+        for attribute in self._rucio.get(f"{path}/attr/"):
+            self._kestrel.post(path + route("attr", attribute["key"]), {"value": attribute["value"]})
+        for identity in self._rucio.values(f"{path}/identities"):
+            if identity["type"] == "OIDC":
+                with self._ledger.trying(f"identity {identity['identity']}"), suppress(Duplicate):
+                    self._kestrel.post(f"{path}/identities", {"identity": identity["identity"], "authtype": "OIDC"})
+        limits = self._rucio.get(f"{path}/limits/local")
+        for expression, limit in self._rucio.get(f"{path}/limits/global").items():
+            limits[expression] = min(limit["limit"], limits.get(expression, math.inf))
+        for expression, size in limits.items():
+            with self._ledger.trying(f"limit of {name} on {expression}"):
+                body = {"bytes": -1 if size == math.inf else int(size)}
+                self._kestrel.post(path + route("limits", "global", expression), body)
+                self._ledger.count("limits")
+
+
+def _web_protocol(rse: dict[str, Any]) -> dict[str, Any]:
+    """The WebDAV address that Rucio prefers for reading."""
+    offered = [protocol for protocol in rse["protocols"] if protocol["scheme"] in ("https", "davs")]
+    if not offered:
+        raise UnsupportedOperation("It has no https or davs protocol. Add a store of its name first, or give it one.")
+    best = min(offered, key=lambda protocol: protocol["domains"]["wan"]["read"] or math.inf)
+    return {key: best[key] for key in ("scheme", "hostname", "port", "prefix")}

@@ -1,0 +1,114 @@
+"""Manifests: tables of files that already lie at a store."""
+
+import csv
+import re
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from kestrel.client.transport import Transport
+from kestrel.model.errors import InvalidObject
+from kestrel.model.names import checked_did, parse_adler32, parse_did
+
+T = TypeVar("T")
+
+AT_ONCE = 500
+CHECKING = 600.0  # Seconds. A store may have to read the files to give their checksums.
+DELIMITERS = "\t|;,"
+HEADINGS = {
+    spelling: column
+    for column, spellings in {
+        "did": "did name lfn",
+        "scope": "scope",
+        "path": "path pfn url",
+        "bytes": "bytes size",
+        "adler32": "adler32 adler checksum",
+        "md5": "md5",
+    }.items()
+    for spelling in spellings.split()
+}
+REQUIRED = ("path", "bytes", "adler32")
+
+
+class Entry(NamedTuple):
+    did: str
+    path: str
+    bytes: int
+    adler32: str
+    md5: str | None = None
+    guid: str | None = None
+    dataset: str | None = None
+
+
+class Outcome(NamedTuple):
+    entry: Entry
+    new: bool
+    error: str | None
+
+
+def batches(items: Iterable[T], size: int = AT_ONCE) -> Iterator[list[T]]:
+    remaining = iter(items)
+    return iter(lambda: list(islice(remaining, size)), [])
+
+
+def register(api: Transport, store: str, entries: list[Entry], account: str | None = None) -> list[Outcome]:
+    body = {"store": store, "account": account, "files": [entry._asdict() for entry in entries]}
+    answers = api.call("POST", "/v1/registrations", body, timeout=CHECKING)
+    return [
+        Outcome(entry, answer["new"], answer["error"] and answer["error"]["ExceptionMessage"])
+        for entry, answer in zip(entries, answers, strict=True)
+    ]
+
+
+def read_manifest(file: Path, scope: str | None, prefixes: Iterable[str] = ()) -> Iterator[Entry]:
+    """`scope` is for names that have none. A path may start with one of the prefixes."""
+    try:
+        with file.open(encoding="utf-8-sig", newline="") as text:
+            lines = enumerate(text, start=1)
+            delimiter, columns = _heading(lines)
+            for number, line in lines:
+                try:
+                    cells = _cells(line, delimiter)
+                    if any(cells) and not line.startswith("#"):
+                        yield _entry(columns, cells, scope, prefixes)
+                except (InvalidObject, csv.Error) as error:
+                    raise InvalidObject(f"Line {number} of {file.name}: {error}") from None
+    except UnicodeError:
+        raise InvalidObject(f"{file.name} is not UTF-8 text. Save it as UTF-8.") from None
+
+
+def _cells(line: str, delimiter: str) -> list[str]:
+    return [cell.strip() for cell in next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])]
+
+
+def _heading(lines: Iterator[tuple[int, str]]) -> tuple[str, list[str | None]]:
+    for _, line in islice(lines, 20):
+        for delimiter in DELIMITERS:
+            columns = [
+                HEADINGS.get(re.sub(r"[^a-z0-9]", "", cell.lower())) for cell in _cells(line[:10_000], delimiter)
+            ]
+            if set(REQUIRED) <= set(columns):
+                if twice := [column for column in columns if column and columns.count(column) > 1]:
+                    raise InvalidObject(f"The manifest has two columns for {twice[0]}. Remove one.")
+                return delimiter, columns
+    raise InvalidObject(
+        "The manifest has no heading such as did,path,bytes,adler32. Its separator may be , ; | or a tab."
+    )
+
+
+def _entry(columns: list[str | None], cells: list[str], scope: str | None, prefixes: Iterable[str]) -> Entry:
+    if any(cells[len(columns) :]):
+        raise InvalidObject(f"it has {len(cells)} values, and the heading has {len(columns)}.")
+    row = {column: cell for column, cell in zip(columns, cells, strict=False) if column and cell}
+    if absent := [column for column in (*REQUIRED, "did") if column in columns and column not in row]:
+        raise InvalidObject(f"it has no {absent[0]}.")
+    if not re.fullmatch(r"[0-9]{1,15}", row["bytes"]):
+        raise InvalidObject(f"{row['bytes']!r} is not a number of bytes. Write only digits.")
+    if not re.fullmatch(r"([0-9a-fA-F]{32})?", row.get("md5", "")):
+        raise InvalidObject(f"{row['md5']!r} is not an MD5 checksum.")
+    path = next((row["path"][len(start) :] for start in prefixes if row["path"].startswith(start)), row["path"])
+    path = path.removeprefix("./").lstrip("/")
+    name, scope = row.get("did", path), row.get("scope", scope)
+    did = parse_did(name) if ":" in name or not scope else checked_did(scope, name)
+    return Entry(str(did), path, int(row["bytes"]), f"{parse_adler32(row['adler32']):08x}", row.get("md5"))
