@@ -33,7 +33,8 @@ def timed(action):
 
 
 def processes_of(cluster):
-    return [(one["role"], psutil.Process(one["pid"])) for one in cluster.json("ps")]
+    roles = {one["pid"]: one["role"] for one in cluster.json("ps")}  # Stores share a process.
+    return [(role, psutil.Process(pid)) for pid, role in roles.items()]
 
 
 def cpu_seconds(processes):
@@ -101,6 +102,17 @@ def time_reads(cluster, files):
         print(f"{what}: {statistics.median(seconds for _, seconds in results) * 1000:.0f} ms", flush=True)
 
 
+def time_packing(cluster, files):
+    """The slowest acknowledgement: no one store's limit holds the dataset, so every file's size is read."""
+    size = cluster.client.get("/dids/demo/big")["bytes"]
+    limits = "".join(f'{store} = "{size * 2 // 5}B"\n' for store in ("LYON_DISK", "TOKYO_DISK", "MUMBAI_DISK"))
+    cluster.client.post("/v1/apply", {"grid": f"[accounts.tight.quotas]\n{limits}"})
+    options = {"where": WHERE, "grouping": "NONE", "account": "tight", "dry_run": True}
+    plan, seconds = timed(lambda: cluster.client.add_rule("demo:big", **options))
+    assert (plan.files, plan.bytes, len(plan.stores)) == (files, size, 3), plan
+    print(f"demo:big packed into three tight limits: dry run {seconds:.1f} s", flush=True)
+
+
 @click.command()
 @click.option("--files", default=3_000_000)
 @click.option("--datasets", default=25_000)
@@ -129,6 +141,7 @@ def main(files, datasets, cores, alone, settings):
         measure(cluster, "demo:big", files)
         if alone:
             measure(cluster, "demo:big", files, grouping="NONE")
+            time_packing(cluster, files)
         stop.set()
         print("peak memory:", ", ".join(f"{role} {size / 1e6:.0f} MB" for role, size in sorted(peaks.items())))
 

@@ -7,9 +7,11 @@ Lock order: the rule's row, its placements and reservations, the account.
 from collections.abc import Collection
 from dataclasses import replace as changed
 
+import asyncpg
+
 from kestrel.catalogue import pending, planning, quotas, rules
 from kestrel.catalogue.statements import statements_beside
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.transaction import Retry, Tx
 from kestrel.decisions import plans
 from kestrel.decisions.placement import Stores
 from kestrel.decisions.plans import Plan
@@ -40,7 +42,10 @@ async def revise(
     rules.check_terms(new.terms, tx.grid, rule.terms)
     if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
-    await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms))
+    try:
+        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms))
+    except asyncpg.UniqueViolationError:
+        raise Retry("its twin was stated meanwhile") from None
     tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
     if _decisive(new) == _decisive(rule):
         return None
