@@ -103,14 +103,25 @@ def _prepare(cluster, shape, run_file):
 
 
 def _judge(cluster, scenario, machines, timeline):
-    ledger, found = Ledger(scenario, machines), None
-    if "check" not in scenario.shape.without:
-        found = cluster.client.call("POST", "/v1/check", timeout=24 * 3600)["breaches"]
-    verdicts = list(report.conditions(ledger, found))
+    ledger = Ledger(scenario, machines)
     if timeline:
         print(*report.timeline(ledger), "", sep="\n")
-    print(*report.lines(ledger, machines, verdicts, found), sep="\n", flush=True)
-    return all(condition.met for condition in verdicts)
+    verdicts = list(report.conditions(ledger))
+    print(*verdicts, sep="\n", flush=True)
+    if "check" not in scenario.shape.without:
+        verdicts.append(_check(cluster))
+        print(verdicts[-1])
+    met = all(condition.met for condition in verdicts)
+    print(*report.summary(ledger, machines, met), sep="\n", flush=True)
+    return met
+
+
+def _check(cluster):
+    """It reads whole tables, which takes minutes in a large catalogue."""
+    began = time.monotonic()
+    found = cluster.client.call("POST", "/v1/check", timeout=24 * 3600)["breaches"]
+    figure = f"{len(found):,} breaches, in {time.monotonic() - began:.0f} s"
+    return report.Condition("kestrel check", not found, "\n".join([figure, *found]))
 
 
 def _cluster_at(existing):

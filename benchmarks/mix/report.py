@@ -20,8 +20,11 @@ class Condition(NamedTuple):
     met: bool
     figure: str
 
+    def __str__(self):
+        return f"{'pass' if self.met else 'MISS'}  {self.name:<42}{self.figure}"
 
-def conditions(ledger, check_breaches):
+
+def conditions(ledger):
     scenario, seen = ledger.scenario, ledger.seen
     shape, window, big = scenario.shape, scenario.shape.window, scenario.big_rule
     yield _prompt("load sent within 50 ms of its time", seen.lags, LAG_LIMIT)
@@ -48,8 +51,6 @@ def conditions(ledger, check_breaches):
     read = sum(evidence.read for evidence in ledger.stores.values())
     figure = f"{len(ledger.breaches):,} breaches; {read:,} files read, {len(seen.sightings):,} listings traced"
     yield Condition("promises kept at the stores", not ledger.breaches, figure)
-    if check_breaches is not None:
-        yield Condition("kestrel check", not check_breaches, f"{len(check_breaches):,} breaches")
 
 
 def _small_rules(ledger, seconds):
@@ -135,13 +136,11 @@ def timeline(ledger, step=10):
         yield f"{seconds.start:>7}{rates}       {worst}"
 
 
-def lines(ledger, machines, verdicts, check_breaches):
+def summary(ledger, machines, met):
     shape = ledger.scenario.shape
-    for condition in verdicts:
-        yield f"{'pass' if condition.met else 'MISS'}  {condition.name:<42}{condition.figure}"
     yield ""
     yield from (f"Failed {count:,} times: {why}" for why, count in ledger.seen.failures.most_common(EXAMPLES))
-    yield from (f"Breach: {breach:.400}" for breach in [*ledger.breaches[:EXAMPLES], *(check_breaches or ())])
+    yield from (f"Breach: {breach:.400}" for breach in ledger.breaches[:EXAMPLES])
     for machine in machines:
         yield from (f"{program} was restarted {count} times." for program, count in machine.restarts.items())
     offered = (_within((work.due for work in ledger.copies), shape.window) + ledger.left_out) / shape.duration
@@ -149,7 +148,7 @@ def lines(ledger, machines, verdicts, check_breaches):
         f"The mix asked for {offered:,.1f} copies a second, of which {ledger.left_out / shape.duration:,.1f} needed "
         f"the hung store and are left out. The load opened {ledger.seen.connections:,} connections."
     )
-    yield from _cost(ledger, machines, all(condition.met for condition in verdicts))
+    yield from _cost(ledger, machines, met)
 
 
 def _cost(ledger, machines, met):

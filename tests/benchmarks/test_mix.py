@@ -75,7 +75,7 @@ class Story:
 
     def misses(self):
         ledger = Ledger(self.scenario, [Machine(1, {}, {}, [self.seen], self.stores)])
-        return [condition.name for condition in report.conditions(ledger, []) if not condition.met]
+        return [condition.name for condition in report.conditions(ledger) if not condition.met]
 
 
 PROMISES = "promises kept at the stores"
