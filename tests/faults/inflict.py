@@ -28,7 +28,7 @@ class Inflicter:
         zero = time.monotonic() + start - time.time()  # The wall clock is among the things that go wrong.
         mine = [fault for fault in faults if fault.host in (self._host, self._node and "primary")]
         for fault in mine:
-            if not self._has_old_disk and any(each.kind == "old disk" for each in mine):
+            if not self._has_old_disk and any(each.kind == "old disk" for each in mine) and self._redundant():
                 Nodes(self._machine).copy_disk(self._node)
                 self._has_old_disk = True
             if (wait := zero + fault.at - time.monotonic()) < -1:
@@ -64,7 +64,8 @@ class Inflicter:
             peers = pick([peers, peers, groups[0], groups[0], groups[0][:1], *groups[1:]])
             return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
         if fault.kind in DISKS:
-            return self._redundant() and (self._other_disk(fault.kind), self._node)
+            possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()
+            return possible and (self._other_disk(fault.kind), self._node)
         if fault.kind in STORE_MODES:
             store = pick(self._machine.stores)
             return self._machine.faulty(store, "down" if fault.kind == "refuse" else fault.kind), store
