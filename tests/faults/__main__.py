@@ -1,5 +1,6 @@
 """The fault test. `run` does all on one machine; the other commands are its steps, for separate machines."""
 
+import gc
 import os
 import shutil
 import sys
@@ -127,6 +128,7 @@ def judge_command(record, slack, timed):
 
 
 def _judge(record, slack, timed):
+    gc.disable()  # Millions of objects and no garbage: collecting would take most of the time.
     history = History(read_record(record), slack)
     report.print_verdict(history, verdict := judge(history))
     if timed:
