@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -26,6 +28,7 @@ def test_a_rule_from_dry_run_to_removal(cluster, uploaded):
     assert "in 180 d" in shown
     assert r"\x1b[2Jmine" in shown
     assert cluster.cli("replica", "list", did).stdout.count("GENEVA_DISK, MUMBAI_DISK, TOKYO_DISK") == 12
+    assert cluster.cli("replica", "list", did, "demo:typo", check=False).returncode == 1
     cluster.cli("rule", "remove", made["id"], "--dry-run")
     assert made["id"][:12] in cluster.cli("rule", "list").stdout
     cluster.cli("rule", "remove", made["id"][:8])
@@ -136,6 +139,7 @@ def test_status_and_check(cluster, uploaded):
     status = cluster.cli("status").stdout
     assert "GENEVA_TAPE" in status
     assert "1 mover" in status
+    assert json.loads(cluster.cli("--json", "status").stdout)["deletion_paused"] is False
     assert cluster.json("check")["breaches"] == []
     drift = "UPDATE counters SET files = files + %s WHERE kind = 'content'"
     cluster.sql(drift, [1])
@@ -149,6 +153,8 @@ def test_status_and_check(cluster, uploaded):
         ("uplaod", "Did you mean upload?"),
         ("replica list run7", "write it as SCOPE:NAME"),
         ("rule add demo:x --where LYON_DISK --lifetime 180", "is not a duration"),
+        ("replica list demo:typo demo:other", "no file, dataset or container demo:typo"),
+        ("download demo:typo --site tokio", "Did you mean tokyo?"),
         ("rule show zz", "not a rule's id"),
         ("quota set root * 50", "is not a size"),
         ("settings set audit.grase=1s", "Did you mean audit.grace?"),
@@ -173,3 +179,21 @@ def test_daily_commands_load_nothing_of_the_server(cluster):
     assert [
         name for name in ("aiohttp", "asyncpg", "kestrel.launcher", "cryptography", "pycurl") if name in imports
     ] == []
+
+
+def test_progress_is_drawn_on_a_terminal_and_wiped(cluster, uploaded):
+    ours, theirs = os.openpty()
+    command = [sys.executable, "-m", "kestrel", "rule", "add", uploaded.did, "--where", "CHICAGO_DISK", "--wait"]
+    with cluster.paused("mover"):
+        result = subprocess.run([*command, "--timeout", "1s"], env=cluster.environment, stderr=theirs)
+    drawn = os.read(ours, 65536).decode()
+    assert result.returncode == 75
+    assert re.search(r"\rVerified  0/12 copies  \.+\x1b\[K\r\x1b\[K", drawn), drawn
+
+
+def test_the_example_in_the_clients_manual_runs(cluster, run, tmp_path):
+    manual = (Path(__file__).parents[2] / "docs" / "client.md").read_text()
+    run.folder.rename(tmp_path / "run7")
+    example = re.search(r"```python\n(.*?)```", manual, re.DOTALL)[1]
+    subprocess.run([sys.executable, "-c", example], env=cluster.environment, cwd=tmp_path, check=True)
+    assert (tmp_path / "analysis" / f"{run.tag}-a").read_bytes() == run.contents[f"{run.tag}-a"]

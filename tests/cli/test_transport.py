@@ -1,4 +1,4 @@
-"""The transport against small servers that misbehave on cue."""
+"""The client against small servers that misbehave on cue."""
 
 import json
 import socket
@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from kestrel.client import Client, Profile, read_rucio_config, route, transport
+from kestrel.client.stores import StoreFailure, Stores
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import (
     CannotAuthenticate,
@@ -35,6 +36,8 @@ class Scripted(BaseHTTPRequestHandler):
             self.close_connection = True
         else:
             self.answer(*step)
+
+    do_GET = do_PUT = do_POST
 
     def answer(self, status, value):
         content = json.dumps(value).encode()
@@ -133,3 +136,26 @@ def test_a_config_saved_on_windows_is_read(tmp_path):
     (tmp_path / "rucio.cfg").write_text(text, encoding="utf-8-sig", newline="\r\n")
     expected = Profile(("https://a", "https://b"), password="100%", ca_file=str(tmp_path / "ca.pem"))
     assert read_rucio_config(tmp_path / "rucio.cfg") == expected
+
+
+def test_a_store_may_redirect_an_upload_to_its_data_server(server, tmp_path):
+    (tmp_path / "file").write_bytes(b"events")
+    server.script = [b"HTTP/1.1 307 X\r\nLocation: /pool\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", (201, "")]
+    moved = []
+    Stores(None).put(f"{server.url}/door", tmp_path / "file", 6, moved.append)
+    assert (server.seen, sum(moved)) == ([("/door", b"events"), ("/pool", b"events")], 6)
+
+
+def test_a_store_that_sends_too_much_or_too_little_is_noticed(server, tmp_path):
+    server.script = [(200, "x" * 5_000_000), b"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\nshort"]
+    with (tmp_path / "file").open("wb") as file:
+        assert 10 < Stores(None).get(server.url, file, 10, int, 5).size < 3_000_000
+        with pytest.raises(StoreFailure) as failure:
+            Stores(None).get(f"{server.url}/?authz=secret", file, 10, int, 5)
+    assert "secret" not in str(failure.value)
+
+
+def test_a_full_local_disk_is_not_blamed_on_the_store(server):
+    server.script = [(200, "x" * 2_000_000)]
+    with open("/dev/full", "wb", buffering=0) as full, pytest.raises(OSError, match="No space left"):
+        Stores(None).get(server.url, full, 3_000_000, int, 5)

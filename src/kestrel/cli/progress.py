@@ -71,8 +71,6 @@ class Progress:
             else (self._files, self.total_files, self._files - files_then)
         )
         parts = [self.label]
-        if total and self._terminal:
-            parts.append(("#" * (BAR * min(done, total) // total)).ljust(BAR, "."))
         parts.append(f"{self._files:,}{f'/{self.total_files:,}' if self.total_files else ''} {self.unit}")
         if self._size:
             parts.append(format_size(self._size))
@@ -80,4 +78,7 @@ class Progress:
             parts.append(f"{format_size((self._size - size_then) / (now - then))}/s")
         if now > then and gained > 0 and total > done:
             parts.append(f"{format_duration(timedelta(seconds=int((total - done) * (now - then) / gained) + 1))} left")
+        bar = min(BAR, shutil.get_terminal_size().columns - len("  ".join(parts)) - len(self.note) - 5)
+        if total and self._terminal and bar >= BAR // 4:
+            parts.append(("#" * (bar * min(done, total) // total)).ljust(bar, "."))
         return "  ".join([*parts, self.note]).rstrip()

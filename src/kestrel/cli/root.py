@@ -14,6 +14,8 @@ from kestrel.cli import output
 from kestrel.client import Client
 from kestrel.model.errors import KestrelError, ServiceUnavailable, TooManyRequests
 
+DAILY = ("login", "upload", "download", "dataset", "rule", "replica", "search", "quota", "erase", "status", "dashboard")
+
 
 class Exit(IntEnum):
     FAILED = 1
@@ -67,6 +69,20 @@ class Root(click.Group):
             if _noun(module) == cmd_name:
                 importlib.import_module(f"kestrel.cli.commands.{module}")
         return self.commands.get(cmd_name)
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        """`kestrel --json status` means `kestrel status --json`."""
+        return super().parse_args(ctx, [*args[1:], "--json"] if len(args) > 1 and args[0] == "--json" else args)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        sections: dict[str, list[tuple[str, str]]] = {"Daily work": [], "More": [], "Running a cluster": []}
+        for name in self.list_commands(ctx):
+            if (command := self.get_command(ctx, name)) and not command.hidden:
+                section = "Daily work" if name in DAILY else "Running a cluster" if name in self._borrowed else "More"
+                sections[section].append((name, command.get_short_help_str(limit=100)))
+        for section, rows in sections.items():
+            with formatter.section(section):
+                formatter.write_dl(rows)
 
     def resolve_command(
         self, ctx: click.Context, args: list[str]

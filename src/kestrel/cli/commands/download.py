@@ -7,6 +7,7 @@ from kestrel.cli import cli, connect, failures, output
 from kestrel.cli.arguments import DID, parallel_option
 from kestrel.cli.progress import Progress
 from kestrel.model.names import Did
+from kestrel.model.settings import suggestion
 
 
 @cli.command()
@@ -24,6 +25,8 @@ def download(
     Each file's checksum is checked before it gets its name. A replica that is missing or damaged is reported, and the
     next one is tried. Repeat the command to resume.
     """
+    if site and site not in (sites := {store["site"] for store in connect().get("/v1/stores")}):
+        output.warn(f"No store is at the site {site!r}, so none counts as near.{suggestion(site, sites)}")
     started = time.monotonic()
     with Progress("Downloading") as progress:
         done = connect().download(

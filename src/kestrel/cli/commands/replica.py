@@ -5,6 +5,7 @@ import click
 from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import DID, dids_given, from_file_option
 from kestrel.cli.root import Exit
+from kestrel.client import route
 from kestrel.client.records import FileReplicas
 from kestrel.model.names import Did
 
@@ -20,6 +21,9 @@ def replica() -> None:
 @click.option("--all-states", is_flag=True, help="Also those that are being copied, are bad or are being deleted.")
 def list_replicas(dids: tuple[Did, ...], where: str | None, all_states: bool) -> None:
     """List the verified copies of each file."""
+    if len(dids) > 1:
+        for did in dids:
+            connect().get(route("dids", *did))  # A look-up of several names passes over those that do not exist.
     output.listing(
         connect().replicas(*dids, where=where, all_states=all_states),
         ["file", "size", "adler32", "stores"],

@@ -55,7 +55,7 @@ def list_rules(did: Did | None, account: str | None, everyone: bool, state: str 
         empty="No rules.",
     )
     if next(rules, None):
-        output.warn(f"There are more than these {limit:,}.")
+        output.warn(f"There are more: this is only the first {limit:,}.")
 
 
 @rule.command()
@@ -103,7 +103,7 @@ def wait(rule_id: str, timeout: timedelta | None) -> None:
 def wait_and_show(rule_id: str, timeout: timedelta | None, result: dict[str, object]) -> None:
     """Shows progress, and then `result` with the rule's last state. Exits if the time runs out."""
     started = time.monotonic()
-    with Progress(f"Rule {rule_id[:SHORT_ID]}", unit="copies") as line:
+    with Progress("Verified", unit="copies") as line:
 
         def watch(now: RuleProgress) -> None:
             line.note = f"{now.state}: {now.error}" if now.error else ""
