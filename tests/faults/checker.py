@@ -136,26 +136,35 @@ def _deletions(h):
 
 
 def locked_replicas_stay(h):
-    """A rule surely locks copies once it was OK, or once a look-up showed them where it must have them."""
-    oks, listed = defaultdict(list), defaultdict(list)
-    for call, rule in _seen_ok(h):
-        oks[rule.id].append(call)
+    """Until a rule's pending work is done, a deletion that was decided just before it may still land."""
+    reports, listed = defaultdict(list), defaultdict(list)
+    for call in h.calls["progress"]:
+        for id_, progress in call.answer.items() if call.done else []:
+            reports[id_].append((call, progress))
     for call, _, _, store, path in h.listings():
         listed[store, path].append(call)
+
+    def was_locked(copy, rule, since):
+        """The rule was OK with it, or must use its store and had made its locks when a look-up showed it."""
+        told = [(call, progress) for call, progress in reports[rule.id] if since <= call.sent]
+        proofs = [call for call, progress in told if progress["state"] == "OK"]
+        if len(rule.stores) == rule.copies:
+            locked = min((call.answered for call, progress in told if not progress["pending"]), default=NEVER)
+            proofs += [call for call in listed[copy.store, copy.path] if locked <= call.sent]
+        return any(copy.written <= call.answered < copy.deleted - h.slack for call in proofs)
+
     for file, copy in _deletions(h):
         if _under_fault(h, copy.store, ("corrupt",), copy.written, copy.deleted) and _replaced(h, file, copy):
             continue
         # Copies that the test spoilt count as present: Kestrel cannot be blamed for their absence.
-        left = {c.store for c in file.copies if c is not copy and c.written <= copy.deleted + h.slack < c.deleted}
+        left = {c.store for c in file.copies if c is not copy and c.there(copy.deleted, copy.deleted + h.slack)}
         broken = [
             rule
             for did, since, until in h.above(file.name)
             for rule in h.rules_on[did]
             if copy.store in rule.stores and copy.deleted + h.slack < min(until, rule.until)
-            for start in [max(since, rule.accepted, file.verified)]
-            for proofs in [oks[rule.id] + listed[copy.store, copy.path] * (len(rule.stores) == rule.copies)]
-            if any(start <= call.sent and copy.written <= call.answered < copy.deleted for call in proofs)
             if len(left & set(rule.stores)) < rule.copies
+            if was_locked(copy, rule, max(since, rule.accepted, file.verified))
         ]
         yield "P4 a locked replica stays", broken and f"{copy} was locked by {broken[0]}"
 

@@ -11,7 +11,7 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from tests.faults import network
 from tests.faults.record import Fault
-from tests.faults.schedule import CUTS, DAEMONS, DISKS, SKEWS, STORE_MODES
+from tests.faults.schedule import CUTS, DAEMONS, DISKS, SKEWS, SPLIT, STORE_MODES
 from tests.support.nodes import Nodes
 
 
@@ -58,10 +58,10 @@ class Inflicter:
 
         if fault.kind == "skew":
             return self._skewed(pick(SKEWS)), pick(SKEWS)
-        if fault.kind in CUTS:
-            peers = [host for group in self._layout.values() for host in group if host != self._host]
-            groups = [[host for host in group if host != self._host] for group in self._layout.values()]
-            peers = pick([peers, peers, groups[0], groups[0], groups[0][:1], *groups[1:]])
+        if fault.kind in (*CUTS, SPLIT):
+            catalogue, services, stores = ([h for h in hosts if h != self._host] for hosts in self._layout.values())
+            sides = [catalogue + services + stores, catalogue, services, *([catalogue[:1]] if self._node else [stores])]
+            peers = catalogue if fault.kind == SPLIT else pick(sides)
             return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
         if fault.kind in DISKS:
             possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()

@@ -13,7 +13,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
 from tests.faults import clocks, network
 from tests.faults.deployment import write_cluster_file
-from tests.faults.schedule import CUTS
+from tests.faults.schedule import CUTS, SPLIT
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -28,7 +28,7 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
     deploy(write_cluster_file(folder, layout, settings or {}, ports), home)
-    without = [*without, *([] if isolated else CUTS), *([] if skewed else ["skew"])]
+    without = [*without, *([] if isolated else [*CUTS, SPLIT]), *([] if skewed else ["skew"])]
 
     with network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes:
 

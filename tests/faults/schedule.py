@@ -6,6 +6,7 @@ from dataclasses import dataclass
 DAEMONS = ["evaluator", "mover", "verifier", "expirer", "reaper", "auditor"]
 SIGNALS = ["kill", "restart", "down", "pause"]
 CUTS = ["partition", "deaf", "mute"]
+SPLIT = "split brain"  # The primary is cut from its standbys until one is promoted, while clients still reach both.
 DISKS = ["old disk", "empty disk"]
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
@@ -19,7 +20,7 @@ def _each(kinds, parts):
 MENUS = {
     "catalogue": _each(SIGNALS, ["postgres", "patroni", "etcd"])
     + _each(["kill", "pause"], ["watchdog"])
-    + _each(["down", "pause", "skew", *CUTS, *CUTS, *DISKS], ["catalogue machine"]),
+    + _each(["down", "pause", "skew", *CUTS, *DISKS, *[SPLIT] * 4], ["catalogue machine"]),
     "services": _each(SIGNALS, ["api", *DAEMONS])
     + _each(["down", "pause", "skew", "skew", *CUTS], ["service machine"]),
     "stores": _each([*SIGNALS, *STORE_MODES], ["store"]) + _each(CUTS, ["store machine"]),
@@ -60,9 +61,11 @@ def draw(seed, layout, seconds, without=()):
         while menu:
             deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
+            kind, part = deck.pop()
+            host, lasts = ("primary", SECONDS[group][1]) if kind == SPLIT else (rng.choice(hosts), lasts)
             if (now := at + lasts) > seconds:
                 break
-            faults.append(Planned(at, lasts, *deck.pop(), rng.choice(hosts), rng.random()))
+            faults.append(Planned(at, lasts, kind, part, host, rng.random()))
     return sorted(faults, key=lambda fault: fault.at)
 
 

@@ -22,7 +22,7 @@ def rule(moment, id_, store, **about):
 
 
 def ok(moment, id_, **about):
-    return call(moment, "progress", {id_: {"state": "OK"}}, rules=[id_], **about)
+    return call(moment, "progress", {id_: {"state": "OK", "pending": False}}, rules=[id_], **about)
 
 
 def at_store(moment, op, store, path=None):
@@ -53,6 +53,11 @@ ERASURE = [call(8, "erase", did="set"), at_store(9, "delete", "A")]
 SHORT_RULE = [REMOVAL, rule(10, "s", "B", lifetime=20), ok(11, "s"), at_store(15, "delete", "B")]
 
 
+def late_deletion(pending):
+    report = call(11, "progress", {"s": {"state": "REPLICATING", "pending": pending}}, rules=["s"])
+    return [REMOVAL, rule(10, "s", "B"), report, listing(12, "B"), at_store(13, "delete", "B")]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -64,6 +69,7 @@ def breaches(extra):
     [
         [ok(9, "r", final=True)],
         [REMOVAL, at_store(9, "delete", "B")],
+        late_deletion(pending=True),
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
@@ -84,9 +90,10 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P2", [REMOVAL, ok(9, "r")]),
         ("P2", [call(8, "files", [], did="set")]),
         ("P3", [ok(4, "r")]),
-        ("P3", [call(9, "progress", {"r": {"state": "STUCK"}}, rules=["r"], final=True)]),
+        ("P3", [call(9, "progress", {"r": {"state": "STUCK", "pending": False}}, rules=["r"], final=True)]),
         ("P4", [at_store(8, "delete", "B")]),
         ("P4", SHORT_RULE),
+        ("P4", late_deletion(pending=False)),
         ("P4", [REMOVAL, at_store(9, "delete", "A"), at_store(10, "delete", "B")]),
         ("P4", [Damage(8, "A", PATHS["A"], "lost"), REMOVAL, at_store(9, "delete", "B")]),
         ("P4", [*ERASURE, at_store(10, "delete", "B")]),
