@@ -1,6 +1,7 @@
 import asyncio
 from collections import Counter
 
+from kestrel.catalogue import restore
 from kestrel.daemons import evaluator, mover
 from kestrel.storage.driver import Driver
 
@@ -127,3 +128,25 @@ async def test_a_dead_movers_attempts_are_cleaned_up_though_their_rule_has_gone(
         await rig.until("SELECT NOT EXISTS (SELECT FROM replicas WHERE store = $1)", rig.store("B").id)
         await rig.until(TASKS_GONE)
     assert rig.files_at("B") == []
+
+
+async def test_a_restore_under_a_running_mover_loses_no_queued_copy(start):
+    """The mover remembers a task with one file. In the restored catalogue, that task has three."""
+    rig = await start()
+    await rig.fill("set", "A", 3)
+    rule = await rig.add_rule("set", "B")
+    await rig.evaluate()
+    listed = await rig.value("SELECT files FROM tasks WHERE job = 'copy'")
+    await rig.value("UPDATE tasks SET files = files[:1] WHERE job = 'copy'")
+    await rig.change("B", can_write=False)
+
+    async def put_back(tx):
+        await tx.execute("UPDATE tasks SET files = $1 WHERE job = 'copy'", listed)
+        await tx.execute("UPDATE stores SET can_write = true")
+        await restore.pause_deletion(tx)
+
+    async with rig.running():
+        await rig.until("SELECT count(*) FROM leases")
+        await asyncio.sleep(0.5)
+        await rig.db.run(put_back)
+        await rig.until_state(rule)

@@ -1,4 +1,5 @@
 import asyncio
+import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -117,3 +118,31 @@ async def test_unfinished_copies_leave_a_store_that_stays_down(start):
         assert (await rig.progress(pinned)).state == "STUCK"
     assert len(rig.files_at("C")) == 5
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.replaced'") == 1
+
+
+async def test_a_flapping_store_must_answer_for_longer_each_time_and_its_rule_ends_ok(start):
+    rig = await start(B={"rate": 20_000})
+    await rig.fill("set", "A", 100, size=1000)
+    async with rig.running():
+        rule, probations = await rig.add_rule("set", "B"), []
+        for _ in range(3):
+            rig.fault("B", "down")
+            await rig.until(SICK, "B")
+            rig.fault("B", "ok")
+            returned = time.monotonic()
+            await rig.until(WELL, "B")
+            probations.append(time.monotonic() - returned)
+        await rig.until_state(rule)
+    assert probations[2] >= 2
+
+
+async def test_a_crawling_store_finishes_its_work_and_holds_up_nobody(start):
+    rig = await start()
+    await rig.fill("set", "A", 100, size=3000)
+    rig.fault("B", "slow")
+    async with rig.running():
+        crawling = await rig.add_rule("set", "B")
+        await rig.place("set", "C")
+        assert (await rig.progress(crawling)).state == "REPLICATING"
+        await rig.until_state(crawling)
+    assert len(rig.events("B", outcome=None)) == 100

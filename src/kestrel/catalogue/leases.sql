@@ -11,7 +11,9 @@ SELECT store, mover, load FROM leases ORDER BY store;
 
 -- name: hand_over
 WITH change AS (SELECT * FROM unnest($1::int[], $2::bigint[], $3::bigint[]) c (store, holder, successor)),
-first AS (INSERT INTO leases SELECT store, successor FROM change WHERE holder IS NULL ON CONFLICT DO NOTHING)
+first AS (
+    INSERT INTO leases SELECT store, successor FROM change JOIN stores ON id = store WHERE holder IS NULL
+    ON CONFLICT DO NOTHING)
 UPDATE leases l SET mover = successor FROM change c WHERE l.store = c.store AND l.mover = c.holder;
 
 -- name: publish_loads

@@ -12,7 +12,7 @@ from kestrel.model.transfers import Standing
 class Obstacle(Enum):
     CLOSED = auto()  # The destination, or every source, is down or switched off.
     SICK = auto()  # The destination, or every source, answers but fails its copies. It gets only trials.
-    EXCLUDED = auto()  # The rule's source expression allows none of the sources.
+    EXCLUDED = auto()  # The rule's source expression allows none of the sources that can be read.
     UNKNOWN = auto()  # No sources are on record.
     ENDED = auto()
 
@@ -30,14 +30,14 @@ def route(grid: Grid, now: datetime, store: int, sources: Iterable[int], standin
     known = [grid.stores[id_] for id_ in sources if id_ in grid.stores]
     if not known or store not in grid.stores:
         return Route(obstacle=Obstacle.UNKNOWN)
-    if standing.source_expression:
-        allowed = grid.index.matching(standing.source_expression)
-        if not (known := [source for source in known if source.id in allowed]):
-            return Route(obstacle=Obstacle.EXCLUDED)
     destination = grid.stores[store]
     ranks = {s.id: (s.sick_reading_since is not None, s.tape) for s in known if s.readable(now) and not s.down}
     if not ranks or destination.down or not destination.writable(now):
         return Route(obstacle=Obstacle.CLOSED)
+    if standing.source_expression:
+        allowed = grid.index.matching(standing.source_expression)
+        if not (ranks := {id_: rank for id_, rank in ranks.items() if id_ in allowed}):
+            return Route(obstacle=Obstacle.EXCLUDED)
     sick, tape = best = min(ranks.values())
     chosen = tuple(id_ for id_, rank in ranks.items() if rank == best)
     return Route(

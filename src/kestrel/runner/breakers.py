@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from kestrel.catalogue import health
 from kestrel.catalogue.health import Direction
-from kestrel.decisions.breakers import probation
+from kestrel.decisions.breakers import LONGEST_PROBATION, probation
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
@@ -22,6 +22,7 @@ FIRST_TIMEOUT = 1.0
 PING_TIMEOUT = 3.0
 PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely slow can come back.
 PING_EVERY = 0.5
+DEPUTY_EVERY, DEPUTY_AFTER = 5.0, LONGEST_PROBATION + 2  # For processes that do not lease the store.
 TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
 
 
@@ -38,6 +39,7 @@ class Breakers:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._charts: dict[int, _Chart] = defaultdict(_Chart)
+        self._ours: Collection[int] = ()
         self.suspects: set[int] = set()  # They have missed one ping, and are being given another.
 
     def heard(self, store: int, now: float) -> None:
@@ -45,7 +47,7 @@ class Breakers:
         self._charts[store].heard_at = now
 
     def doubt(self, store: int) -> None:
-        """Examines the store in the background. Whoever finds it down also watches for its return."""
+        """Examines the store in the background. Whoever finds it down keeps an eye on it, in case no mover does."""
         chart = self._charts[store]
         if not chart.visit and time.monotonic() - chart.examined_at > TRUSTED_FOR:
             chart.visit = asyncio.create_task(self._visit(store, chart))
@@ -58,7 +60,8 @@ class Breakers:
         return not problem
 
     def watch(self, stores: Collection[int]) -> None:
-        """Takes on those of the stores that are down, since whoever found that out may have died."""
+        """These stores are ours to judge: we watch for the return of those that are down, whoever found that out."""
+        self._ours = stores
         for store in self._context.db.grid.down:
             if store in stores:
                 self.doubt(store)
@@ -99,14 +102,15 @@ class Breakers:
         chart.probation = probation(chart.probation, time.monotonic() - chart.recovered_at)
         answering_since = math.inf
         while (store := db.grid.stores.get(id_)) and store.down:
+            needed, pause = (chart.probation, PING_EVERY) if id_ in self._ours else (DEPUTY_AFTER, DEPUTY_EVERY)
             if await self._ping(store, PATIENT_TIMEOUT):
                 answering_since = math.inf
-            elif time.monotonic() - (answering_since := min(answering_since, time.monotonic())) >= chart.probation:
+            elif time.monotonic() - (answering_since := min(answering_since, time.monotonic())) >= needed:
                 log.info("%s is back", store.name)
                 await db.run(lambda tx: health.reset(tx, id_, Direction.BOTH))
                 await db.refresh_grid()
                 break
-            await asyncio.sleep(PING_EVERY)
+            await asyncio.sleep(pause)
         chart.recovered_at = time.monotonic()
 
     async def _ping(self, store: Store, timeout: float) -> str | None:

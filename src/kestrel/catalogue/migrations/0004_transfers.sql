@@ -36,7 +36,7 @@ $$;
 
 -- Which mover writes to each store. A lease lasts as long as its mover's heartbeat.
 CREATE TABLE leases (
-    store integer PRIMARY KEY,
+    store integer PRIMARY KEY REFERENCES stores ON DELETE CASCADE,
     mover bigint NOT NULL,
     load  real NOT NULL DEFAULT 0  -- Copies a second.
 ) WITH (fillfactor = 50);

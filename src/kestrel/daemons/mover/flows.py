@@ -10,14 +10,16 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue import tasks
+from kestrel.catalogue import tasks, transfers
 from kestrel.catalogue.tasks import Remainder
+from kestrel.catalogue.transaction import Tx
 from kestrel.decisions.fairness import Path, path_of
 from kestrel.decisions.routing import Obstacle, Route, route
 from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.settings import RESTORED_AT
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Standing, Ticket
-from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import remainder_of
 
@@ -92,9 +94,27 @@ class Backlog:
         self._parts: Counter[tuple[int, int | None, int]] = Counter()  # Flows by store, rule and urgency.
         self._known: dict[int, Flow] = {}  # By task.
         self._postponed: list[tuple[float, int, Ticket]] = []
-        self._settle: Batcher[Remainder, None] = batched_writes(
-            context.db, lambda tx, done: tasks.settle(tx, 0, done), limit=2000, pace=0.1
-        )
+        self._settle = batched_writes(context.db, self._save, limit=2000, pace=0.1)
+        self._restored_at = context.db.grid[RESTORED_AT]
+
+    def confirm(self, tx: Tx, flows: Iterable[Flow] = ()) -> None:
+        """Call it before changing a task. After a restore, its id may name more files or another task altogether."""
+        if tx.grid[RESTORED_AT] != self._restored_at or not all(flow.alive for flow in flows):
+            raise ServiceUnavailable("The mover's backlog is out of date, and will be read again.")
+
+    def forget_if_restored(self) -> None:
+        if self._db.grid[RESTORED_AT] != self._restored_at:
+            self.give_up(set(self.stores))
+            self._restored_at = self._db.grid[RESTORED_AT]
+
+    async def review(self, tx: Tx, taken: Collection[tuple[Flow, Ticket]]) -> dict[int, list[int]]:
+        self.confirm(tx, (flow for flow, _ in taken))
+        return await transfers.review(tx, [ticket for _, ticket in taken])
+
+    async def _save(self, tx: Tx, results: list[tuple[Flow, Remainder]]) -> list[None]:
+        self.confirm(tx)
+        await tasks.settle(tx, 0, [remainder for flow, remainder in results if flow.alive])
+        return [None] * len(results)
 
     def knows(self, ticket: Ticket) -> bool:
         return ticket.id in self._known
@@ -217,7 +237,7 @@ class Backlog:
         if len(remainder.files) == ticket.size and not remainder.failures:  # Waiting is not worth a write.
             return self._postpone(flow, ticket, remainder.delay, remainder.blamed)
         try:
-            self._settle(remainder).add_done_callback(partial(self._settled, flow, ticket, remainder))
+            self._settle((flow, remainder)).add_done_callback(partial(self._settled, flow, ticket, remainder))
         except ServiceUnavailable:
             self._postpone(flow, ticket, UNSAVED_DELAY, None)
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections import Counter, defaultdict
-from functools import partial
 
 from kestrel.catalogue import replicas, transfers
 from kestrel.daemons.mover.flows import Backlog, Flow, Opened
@@ -85,7 +84,7 @@ class Recalls:
 
     async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
         """Files that are no longer wanted, or that have reached a disk meanwhile, are not recalled."""
-        left = await self._context.db.run(partial(transfers.review, tickets=tickets))
+        left = await self._context.db.run(lambda tx: self._backlog.review(tx, [(flow, each) for each in tickets]))
         ids = [id_ for ids in left.values() for id_ in ids]
         found = dict(zip(ids, await asyncio.gather(*map(self._look, ids)), strict=True))
         while tickets:

@@ -56,6 +56,7 @@ class Tenancy:
 
     def _follow(self, roll: Roll) -> None:
         ours = set(roll.ours)
+        self._backlog.forget_if_restored()
         if lost := self._backlog.stores - ours:
             self._backlog.give_up(lost)
             log.info("gave up %d stores", len(lost))

@@ -24,7 +24,7 @@ OPENED_AT_ONCE = 20  # Tasks.
 DROPPED_AT_ONCE = 2000  # Tasks.
 LONGEST_REVIEW_GAP = 60.0
 FORGET_EVERY = 30.0
-EXCLUDED = "The rule's source expression matches no store that has these files."
+EXCLUDED = "The rule's source expression matches no usable store that has these files."
 
 
 class Upkeep:
@@ -98,7 +98,7 @@ class Upkeep:
         if not taken and not dropped:
             return False
         try:
-            left = await self._db.run(lambda tx: _review(tx, taken, [ticket.id for _, ticket in dropped]))
+            left = await self._db.run(lambda tx: self._review(tx, taken, dropped))
         except Exception:
             for flow, ticket in taken + dropped:
                 flow.waiting.append(ticket)
@@ -107,10 +107,26 @@ class Upkeep:
         changed = [self._reviewed(flow, ticket, left.get(ticket.id, []), now) for flow, ticket in taken + dropped]
         return any(changed)
 
+    async def _review(
+        self, tx: Tx, taken: list[tuple[Flow, Ticket]], dropped: list[tuple[Flow, Ticket]]
+    ) -> dict[int, list[int]]:
+        self._backlog.confirm(tx, (flow for flow, _ in dropped))
+        left = await self._backlog.review(tx, taken)
+        excluded = [
+            Remainder(ticket.id, left[ticket.id], failures=STUCK_AFTER, error=EXCLUDED)
+            for flow, ticket in taken
+            if flow.route.obstacle is Obstacle.EXCLUDED and left[ticket.id]
+        ]
+        await tasks.settle(tx, 0, excluded)
+        await transfers.drop(tx, [ticket.id for _, ticket in dropped])
+        return left
+
     async def _review_opened(self, flows: list[Flow], now: float) -> None:
         """The same for files that stand ready for a trial at a sick store."""
         if opened := [flow.ready[0][0] for flow in flows]:
-            left = await self._db.run(lambda tx: transfers.review(tx, [each.ticket for each in opened]))
+            left = await self._db.run(
+                lambda tx: self._backlog.review(tx, [(each.flow, each.ticket) for each in opened])
+            )
             for each in opened:
                 done = [entry for entry in each.flow.ready if entry[0] is each and entry[1] not in left[each.ticket.id]]
                 for entry in done:
@@ -140,15 +156,3 @@ def _put_off(flow: Flow, now: float) -> None:
 
 async def _stir(tx: Tx, rules: list[int]) -> None:
     tx.stirred.update(rules)
-
-
-async def _review(tx: Tx, taken: list[tuple[Flow, Ticket]], dropped: list[int]) -> dict[int, list[int]]:
-    left = await transfers.review(tx, [ticket for _, ticket in taken])
-    excluded = [
-        Remainder(ticket.id, left[ticket.id], failures=STUCK_AFTER, error=EXCLUDED)
-        for flow, ticket in taken
-        if flow.route.obstacle is Obstacle.EXCLUDED and left[ticket.id]
-    ]
-    await tasks.settle(tx, 0, excluded)
-    await transfers.drop(tx, dropped)
-    return left
