@@ -6,9 +6,11 @@ from xml.etree import ElementTree
 
 import psycopg
 import pytest
+import requests
 
 from benchmarks import background
 from kestrel.catalogue.lookups import PAGE
+from tests.support.api import running_api
 
 PLACES = {"NEAR": "bern", "FAR": "lima", "NEIGHBOUR": "lyon", "TAPE": "bern", "SICK": "bern", "DOWN": "bern"}
 BIG, EXACT = background.Dataset("big", 2 * PAGE + 7, ("FAR",)), background.Dataset("exact", PAGE, ("NEAR",))
@@ -97,3 +99,14 @@ def test_rules_are_listed_in_full_and_filtered(root):
         assert root.ok("GET", f"/rules/?state={state[0]}") == [rule for rule in rules if rule["state"] == state]
     (rule,) = root.ok("GET", "/dids/s/big/rules")
     assert len(root.ok("GET", f"/rules/{rule['id']}/locks")) == rule["locks_ok_cnt"] == BIG.files
+
+
+def test_a_listing_that_fails_part_way_is_not_mistaken_for_a_whole_one(catalogue_url, tmp_path):
+    failing = f"""
+from kestrel.catalogue import lookups
+read = lookups._Walk.next_page
+lookups._Walk.next_page = lambda self, db: read(self, None if len(self.remaining) < {len(LOADED) - 1} else db)
+"""
+    with running_api(catalogue_url, tmp_path, failing) as root, pytest.raises(requests.RequestException):
+        root("GET", "/dids/s/all/files")
+    assert "a listing was cut short" in (tmp_path / "api.log").read_text()

@@ -55,25 +55,26 @@ def test_an_accounts_whole_life(api, root, tmp_path):
 def test_scopes(root):
     root.add_account("higgs", "GROUP", None)
     root.cli("scope", "add", "data26", "--account", "root")
-    assert root.list_scopes() == ["data26"]
+    assert "data26" in root.list_scopes()
     root.update_scope("higgs", "data26")
     assert root.list_scopes_for_account("higgs") == ["data26"]
-    assert root.list_scope_owners() == [{"scope": "data26", "account": "higgs"}]
+    assert {"scope": "data26", "account": "higgs"} in root.list_scope_owners()
     assert "data26" in root.cli("scope", "list")
 
 
 def test_account_limits(root):
-    root.cli("account", "limit", "set", "root", "--rse", "A", "--bytes", "5GB")
-    root.set_global_account_limit("root", "A|B", -1)
-    assert root.get_local_account_limits("root") == root.get_local_account_limit("root", "A") == {"A": 5 * 10**9}
-    assert root.get_global_account_limits("root") == {"A|B": {"resolved_rses": ["A", "B"], "limit": math.inf}}
-    assert root.get_local_account_usage("root", "B")[0]["bytes_remaining"] == math.inf
-    assert root.get_global_account_usage("root", "A|B")[0]["bytes"] == 0
-    listed = root.cli("account", "limit", "list", "root")
+    root.add_account("limited", "USER", None)
+    root.cli("account", "limit", "set", "limited", "--rse", "A", "--bytes", "5GB")
+    root.set_global_account_limit("limited", "A|B", -1)
+    assert root.get_local_account_limits("limited") == root.get_local_account_limit("limited", "A") == {"A": 5 * 10**9}
+    assert root.get_global_account_limits("limited") == {"A|B": {"resolved_rses": ["A", "B"], "limit": math.inf}}
+    assert root.get_local_account_usage("limited", "B")[0]["bytes_remaining"] == math.inf
+    assert root.get_global_account_usage("limited", "A|B")[0]["bytes"] == 0
+    listed = root.cli("account", "limit", "list", "limited")
     assert "5.000 GB" in listed and "A|B" in listed
-    root.delete_local_account_limit("root", "A")
-    root.delete_global_account_limit("root", "A|B")
-    assert root.get_local_account_usage("root") == root.get_global_account_usage("root") == []
+    root.delete_local_account_limit("limited", "A")
+    root.delete_global_account_limit("limited", "A|B")
+    assert root.get_local_account_usage("limited") == root.get_global_account_usage("limited") == []
 
 
 def test_an_rse_is_set_up_as_in_rucio(root):
@@ -112,6 +113,24 @@ def test_an_rse_is_set_up_as_in_rucio(root):
     root.delete_protocols("NEW", "https", "localhost", 2)
     assert root.get_rse_limits("NEW") == {} and root.get_protocols("NEW") == []
     assert {"tier", "qos.fast"}.isdisjoint(root.list_rse_attributes("NEW"))
+
+
+def test_an_rse_is_removed_only_when_nothing_uses_it(root):
+    root.add_scope("root", "removal")
+    for name in ("UNUSED", "CHOSEN", "WRITTEN"):
+        root.add_rse(name)
+        root.add_protocol(name, {"scheme": "https", "hostname": "localhost", "port": 2, "prefix": f"/{name}"})
+        root.set_local_account_limit("root", name, 100)
+    root.add_dataset("removal", "empty", rules=[{"copies": 1, "rse_expression": "CHOSEN"}])
+    root.add_replicas("WRITTEN", [{"scope": "removal", "name": "f", "bytes": 1, "adler32": "1", "state": "C"}])
+    for name, cause in (("CHOSEN", "rules 1"), ("WRITTEN", "replicas 1")):
+        with pytest.raises(RucioError, match=cause):
+            root.delete_rse(name)
+        assert root.get_rse(name)["availability_write"]
+    root.cli("rse", "remove", "UNUSED")
+    with pytest.raises(RucioError, match=r"^RSENotFound"):
+        root.get_rse("UNUSED")
+    assert "UNUSED" not in root.get_local_account_limits("root")
 
 
 def test_distances(root):

@@ -153,6 +153,21 @@ def test_a_claim_is_not_believed(cluster, mei, new_file):
         mei.get_did("mei", path.name)
 
 
+def test_a_claim_at_a_silent_store_is_accepted_and_listed_only_once_checked(cluster, mei, new_file):
+    file = did(new_file()) | {"bytes": 1, "adler32": "00620062"}
+    mei.add_replicas("CHICAGO_DISK", [file | {"state": "C"}])
+    (url,) = mei.lfns2pfns("CHICAGO_DISK", [f"mei:{file['name']}"]).values()
+    signed = mei.get_signed_url("CHICAGO_DISK", "kestrel", "write", url)
+    with cluster.paused("verifier"):  # It would otherwise be free to check the file before the store falls silent.
+        assert requests.put(signed, b"a", verify=cluster.ca_file).ok
+        cluster.fault("CHICAGO_DISK", "hang")
+    with cluster.faulty("CHICAGO_DISK", "hang"):
+        mei.update_replicas_states("CHICAGO_DISK", [file | {"state": "A"}])
+        listed = replicas(mei, file["name"], all_states=True)
+        assert (listed["states"], listed["rses"]) == ({"CHICAGO_DISK": "COPYING"}, {})
+    cluster.wait_until(lambda: replicas(mei, file["name"])["rses"] == {"CHICAGO_DISK": [url]})
+
+
 def test_reports_about_replicas(cluster, mei, raj, new_file):
     path = new_file()
     mei.upload([item(path)])

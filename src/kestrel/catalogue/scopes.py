@@ -1,8 +1,8 @@
 """Scopes, and the accounts that own them."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
-from kestrel.catalogue import accounts
+from kestrel.catalogue import accounts, dids
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.errors import Duplicate, ScopeNotFound
@@ -12,19 +12,10 @@ from kestrel.model.names import checked_scope
 SQL = statements_beside(__file__)
 
 
-class Owners(dict[str, int]):
-    """From scopes to the ids of their accounts."""
-
-    def __missing__(self, scope: str) -> int:
-        raise ScopeNotFound(f"There is no scope {scope!r}. An administrator can add it.")
-
-
-async def owners(tx: Tx, scopes: Iterable[str]) -> Owners:
-    return Owners((name, account) for name, account in await tx.rows(SQL.owners, list(set(scopes))))
-
-
 async def owner(tx: Tx, scope: str) -> int:
-    return (await owners(tx, [scope]))[scope]
+    if (account := (await dids.scope_owners(tx, [scope])).get(scope)) is None:
+        raise ScopeNotFound(f"There is no scope {scope!r}. An administrator can add it.")
+    return account
 
 
 async def everything(tx: Tx) -> dict[str, str]:

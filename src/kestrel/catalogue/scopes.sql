@@ -1,6 +1,3 @@
--- name: owners
-SELECT name, account FROM scopes WHERE name = ANY($1::text[]);
-
 -- name: all
 SELECT s.name, a.name FROM scopes s JOIN accounts a ON a.id = s.account ORDER BY s.name;
 

@@ -11,7 +11,7 @@ from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue import stores
+from kestrel.catalogue import store_removal, stores
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
 from kestrel.model.stores import Store
@@ -159,6 +159,12 @@ async def add_rse(call: Call, rse: str, body: RseSettings) -> None:
 @route("PUT", "/rses/{rse}", Who.ADMIN, status=201)
 async def change_rse(call: Call, rse: str, body: RseSettings) -> None:
     await call.write(lambda tx: stores.change(tx, rse, **body.changes()))
+
+
+@route("DELETE", "/rses/{rse}", Who.ADMIN)
+async def remove_rse(call: Call, rse: str) -> None:
+    """Refused while it has replicas, or a rule has chosen it."""
+    await store_removal.remove(call.context.db, rse, call.caller.person)
 
 
 @route("GET", "/rses/{rse}/protocols", Who.USER)
