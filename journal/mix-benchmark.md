@@ -60,4 +60,4 @@ so the catalogue is larger than a compacted one.
 K = 10 with 4 million files, while other work took 22 of the 32 cores: the load's own lag (p99 74 ms) and look-ups
 (p99 201 ms) missed, and every other condition held. The stores' logs showed 290 copies and 290 deletions a second, of
 351 asked for; 63 needed the hung store. That is 18%, above the 14% that the law gives on average, because 30 streams
-of uploads are few. `kestrel check` then took over three minutes, so the figures are now printed before it.
+of uploads are few. `kestrel check` then took about three minutes, so the figures are now printed before it.
