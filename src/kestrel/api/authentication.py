@@ -31,14 +31,17 @@ class Authenticator:
         self._version: tuple[UUID, tuple[str, str]] | None = None
 
     async def identify(self, request: web.BaseRequest) -> Caller:
-        key = token, account = token_of(request), request.headers.get("X-Rucio-Account")
+        token = token_of(request)
+        bearer = "." in token  # Ours belong to one account, and have no dots.
+        account = request.headers.get("X-Rucio-Account") if bearer else None
+        key = token, account
         now = time.monotonic()
         known = self._known  # If a revocation replaces it meanwhile, what we learn here is not remembered.
         if (found := known.get(key)) and found[1] > now:
             return found[0]
         if not token:
             raise CannotAuthenticate("This call needs a token. Sign in with `kestrel login`.")
-        session = await (self._issuer.session(token, account) if "." in token else self._sessions(token))
+        session = await (self._issuer.session(token, account) if bearer else self._sessions(token))
         if len(known) >= _REMEMBERED:
             known.clear()
         known[key] = session.caller, now + session.seconds_left

@@ -15,7 +15,7 @@ from kestrel.api.call import Call
 from kestrel.api.merging import Merged
 from kestrel.catalogue import lookups
 from kestrel.catalogue.lookups import Listed
-from kestrel.decisions.reading import ranks
+from kestrel.decisions.reading import Viewpoints
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did, replica_path
@@ -28,7 +28,7 @@ AVAILABLE = "available"
 FILES_A_TURN = 40
 SIGNED_A_TURN = 10
 _ORDER = attrgetter("order")
-_UNAVAILABLE = 1e6  # Added to a rank.
+_UNAVAILABLE = 1e9  # Added to a rank.
 _BY_NAME: Merged[list[Did], lookups.Found] = Merged(lookups.by_name, writes=False, weigh=len)
 
 
@@ -49,9 +49,9 @@ async def find(call: Call, names: Iterable[Did]) -> lookups.Found:
     return found
 
 
-@lru_cache(maxsize=64)
-def _ranks(grid: Grid, site: str | None) -> dict[int, int]:
-    return ranks(grid.stores.values(), site)
+@lru_cache(maxsize=2)
+def _viewpoints(grid: Grid) -> Viewpoints:
+    return Viewpoints(grid.stores)
 
 
 class Chooser:
@@ -81,7 +81,7 @@ class Chooser:
         allowed = grid.index.everything
         if self._where:
             allowed = grid.index.matching(self._where) or grid.index.checked(self._where)
-        rank, now = _ranks(grid, self._site), datetime.now(UTC)
+        rank, now = _viewpoints(grid).ranks(self._site), datetime.now(UTC)
         chosen = []
         for file in files:
             sources = []

@@ -1,9 +1,11 @@
 """The order in which a reader is offered stores: healthy first, then disk before tape, then nearest."""
 
-import math
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Mapping
 
 from kestrel.model.stores import Store
+
+_FARTHEST = 1_000_000  # Stands for a distance that nobody has stated.
 
 
 def distance_key(source: Store) -> str:
@@ -11,21 +13,30 @@ def distance_key(source: Store) -> str:
     return f"distance.{source.name}"
 
 
-def ranks(stores: Collection[Store], site: str | None) -> dict[int, int]:
-    """A rank for each store, as seen from the site. Lower is better, and stores that are as good share one."""
-    here = [store for store in stores if store.site == site]
-    continents = {store.attributes["continent"] for store in here if "continent" in store.attributes}
+class Ranks(dict[int, int]):
+    """A rank for each store as seen from one site, worked out when first asked for. Lower is better."""
 
-    def drawbacks(store: Store) -> tuple[float, ...]:
-        stated = (local.attributes.get(distance_key(store), "") for local in here)
-        return (
-            store.sick_reading_since is not None,
-            store.tape,
-            store.site != site,
-            min((int(text) for text in stated if text.isdecimal()), default=math.inf),
-            store.attributes.get("continent") not in continents,
-        )
+    def __init__(self, stores: Mapping[int, Store], here: list[Store]) -> None:
+        self._stores, self._here = stores, here
+        self._continents = {store.attributes["continent"] for store in here if "continent" in store.attributes}
 
-    judged = {store.id: drawbacks(store) for store in stores}
-    order = {value: rank for rank, value in enumerate(sorted(set(judged.values())))}
-    return {id_: order[value] for id_, value in judged.items()}
+    def __missing__(self, id_: int) -> int:
+        store = self._stores[id_]
+        stated = (local.attributes.get(distance_key(store), "") for local in self._here)
+        distance = min([_FARTHEST - 1, *(int(text) for text in stated if text.isdecimal())])
+        grade = 4 * (store.sick_reading_since is not None) + 2 * store.tape + (store not in self._here)
+        abroad = store.attributes.get("continent") not in self._continents
+        self[id_] = 2 * (grade * _FARTHEST + distance) + abroad
+        return self[id_]
+
+
+class Viewpoints:
+    def __init__(self, stores: Mapping[int, Store]) -> None:
+        sites = defaultdict(list)
+        for store in stores.values():
+            sites[store.site].append(store)
+        self._known: dict[str | None, Ranks] = {site: Ranks(stores, here) for site, here in sites.items()}
+        self._elsewhere = Ranks(stores, [])
+
+    def ranks(self, site: str | None) -> Ranks:
+        return self._known.get(site, self._elsewhere)
