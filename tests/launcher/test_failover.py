@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import shutil
 import socket
 import ssl
 import time
@@ -120,6 +121,19 @@ def test_an_old_primary_that_returns_first_does_not_lead(cluster, nodes, probe):
             nodes.put_back_old_disk(primary)
         cluster.wait_until((cluster.dir / primary / "postgres.old").exists)
     assert nodes.settle()[0] != primary
+
+
+def test_a_primary_that_loses_its_disk_between_standbys_hands_over_to_the_one_ahead(cluster, nodes, probe):
+    primary, standby, spare = nodes.settle()
+    with cluster.held(spare):
+        probe.wait_for_writes()
+        with cluster.held(standby):
+            cluster.wait_until(
+                lambda: cluster.sql("SHOW synchronous_standby_names") == [{"synchronous_standby_names": "*"}]
+            )
+            with cluster.held(primary):
+                shutil.rmtree(cluster.directory.postgres_data(primary))
+    assert nodes.settle()[0] == standby
 
 
 def test_an_old_standby_does_not_take_over_from_a_dead_primary(cluster, nodes, probe):

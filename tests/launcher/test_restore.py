@@ -5,12 +5,16 @@ import time
 import pytest
 import urllib3
 
+from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import Signer, SigningKey
 from tests.support.traffic import GRID
 
 TOKEN_LIFE = 30
-CLUSTER = {"grid": GRID, "settings": {"deletion.token_life": f"{TOKEN_LIFE}s", "upload.keep": "0s"}}
+CLUSTER = {
+    "grid": GRID,
+    "settings": {"deletion.token_life": f"{TOKEN_LIFE}s", "upload.keep": "0s", "audit.grace": "2s"},
+}
 
 pytestmark = pytest.mark.slow
 
@@ -59,6 +63,22 @@ def test_a_delete_in_flight_across_a_restore_cannot_take_the_last_copy(cluster, 
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
     cluster.wait_until(lambda: not copies(cluster, "B", "raced"), 120)
     assert [path.read_bytes() for path in copies(cluster, "A", "raced")] == [content]
+    cluster.check()
+
+
+def test_files_written_after_the_backup_are_found_again(cluster, tmp_path):
+    cluster.cli("backup", tmp_path / "backup")
+    content = upload(cluster, tmp_path, "newer")
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    with pytest.raises(DataIdentifierNotFound):
+        list(cluster.client.files("demo:newer"))
+
+    cluster.cli("audit", "collect", "A")
+    cluster.wait_until(lambda: cluster.json("audit", "manifest", "A"), 120, every=1)
+    (tmp_path / "newer.csv").write_text(cluster.cli("audit", "manifest", "A").stdout)
+    cluster.cli("register", tmp_path / "newer.csv", "--at", "A", "--dataset", "demo:recovered")
+    cluster.client.download("demo:newer", to=tmp_path / "back")
+    assert [path.read_bytes() for path in (tmp_path / "back").rglob("newer")] == [content]
     cluster.check()
 
 

@@ -197,11 +197,12 @@ class Cluster:
     @contextmanager
     def held(self, *which):
         """Kills them, and keeps them down. A replicated catalogue node's Patroni goes with its PostgreSQL."""
-        programs = {row["program"] for each in which for row in self.processes(each)}
+        rows = self.processes()
+        programs = {row["program"] for row in rows if row["role"] in which or row["name"] in which}
         self.directory.holds.mkdir(exist_ok=True)
         for program in programs:
             (self.directory.holds / program).touch()
-        self._signal(processes := self._find([*programs, *which]), signal.SIGKILL)
+        self._signal(processes := self._find([*programs, *which], rows), signal.SIGKILL)
         roster.wait_until_gone(processes)
         try:
             yield
@@ -217,8 +218,8 @@ class Cluster:
     def log(self, program):
         return self.directory.log(program).read_text(errors="replace")
 
-    def _find(self, which):
-        rows = self.processes()
+    def _find(self, which, rows=None):
+        rows = rows or self.processes()
         pids = [row["pid"] for each in which for row in rows if each in (row["role"], row["name"])]
         found = [running.find() for pid in dict.fromkeys(pids) if (running := roster.Running.of(pid))]
         return [member for process in found if process for member in roster.family(process)]

@@ -2,7 +2,6 @@
 
 import configparser
 import os
-import tempfile
 from pathlib import Path
 
 import msgspec
@@ -67,11 +66,3 @@ def saved_login() -> Profile | None:
 
 def login_file() -> Path:
     return Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config") / "kestrel" / "login.json"
-
-
-def write_privately(path: Path, content: bytes) -> None:
-    """Replaces the file at once with one that only its owner can read."""
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(content)
-    os.replace(file.name, path)

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import msgspec
 
-from kestrel.client.profile import Profile, write_privately
+from kestrel.client.private_files import write_private
+from kestrel.client.profile import Profile
 
 
 class Session(msgspec.Struct):
@@ -25,7 +26,7 @@ def load_session(path: Path | None, profile: Profile) -> Session:
 def save_session(path: Path | None, session: Session) -> None:
     with suppress(OSError):  # Batch jobs often cannot write there, and then simply log in each time.
         if path:
-            write_privately(path, msgspec.json.encode(session))
+            write_private(path, msgspec.json.encode(session), durable=False)
 
 
 def session_beside(profile_file: Path) -> Path:

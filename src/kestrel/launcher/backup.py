@@ -16,10 +16,10 @@ from kestrel.catalogue.database import Database
 from kestrel.catalogue.migrate import migrate
 from kestrel.catalogue.restore import pause_deletion
 from kestrel.catalogue.transaction import Tx
+from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.files import write_private
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected
 from kestrel.model.accounts import ROOT
@@ -39,7 +39,7 @@ async def back_up(url: str, folder: Path) -> None:
     try:
         await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
         write_private(draft / _CHECKSUMS, _checksums(draft))
-        draft.rename(folder)
+        move_durably(draft, folder)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
 

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.files import locked
+from kestrel.launcher.locks import locked
 
 POSTGRESQL = "postgresql 18.*"
 ETCD = "etcd"

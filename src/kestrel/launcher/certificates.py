@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher.directory import Identity
-from kestrel.launcher.files import write_private
 
 LOOPBACK = ("localhost", "127.0.0.1")
 _AUTHORITY_LIFE = timedelta(days=3650)

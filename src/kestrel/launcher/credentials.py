@@ -5,10 +5,10 @@ import io
 import secrets
 from urllib.parse import urlsplit
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.certificates import LOOPBACK, Authority, hosts_of
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.files import write_private
 from kestrel.launcher.plan import Plan
 
 

@@ -2,10 +2,10 @@
 
 import msgspec
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.files import write_private
 from kestrel.launcher.options import Options
 from kestrel.launcher.standins import Standin
 from kestrel.model.grid_file import GridFile, StoreEntry

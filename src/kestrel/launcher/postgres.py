@@ -12,9 +12,9 @@ import asyncpg
 
 from kestrel.catalogue.connections import CONNECTION_ERRORS
 from kestrel.catalogue.primary import connect_to_primary
+from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.files import write_private
 from kestrel.launcher.roster import find_postmaster, postmaster_pid
 
 # Each of these users has a database of the same name.
@@ -97,7 +97,7 @@ class Server:
         password_file.unlink()
         if result.returncode:
             raise LaunchError(f"PostgreSQL could not create {self.data}:\n{result.stderr.strip()}")
-        draft.rename(self.data)
+        move_durably(draft, self.data)
 
 
 async def connect_when_accepting(url: str) -> asyncpg.Connection:

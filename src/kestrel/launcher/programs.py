@@ -2,9 +2,9 @@
 
 import msgspec
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.files import write_private
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.supervisor import Program, kestrel_run
 from kestrel.standin.spec import StandinSpec

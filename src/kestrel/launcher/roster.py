@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.files import write_private
 
 
 class Running(msgspec.Struct, frozen=True):

@@ -14,7 +14,7 @@ from kestrel.launcher import local
 from kestrel.launcher.credentials import issue_certificates, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.files import locked
+from kestrel.launcher.locks import locked
 from kestrel.launcher.machine import Machine
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster, Running

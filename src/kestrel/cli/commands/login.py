@@ -7,7 +7,8 @@ import msgspec
 from kestrel.cli import cli, output
 from kestrel.cli.arguments import password_option, read_password
 from kestrel.client import Client, Profile
-from kestrel.client.profile import login_file, write_privately
+from kestrel.client.private_files import write_private
+from kestrel.client.profile import login_file
 
 
 @cli.command()
@@ -44,7 +45,7 @@ def login(
         saved = msgspec.structs.replace(
             profile, token=client.token(), password=profile.password if keep_password else None
         )
-    write_privately(login_file(), msgspec.json.encode(saved))
+    write_private(login_file(), msgspec.json.encode(saved), durable=False)
     output.show({"account": account, "urls": urls}, f"Logged in to {client.url} as {account}.")
     if os.environ.get("KESTREL_DIR"):
         output.warn("KESTREL_DIR is set and takes precedence. Unset it to use this login.")

@@ -2,9 +2,9 @@
 
 import asyncio
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
@@ -25,10 +25,11 @@ class Unanswered(Exception):
 class View:
     """Patroni's keys at one moment."""
 
-    leader: str | None
-    leader_revision: int  # Changes whenever the lease changes hands.
-    synchronous: str | None  # The one standby that may be promoted.
-    marks: dict[str, int]  # For each node, a position up to which it has had the WAL on its disk.
+    leader: str | None = None  # The holder of the lease.
+    last_primary: str | None = None
+    synchronous: str | None = None  # The one standby that may be promoted.
+    marks: Mapping[str, int] = field(default_factory=dict)  # For each node, how much WAL it has had on its disk.
+    revisions: Mapping[str, int] = field(default_factory=dict)  # For each key, when it last changed.
 
 
 class Consensus:
@@ -43,18 +44,27 @@ class Consensus:
         pairs = {b64decode(pair["key"]).decode().removeprefix(_PREFIX): pair for pair in answer.get("kvs", [])}
         values = {key: b64decode(pair.get("value", "")) for key, pair in pairs.items()}
         slots = msgspec.json.decode(values.get("status", b"{}")).get("slots", {})
+        sync = msgspec.json.decode(values.get("sync", b"{}"))
         return View(
             leader=values["leader"].decode() if "leader" in values else None,
-            leader_revision=int(pairs["leader"]["mod_revision"]) if "leader" in pairs else 0,
-            synchronous=msgspec.json.decode(values.get("sync", b"{}")).get("sync_standby"),
+            last_primary=sync.get("leader"),
+            synchronous=sync.get("sync_standby"),
             marks={slot.replace("_", "-"): position for slot, position in slots.items()},
+            revisions={key: int(pair["mod_revision"]) for key, pair in pairs.items()},
         )
 
     async def end_lease(self, view: View) -> None:
-        """Does what the lease's expiry would do, unless the lease has changed hands since `view`."""
-        key = _encode(f"{_PREFIX}leader")
-        unchanged = {"key": key, "target": "MOD", "mod_revision": view.leader_revision}
-        await self.call("kv/txn", {"compare": [unchanged], "success": [{"request_delete_range": {"key": key}}]})
+        """Does what the lease's expiry would do."""
+        await self._change_unless_changed(view, "leader", "request_delete_range", {})
+
+    async def name_synchronous(self, view: View, standby: str) -> None:
+        value = msgspec.json.encode({"leader": view.last_primary, "quorum": 0, "sync_standby": standby})
+        await self._change_unless_changed(view, "sync", "request_put", {"value": _encode(value.decode())})
+
+    async def _change_unless_changed(self, view: View, name: str, request: str, fields: dict[str, str]) -> None:
+        key = _encode(_PREFIX + name)
+        unchanged = {"key": key, "target": "MOD", "mod_revision": view.revisions[name]}
+        await self.call("kv/txn", {"compare": [unchanged], "success": [{request: {"key": key, **fields}}]})
 
     async def call(self, method: str, body: dict[str, Any]) -> Any:
         """Several members may get the call, so it must be safe to repeat."""

@@ -6,8 +6,8 @@ import shutil
 from contextlib import suppress
 from typing import Any
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
-from kestrel.launcher.files import write_private
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 

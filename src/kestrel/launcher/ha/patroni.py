@@ -8,8 +8,8 @@ from typing import Any
 
 import msgspec
 
+from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries, postgres, unprivileged
-from kestrel.launcher.files import write_private
 from kestrel.launcher.ha import catch_up, disk_check, etcd
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni

@@ -1,8 +1,8 @@
-"""Runs beside each catalogue node, and does two things that Patroni does not.
+"""Runs beside each catalogue node, and does what Patroni does not.
 
 It ends the lease of a primary that has gone silent, long before the lease would run out. That can lose no write,
 for the same reason that an expiry cannot: the old primary commits nothing without this very standby.
-And it has its standby cloned again when that can no longer catch up, because the WAL that it needs is gone.
+It has its standby cloned again when the WAL that it needs is gone. And it sees to the succession.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ import asyncpg
 
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
+from kestrel.launcher.ha.succession import name_successor_if_due
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +37,7 @@ class _Watchdog:
         self._node = node
         self._session = session
         self._consensus = Consensus(session, node.group)
-        self._view = View(leader=None, leader_revision=0, synchronous=None, marks={})
+        self._view = View()
         self._silent_beats = 0
 
     async def follow_etcd(self) -> None:
@@ -44,11 +45,12 @@ class _Watchdog:
         while True:
             with suppress(Unanswered):
                 before, self._view = self._view, await self._consensus.view()
-                if self._view.leader_revision != before.leader_revision:
+                if self._view.revisions.get("leader") != before.revisions.get("leader"):
                     if listening:
                         listening.cancel()
                     self._silent_beats = 0
                     listening = asyncio.create_task(self._listen(leader)) if (leader := self._leader()) else None
+                await name_successor_if_due(self._node, self._session, self._consensus, self._view)
             await asyncio.sleep(1)
 
     async def depose_silent_primary(self, silence: timedelta) -> None:

@@ -1,0 +1,44 @@
+"""A primary that has lost its disk names its successor, when Patroni knows of none.
+
+Between synchronous standbys, either standby may confirm a commit, and Patroni would promote neither. But each
+acknowledged commit is then on one of the two, so whichever is further ahead has them all. Only the old primary can
+know for certain that it will commit no more, so only it decides.
+"""
+
+import logging
+from contextlib import suppress
+
+import aiohttp
+import asyncpg
+
+from kestrel.launcher.ha.consensus import Consensus, View
+from kestrel.launcher.ha.node import Address, Node, ask_patroni
+
+log = logging.getLogger(__name__)
+
+_POSITION_AT_REST = """SELECT pg_last_wal_replay_lsn() FROM pg_stat_activity
+    WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'"""
+
+
+async def name_successor_if_due(node: Node, session: aiohttp.ClientSession, consensus: Consensus, view: View) -> None:
+    if view.leader or view.synchronous or view.last_primary != node.name or (node.data / "PG_VERSION").exists():
+        return
+    standings = {other.name: await _standing(node, session, other) for other in node.others}
+    if None not in standings.values():
+        successor = max(standings, key=lambda name: standings[name] or ())
+        log.warning("%s has lost its disk, and names %s, which holds all that was acknowledged.", node.name, successor)
+        await consensus.name_synchronous(view, successor)
+
+
+async def _standing(node: Node, session: aiohttp.ClientSession, standby: Address) -> tuple[int, int] | None:
+    """Its timeline and position, once it has replayed all the WAL that it has."""
+    with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+        connection = await asyncpg.connect(node.admin_url(standby), timeout=2)
+        try:
+            position = await connection.fetchval(_POSITION_AT_REST, timeout=2)
+        finally:
+            connection.terminate()
+        timeline = (await ask_patroni(session, standby, "GET", "patroni")).get("timeline")
+        if position and timeline:
+            return timeline, position
+    return None
