@@ -1,7 +1,12 @@
-"""The settings of a run that are not the defaults. They are the waits that would otherwise take days."""
+"""The settings of a run that are not the defaults. They are the waits that would otherwise take hours or days."""
 
 GRACE = 6
 ERASURE_WINDOW = 5
 TIGHT_QUOTA = 250_000
 
-SETTINGS = {"audit.grace": f"{GRACE}s", "audit.every": "never", "erasure.window": f"{ERASURE_WINDOW}s"}
+SETTINGS = {
+    "audit.grace": f"{GRACE}s",
+    "audit.every": "never",
+    "upload.window": "30s",
+    "erasure.window": f"{ERASURE_WINDOW}s",
+}
