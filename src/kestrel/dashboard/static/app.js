@@ -1,7 +1,7 @@
 // Shows the view that the address names, and keeps it fresh.
 //
 // A view is an async function from the address's parameters to {title, command, body}. `still: true` stops the
-// refreshing, for a form.
+// refreshing, for a form or a search.
 
 import { get, post, signedIn, signOut, useToken } from "./api.js";
 import { go, present } from "./dom.js";
@@ -35,14 +35,14 @@ function place() {
   return [path, Object.fromEntries(new URLSearchParams(parameters))];
 }
 
-function show({ title, command = "", body, still }) {
+function show({ title, command = "", body }) {
   const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
   main.replaceChildren(...present(body));
   if (focused) main.querySelector(`a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
   main.querySelector("[autofocus]")?.focus();
   document.title = `${title} · Kestrel`;
   document.querySelector("#command").textContent = command;
-  shownAt = still ? null : Date.now();
+  shownAt = command ? Date.now() : null;
 }
 
 function warn(text) {

@@ -25,7 +25,7 @@ export async function datasets(query) {
         ["Size", (one) => one.bytes !== null && size(one.bytes), "figure"]),
       found.length > MOST && h("p.note", `These are the newest ${MOST}. Give a scope or more of the name.`)),
   ];
-  return { title: "Datasets", command: `kestrel dataset list ${quoted(`${scope ?? "SCOPE"}:${pattern}`)}`, body };
+  return { title: "Datasets", command: `kestrel dataset list ${quoted(`${scope ?? "SCOPE"}:${pattern}`)}`, body, still: true };
 }
 
 export async function dataset({ did = "" }) {
