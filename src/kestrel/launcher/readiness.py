@@ -26,7 +26,7 @@ async def wait_until_serving(plan: Plan, directory: Directory, names: Collection
         for entry in entries:
             ports = {plan.api_port} if entry.role == "api" else {store.port for store in stores.get(entry.name, [])}
             process = entry.find()
-            if process and (entry.role not in ROLES or process.pid in working) and _listens(process, ports):
+            if process and (entry.role not in ROLES or process.pid in working) and _listens(process, plan.bind, ports):
                 waiting.remove(entry.name)
         if not waiting:
             return
@@ -42,9 +42,11 @@ async def _working(plan: Plan, directory: Directory) -> set[int]:
     return set()
 
 
-def _listens(process: psutil.Process, ports: set[int]) -> bool:
+def _listens(process: psutil.Process, host: str, ports: set[int]) -> bool:
     """Asks about the process, not the port, which others may share."""
-    with suppress(psutil.Error):
+    with suppress(psutil.Error, OSError):
+        if ports:  # A cheap look first: the real one reads the machine's whole table of sockets.
+            socket.create_connection((host, max(ports)), timeout=1).close()
         sockets = process.net_connections("tcp4") if ports else []
         return ports <= {each.laddr.port for each in sockets if each.status == psutil.CONN_LISTEN}
     return False

@@ -53,18 +53,21 @@ class Consensus:
             revisions={key: int(pair["mod_revision"]) for key, pair in pairs.items()},
         )
 
-    async def end_lease(self, view: View) -> None:
+    async def end_lease(self, view: View) -> bool:
         """Does what the lease's expiry would do."""
-        await self._change_unless_changed(view, "leader", "request_delete_range", {})
+        return await self._change(view, {"request_delete_range": {"key": _encode(f"{_PREFIX}leader")}})
 
-    async def name_synchronous(self, view: View, standby: str) -> None:
-        value = msgspec.json.encode({"leader": view.last_primary, "quorum": 0, "sync_standby": standby})
-        await self._change_unless_changed(view, "sync", "request_put", {"value": _encode(value.decode())})
+    async def name_synchronous(self, view: View, standby: str) -> bool:
+        value = msgspec.json.encode({"leader": view.last_primary, "quorum": 0, "sync_standby": standby}).decode()
+        return await self._change(view, {"request_put": {"key": _encode(f"{_PREFIX}sync"), "value": _encode(value)}})
 
-    async def _change_unless_changed(self, view: View, name: str, request: str, fields: dict[str, str]) -> None:
-        key = _encode(_PREFIX + name)
-        unchanged = {"key": key, "target": "MOD", "mod_revision": view.revisions[name]}
-        await self.call("kv/txn", {"compare": [unchanged], "success": [{request: {"key": key, **fields}}]})
+    async def _change(self, view: View, request: dict[str, Any]) -> bool:
+        """Takes effect only if the lease and the synchronous standby are still as in `view`."""
+        unchanged = [
+            {"key": _encode(_PREFIX + key), "target": "MOD", "mod_revision": view.revisions.get(key, 0)}
+            for key in ("leader", "sync")
+        ]
+        return bool((await self.call("kv/txn", {"compare": unchanged, "success": [request]})).get("succeeded"))
 
     async def call(self, method: str, body: dict[str, Any]) -> Any:
         """Several members may get the call, so it must be safe to repeat."""

@@ -26,8 +26,10 @@ async def name_successor_if_due(node: Node, session: aiohttp.ClientSession, cons
     standings = {other.name: await _standing(node, session, other) for other in node.others}
     if None not in standings.values():
         successor = max(standings, key=lambda name: standings[name] or ())
-        log.warning("%s has lost its disk, and names %s, which holds all that was acknowledged.", node.name, successor)
-        await consensus.name_synchronous(view, successor)
+        if await consensus.name_synchronous(view, successor):
+            log.warning(
+                "%s has lost its disk, and names %s, which holds all that was acknowledged.", node.name, successor
+            )
 
 
 async def _standing(node: Node, session: aiohttp.ClientSession, standby: Address) -> tuple[int, int] | None:

@@ -57,20 +57,13 @@ class _Watchdog:
         while True:
             await asyncio.sleep(_BEAT)
             self._silent_beats += 1
-            view = self._view
-            if (
-                self._silent_beats * _BEAT > silence.total_seconds()
-                and view.leader
-                and view.synchronous == self._node.name
-            ):
-                with suppress(Unanswered):
-                    # Once the primary has named another standby, it is alive, and only cut off from us.
-                    if (await self._consensus.view()).synchronous == self._node.name:
-                        log.warning(
-                            "%s has been silent for %.1f s: ending its lease.", view.leader, self._silent_beats * _BEAT
-                        )
-                        await self._consensus.end_lease(view)
-                    self._silent_beats = 0
+            view, silent = self._view, self._silent_beats * _BEAT
+            if silent > silence.total_seconds() and view.leader and view.synchronous == self._node.name:
+                with suppress(
+                    Unanswered
+                ):  # No fresh look first: reads can stall for seconds after etcd's own election.
+                    if await self._consensus.end_lease(view):
+                        log.warning("%s has been silent for %.1f s, so its lease was ended.", view.leader, silent)
 
     async def rescue_stranded_standby(self) -> None:
         last_position, looks = None, 0
