@@ -31,6 +31,9 @@ class HeldFile(msgspec.Struct):
     erasing: bool
 
 
+HeldPage = tuple[dict[int, HeldFile], int | None]  # The files by id, and the id to go on after, if any.
+
+
 class Selection(NamedTuple):
     account: int
     store: int | None = None
@@ -42,8 +45,8 @@ async def totals(tx: Tx, account: int | None) -> list[HeldTotal]:
     return [HeldTotal(name, tx.grid.stores[store].name, files, size) for name, store, files, size in rows]
 
 
-async def page(tx: Tx, selection: Selection, after: int) -> tuple[dict[int, HeldFile], int | None]:
-    """Looks at a page of the account's files. Returns the held ones by id, and the id to go on after, if any."""
+async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
+    """Looks at a page of the account's files. Returns the held ones."""
     ids = await tx.column(SQL.owned, selection.account, after, PAGE)
     found = {
         id_: HeldFile(did, tx.grid.stores[store].name, *rest)
@@ -53,14 +56,17 @@ async def page(tx: Tx, selection: Selection, after: int) -> tuple[dict[int, Held
     return found, ids[-1] if len(ids) == PAGE else None
 
 
-async def erase(tx: Tx, ids: list[int], account: int, person: str) -> None:
-    """Such an erasure ends no rule, so a file that gains one meanwhile stays."""
-    asked = await tx.column(SQL.erase, ids, account, person)
+async def erase(tx: Tx, selection: Selection, after: int, person: str) -> HeldPage:
+    """Erases a page. Such an erasure ends no rule, so it waits for one that a file gains meanwhile."""
+    found, last = await page(tx, selection, after)
+    asked = await tx.column(SQL.erase, list(found), selection.account, person)
     tx.events += [Event("erasure.asked", id_, detail="as a held copy", actor=person) for id_ in asked]
+    return {id_: msgspec.structs.replace(file, erasing=True) for id_, file in found.items()}, last
 
 
-async def undo(tx: Tx, ids: list[int], person: str) -> set[int]:
-    """Returns the files whose erasure was cancelled."""
-    undone = await tx.column(SQL.undo, ids)
+async def undo(tx: Tx, selection: Selection, after: int, person: str) -> HeldPage:
+    """Returns the files of the page whose erasure was cancelled."""
+    found, last = await page(tx, selection, after)
+    undone = await tx.column(SQL.undo, list(found))
     tx.events += [Event("erasure.undone", id_, actor=person) for id_ in undone]
-    return set(undone)
+    return {id_: msgspec.structs.replace(found[id_], erasing=False) for id_ in undone}, last

@@ -7,13 +7,11 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue import accounts, dids, erasures, held
 from kestrel.catalogue.erasures import Erasure, Undone
-from kestrel.catalogue.held import HeldFile, HeldTotal, Selection
+from kestrel.catalogue.held import HeldFile, HeldPage, HeldTotal, Selection
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.names import Did, parse_did
 
 PAGE = 1000
-
-HeldPage = tuple[dict[int, HeldFile], int | None]
 
 
 class ErasureFilter(Input):
@@ -82,33 +80,22 @@ async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[
 @route("POST", "/v1/held/erase", Who.OWNER)
 async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
-    selection = await _selection(call, body)
-    call.caller.require_owner(selection.account, f"the files of {body.account}")
-
-    async def work(tx: Tx, after: int) -> HeldPage:
-        found, last = await held.page(tx, selection, after)
-        await held.erase(tx, list(found), selection.account, call.caller.person)
-        for file in found.values():
-            file.erasing = True
-        return found, last
-
-    async for found in _pages(lambda after: call.write(partial(work, after=after))):
+    async for found in _changed(call, body, held.erase):
         yield found
 
 
 @route("POST", "/v1/held/undo", Who.OWNER)
 async def undo_erasure_of_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
-    selection = await _selection(call, body)
-    call.caller.require_owner(selection.account, f"the files of {body.account}")
+    async for found in _changed(call, body, held.undo):
+        yield found
 
-    async def work(tx: Tx, after: int) -> HeldPage:
-        found, last = await held.page(tx, selection, after)
-        undone = await held.undo(tx, list(found), call.caller.person)
-        for id_ in undone:
-            found[id_].erasing = False
-        return {id_: file for id_, file in found.items() if id_ in undone}, last
 
-    async for found in _pages(lambda after: call.write(partial(work, after=after))):
+async def _changed(
+    call: Call, wanted: HeldFilter, change: Callable[[Tx, Selection, int, str], Awaitable[HeldPage]]
+) -> AsyncIterator[list[HeldFile]]:
+    selection = await _selection(call, wanted)
+    call.caller.require_owner(selection.account, f"the files of {wanted.account}")
+    async for found in _pages(lambda after: call.write(lambda tx: change(tx, selection, after, call.caller.person))):
         yield found
 
 
