@@ -154,6 +154,7 @@ def expire(disks: Disks) -> None:
 def farewell(command: str) -> None:
     step("Now with your own files", "That cluster is gone. This one keeps running, and keeps its data in ./.kestrel:")
     for line in (
+        "export KESTREL_DIR=$PWD/.kestrel",
         f"{command} up --detach",
         f"{command} upload PATH... --to GENEVA_DISK --dataset demo:mine",
         f"{command} rule add demo:mine 'two copies on disk in Asia' --wait",

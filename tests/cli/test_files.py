@@ -133,7 +133,9 @@ def test_a_file_on_tape_is_offered_the_rule_that_recalls_it(cluster, run):
     cluster.cli("upload", file, "--to", "TAPE", "--dataset", run.did)
     result = cluster.cli("download", run.did, "--to", run.out, check=False)
     assert result.returncode == 1
-    assert f"kestrel rule add {run.did} --where type=disk" in result.stderr
+    cluster.cli(*result.stderr.partition("To recall from tape: kestrel ")[2].split())
+    cluster.cli("download", run.did, "--to", run.out)
+    assert read(run.out) == {file.name: run.contents[file.name]}
 
 
 def test_an_interrupted_download_leaves_no_partial_file(cluster, run):
