@@ -1,5 +1,6 @@
 """`kestrel check`: recounts the catalogue and tests every invariant, in SQL that shares nothing with the writers."""
 
+import asyncio
 from typing import NamedTuple
 
 from kestrel.catalogue.database import Database
@@ -8,6 +9,7 @@ from kestrel.catalogue.statements import statements_beside
 SQL = statements_beside(__file__)
 
 SAMPLES = 5
+AT_ONCE = 3
 
 
 class Outcome(NamedTuple):
@@ -18,10 +20,13 @@ class Outcome(NamedTuple):
 
 async def check(db: Database) -> list[Outcome]:
     """Each statement in check.sql is named for an invariant and lists its breaches. Each reads whole tables."""
-    outcomes = []
-    for name, statement in vars(SQL).items():
-        async with db.snapshot() as tx:
-            found = f"SELECT count(*) OVER (), to_json(breach)::text FROM ({statement.strip().rstrip(';')}) breach"
-            rows = await tx.rows(f"{found} LIMIT {SAMPLES}")
-        outcomes.append(Outcome(name.replace("_", " "), rows[0][0] if rows else 0, [row[1] for row in rows]))
-    return outcomes
+    turns = asyncio.Semaphore(AT_ONCE)
+
+    async def outcome(name: str, statement: str) -> Outcome:
+        async with turns, db.snapshot() as tx:
+            await tx.execute("SET LOCAL work_mem = '256MB'")
+            found = f"WITH breach AS MATERIALIZED ({statement.strip().rstrip(';')})"
+            rows = await tx.rows(f"{found} SELECT count(*) OVER (), to_json(breach)::text FROM breach LIMIT {SAMPLES}")
+        return Outcome(name.replace("_", " "), rows[0][0] if rows else 0, [row[1] for row in rows])
+
+    return await asyncio.gather(*(outcome(name, statement) for name, statement in vars(SQL).items()))

@@ -15,7 +15,7 @@ from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_of
 from kestrel.verification.tape import Localities
 
-IN_FLIGHT = 500  # Files for each store.
+IN_FLIGHT = 1000  # Files for each store.
 REASONS = {
     ReplicaState.AVAILABLE: "no rule wants it",
     ReplicaState.BAD: "it was bad",
@@ -29,8 +29,8 @@ class Reaper:
         self._context = context
         self._look = looker(context)
         self._locality = Localities(context)
-        self._commit = batched_writes(context.db, deletion.commit, pace=0.05)
-        self._record = batched_writes(context.db, replicas.record, pace=0.05)
+        self._commit = batched_writes(context.db, deletion.commit, pace=0.15)
+        self._record = batched_writes(context.db, replicas.record, pace=0.15)
         self._suspect = batched_writes(context.db, _suspect, pace=0.05)
 
     async def reap(self, task: Task, id_: int) -> None:

@@ -51,7 +51,9 @@ def parameters(sizing: Sizing) -> dict[str, str | int]:
         "random_page_cost": "1.1",
         "jit": "off",  # Our statements are short; compiling one takes longer than running it.
         # Queue tables turn over completely in seconds, and their dead rows slow every claim.
-        "autovacuum_naptime": "1s",
+        # But each vacuum or analysis makes every backend plan its statements on that table again.
+        "autovacuum_naptime": "5s",
+        "autovacuum_analyze_threshold": 20_000,
         "autovacuum_max_workers": 6,
         "autovacuum_vacuum_cost_limit": 10_000,
         "shared_preload_libraries": "pg_stat_statements",

@@ -10,7 +10,7 @@ from kestrel.catalogue.database import Database
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.model.settings import TOKEN_ISSUER
-from kestrel.runner.wakeups import Wakeups, wait_for
+from kestrel.runner.wakeups import Rest, Wakeups
 from kestrel.storage.driver import Driver
 from kestrel.storage.tape import Tape
 from kestrel.storage.tokens import Signer, SigningKey
@@ -47,9 +47,10 @@ class Context:
     ) -> None:
         """The one daemon loop. It runs `step` again at once while that returns something true, and survives errors.
 
-        Otherwise it rests for `pace` seconds, and then until it is woken or `every` seconds have passed.
+        Otherwise it rests for `pace` seconds, more under load, and then until it is woken or `every` is over.
         """
         wake = woken_by or asyncio.Event()
+        rest = Rest(pace, min(5 * pace, every / 2))
         while True:
             wake.clear()
             try:
@@ -60,8 +61,7 @@ class Context:
             except Exception:
                 log.exception("a step failed and will be tried again")
                 await asyncio.sleep(1)
-            await asyncio.sleep(pace)
-            await wait_for(wake, every - pace)
+            await rest.until(wake, every)
 
     async def close(self) -> None:
         await self.driver.close()

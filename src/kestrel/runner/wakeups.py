@@ -15,7 +15,7 @@ from kestrel.catalogue.database import Database
 
 log = logging.getLogger(__name__)
 
-PACE = 0.02
+PACE, SLOWEST_PACE = 0.02, 0.25  # Each NOTIFY wakes every listening backend, whatever its channel.
 QUIET = 2.0  # An idle connection is tried this often, so that a failover is noticed.
 NOTIFY = "SELECT set_config('synchronous_commit', 'off', true), pg_notify(queue, '') FROM unnest($1::text[]) queue"
 
@@ -51,6 +51,7 @@ class Wakeups:
 
     async def _relay(self, connection: asyncpg.Connection) -> None:
         heard: set[str] = set()
+        rest = Rest(PACE, SLOWEST_PACE)
         while True:
             self._changed.clear()
             queues, self._outgoing = self._outgoing, set()
@@ -59,12 +60,27 @@ class Wakeups:
                     await connection.add_listener(queue, self._hear)
                     heard.add(queue)
                 await connection.fetch(NOTIFY, list(queues))
-            await asyncio.sleep(PACE)
-            await wait_for(self._changed, QUIET)
+            await rest.until(self._changed, QUIET)
 
     def _hear(self, connection: object, pid: int, queue: str, payload: object) -> None:
         for event in self._listeners[queue]:
             event.set()
+
+
+class Rest:
+    """The pause between two rounds of a loop. While calls for more never cease it grows, and so do the batches."""
+
+    def __init__(self, shortest: float, longest: float) -> None:
+        self._shortest, self._longest = shortest, longest
+        self._pause = shortest
+
+    async def until(self, wake: asyncio.Event, seconds: float) -> None:
+        await asyncio.sleep(self._pause)
+        if wake.is_set():
+            self._pause = min(self._pause * 1.2, self._longest)
+        else:
+            self._pause = max(self._pause / 2, self._shortest)
+            await wait_for(wake, seconds - self._pause)
 
 
 async def wait_for(event: asyncio.Event, seconds: float) -> None:

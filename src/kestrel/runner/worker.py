@@ -116,4 +116,4 @@ def looker(context: Context) -> Batcher[int, File | None]:
             await context.db.refresh_grid()
         return [found.get(id_) for id_ in ids]
 
-    return Batcher(look, limit=1000)
+    return Batcher(look, limit=1000, pace=0.05, eager=True)

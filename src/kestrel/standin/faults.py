@@ -5,6 +5,7 @@ It is a symbolic link that every request reads: one system call, in force at onc
 
 import os
 import secrets
+from contextlib import suppress
 from pathlib import Path
 
 MODES = ("down", "hang", "slow", "corrupt", "unmounted", "ok")
@@ -17,6 +18,12 @@ def set_fault(state_folder: str | Path, mode: str) -> None:
     fresh = f"{state_folder}/fault.{secrets.token_hex(4)}"
     os.symlink(mode, fresh)
     os.replace(fresh, f"{state_folder}/fault")
+
+
+def install_switch(state_folder: str | Path) -> None:
+    """Reading a switch that is missing costs an exception."""
+    with suppress(FileExistsError):
+        os.symlink("ok", f"{state_folder}/fault")
 
 
 def get_fault(state_folder: str | Path) -> str:

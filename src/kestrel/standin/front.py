@@ -6,7 +6,7 @@ from urllib.parse import parse_qs
 
 from kestrel.standin.access import Access, Denied, Grant
 from kestrel.standin.disk import Disk
-from kestrel.standin.faults import count_unanswered, get_fault
+from kestrel.standin.faults import count_unanswered, get_fault, install_switch
 from kestrel.standin.http import Request, Response, text
 from kestrel.standin.library import Library
 from kestrel.standin.paths import inside_root
@@ -34,6 +34,7 @@ class Front:
         self._url = url
         self._access = access
         self._disk = Disk(spec)
+        install_switch(spec.state)
         library = Library(spec.tape, self._disk) if spec.tape else None
         self._tape = TapeApi(library, self._disk, url) if library else None
         self._webdav = WebDav(self._disk, library, http)

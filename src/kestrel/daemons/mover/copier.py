@@ -32,17 +32,17 @@ SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 class _Books:
     """Bulk copies have transactions of their own, so that a small rule's are short."""
 
-    def __init__(self, context: Context, pace: float) -> None:
+    def __init__(self, context: Context, pace: float, recording_pace: float) -> None:
         self.begin: Batcher[Request, Transfer | NoRoom | None] = batched_writes(
             context.db, lambda tx, requests: transfers.begin(tx, context.worker, requests), pace=pace
         )
-        self.record = batched_writes(context.db, replicas.record, pace=2 * pace)
+        self.record = batched_writes(context.db, replicas.record, pace=recording_pace)
 
 
 class Copier:
     def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
         self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
-        self._quick, self._bulk = _Books(context, pace=0.015), _Books(context, pace=0.03)
+        self._quick, self._bulk = _Books(context, 0.03, 0.1), _Books(context, 0.03, 0.06)
         self._suspect = batched_writes(context.db, _suspect, pace=0.05)
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
