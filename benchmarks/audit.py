@@ -16,6 +16,7 @@ import tempfile
 import threading
 import time
 import zlib
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
@@ -31,7 +32,7 @@ from kestrel.model.names import INCARNATION_SUFFIX, replica_path
 from kestrel.standin import synthetic
 from tests.support.cluster import Cluster, wait_until
 
-GRID = '[stores.A]\n[stores.B]\n[accounts.root]\nscopes = ["new"]\nquotas = { "*" = "unlimited" }'
+GRID = '[stores.A]\nstandin.processes = 3\n[stores.B]\n[accounts.root]\nscopes = ["new"]\nquotas = { "*" = "unlimited" }'
 PER_DATASET = 10_000
 LINES_AT_ONCE = 250_000
 SCATTER = 2_654_435_761  # A prime. Line n lists file n * SCATTER, so that the dump is in no useful order.
@@ -103,6 +104,16 @@ def confine(cluster, its_cores, our_cores):
             with suppress(psutil.NoSuchProcess, ProcessLookupError):
                 for thread in process.threads():
                     os.sched_setaffinity(thread.id, its_cores)
+
+
+def cpu_seconds(cluster):
+    """By process, with its live children."""
+    seconds = Counter()
+    for row in cluster.processes():
+        for process in [parent := psutil.Process(row["pid"]), *parent.children(recursive=True)]:
+            with suppress(psutil.NoSuchProcess):
+                seconds[f"cpu {row['name']}"] += sum(process.cpu_times()[:2])
+    return seconds
 
 
 def submit(cluster, file):
@@ -230,7 +241,7 @@ def lost(files, losing, cores, sync):
         archive.lose(cluster, numbers)
         archive.write_dump(folder / "dump.gz", numbers, [])
         confine_cluster()
-        started = time.monotonic()
+        started, cpu_before = time.monotonic(), cpu_seconds(cluster)
         id_ = submit(cluster, folder / "dump.gz")
         wait_until(lambda: cluster.sql("SELECT FROM losses LIMIT 1"), 600)
         first = time.monotonic()
@@ -240,13 +251,19 @@ def lost(files, losing, cores, sync):
         wait_until(
             lambda: cluster.client.get("/v1/audit", store="A")[0]["losses"] == {"repaired": losing}, 3600, every=0.5
         )
-        ended = time.monotonic()
+        ended, cpu = time.monotonic(), cpu_seconds(cluster) - cpu_before
         back = {
             INCARNATION_SUFFIX.sub("", path.name): zlib.adler32(path.read_bytes()) for path in cluster.store_files("A")
         }
         assert back == {name: synthetic.facts(name)[1] for name in map(archive.name, numbers)}
         cluster.check()
-        report(lost=losing, first_verdict=first - started, last_verdict=last - started, first_to_all_back=ended - first)
+        report(
+            lost=losing,
+            first_verdict=first - started,
+            last_verdict=last - started,
+            first_to_all_back=ended - first,
+            **cpu,
+        )
 
 
 def report(**figures):

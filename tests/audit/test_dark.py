@@ -9,6 +9,7 @@ import pytest
 from kestrel.catalogue import adoption, dark, dark_verdicts, early_paths, restore
 from kestrel.catalogue.dark_verdicts import Sighting
 from kestrel.daemons import verifier
+from kestrel.daemons.auditor import comparing
 from kestrel.model.audit import DarkState
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.standin.faults import set_fault
@@ -124,6 +125,32 @@ async def test_after_a_restore_older_dark_files_wait_for_an_operator(rig, audit,
     await rig.db.run(lambda tx: dark.approve(tx, rig.store("A").id, 1))
     await audit.clean("A")
     assert not stray.exists()
+
+
+async def test_an_auditor_that_dies_half_way_acts_on_nothing_and_another_finishes(rig, audit, stray, monkeypatch):
+    rig.sites["A"].plant("t/other", b"junk")
+    await audit.judge("A", hours_ago=4)
+    await audit.clean("A")
+    sight, pages = dark.sight, iter([True])
+
+    async def sight_one_page(*arguments, **options):
+        if not next(pages, False):
+            raise RuntimeError("killed")
+        await sight(*arguments, **options)
+
+    with monkeypatch.context() as dying, pytest.raises(RuntimeError):
+        dying.setattr(comparing, "PAGE", 1)
+        dying.setattr(dark, "sight", sight_one_page)
+        await audit.judge("A", hours_ago=2)
+    await audit.clean("A")
+    assert sorted((await audit.dark()).values()) == ["confirmed", "suspected"]
+    async with rig.running():
+
+        async def cleaned():
+            return set((await audit.dark()).values()) == {"deleted"}
+
+        await eventually(cleaned)
+    assert len(audit.paths("A")) == 1
 
 
 async def test_a_store_that_is_down_keeps_its_dark_files_listed(rig, audit, stray):

@@ -71,6 +71,11 @@ def test_every_form_gives_the_same_files(tmp_path, form):
         assert read(tmp_path, save(text.encode())) == [(*file[:known], None, None)[:3] for file in FILES], name
 
 
+@pytest.mark.parametrize("size", ["1.241", "1,241", "1.241E+03"])
+def test_a_size_that_a_spreadsheet_has_spoilt_is_unknown(tmp_path, size):
+    assert read(tmp_path, f"a/b|{size}|1392079559|0a1b2c3d".encode()) == [("a/b", None, 0x0A1B2C3D)]
+
+
 def test_odd_lines_spoil_no_others(tmp_path):
     data = b'a/with space.root\na/\xff\xfe\na/"quoted\na/x\x01y\na/comma,s\n' + lines("{}").encode()
     found = {path for path, *_ in read(tmp_path, data)}

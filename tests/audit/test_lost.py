@@ -90,6 +90,7 @@ async def test_a_store_that_lost_its_mount_loses_no_files_until_an_operator_acce
             return (await audit.overview("B")).waiting
 
         assert "kestrel audit accept B" in only(await eventually(complains))
+        await eventually(lambda: audit.sql("SELECT FROM stores WHERE name = 'B' AND sickness LIKE '%mount%'"))
         assert await audit.sql("SELECT FROM losses") == []
         await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, rig.store("B")))
         await audit.until_losses("B", repaired=3)

@@ -39,8 +39,11 @@ async def overview(tx: Tx, stores: Collection[Store]) -> list[StoreAudit]:
     obstacles = defaultdict(list)
     for id_, suspected, *problems in await tx.rows(SQL.obstacles, ids):
         audits[id_].suspected, obstacles[id_] = suspected, problems
-    for id_, audit in audits.items():
-        audit.waiting = _for_an_operator(audit, *obstacles[id_])
+    for store in stores:
+        probing, *others = obstacles[store.id]
+        if store.down and audits[store.id].suspected:
+            probing = store.sickness
+        audits[store.id].waiting = _for_an_operator(audits[store.id], probing, *others)
     return sorted(audits.values(), key=lambda audit: audit.store)
 
 

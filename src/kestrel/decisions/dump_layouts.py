@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 _MOST = 0.8  # The share of lines that must agree.
-_SIZE = re.compile(r"\d{1,18}")
+_SIZE = re.compile(r"\d[\d.,\s]*(E\+\d+)?")  # Also as spreadsheets spoil it, so that no later column is taken for it.
 _CHECKSUM = re.compile(r"(?i)(?:(?:ad|adler32)[:=]|0x)?[0-9a-f]{1,8}")
 _HEADINGS = {
     "path": {"path", "pfn", "lfn", "url", "surl", "file", "name", "filename", "filepath", "fullpath"},
@@ -87,7 +87,7 @@ def _by_heading(head: Sequence[str], delimiter: str | None) -> Delimited | None:
 
 
 def _by_content(rows: list[list[str]], delimiter: str) -> Delimited:
-    """The size is the first column of whole numbers, and the checksum the last other one that could be adler32."""
+    """The size is the first column of numbers, and the checksum the last other one that could be adler32."""
     columns = [
         [row[index] for row in rows if index < len(row) and row[index].upper() not in ("", "N/A")]
         for index in range(max(map(len, rows)))

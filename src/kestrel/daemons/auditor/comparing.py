@@ -7,6 +7,7 @@ hide a finding until a later dump, and could not make one.
 import os
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,6 +16,7 @@ import duckdb
 
 from kestrel.catalogue.export import COLUMNS
 from kestrel.daemons.auditor.reading import DumpReader
+from kestrel.model.errors import InvalidObject
 
 CHUNK = 128 << 20  # Bytes of text that are parsed at once.
 MEMORY = "2GB"
@@ -29,6 +31,15 @@ class Counts(NamedTuple):
     unlisted: int
     other_size: int
     other_checksum: int
+
+
+@contextmanager
+def _blaming_the_dump() -> Iterator[None]:
+    """A dump that cannot be parsed must be refused, or it would be tried for ever and hold up its store's others."""
+    try:
+        yield
+    except (duckdb.InvalidInputException, duckdb.ConversionException) as error:
+        raise InvalidObject(f"The dump cannot be read as lines of text: {str(error)[:200]}") from None
 
 
 class Comparison:
@@ -51,7 +62,8 @@ class Comparison:
 
     def first_paths(self, reader: DumpReader) -> list[str]:
         (lines := self._folder / "head").write_bytes(reader.first_lines + b"\n")
-        rows = self._db.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()
+        with _blaming_the_dump():
+            rows = self._db.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()
         return [path for path, *_ in rows if path]
 
     def add_dump(self, reader: DumpReader, prefix: str) -> None:
@@ -79,7 +91,8 @@ class Comparison:
             SELECT CASE WHEN inside <> '' THEN hash(inside) END AS key, inside AS path, bytes, adler32 FROM (
                 SELECT CASE WHEN starts_with(path, $prefix) THEN substring(path, {len(prefix) + 1}) END AS inside, *
                 FROM ({rows}))"""
-        self._keep("dump", query, {"lines": str(lines), "prefix": prefix})
+        with _blaming_the_dump():
+            self._keep("dump", query, {"lines": str(lines), "prefix": prefix})
         lines.unlink()
 
     def add_replicas(self, csv: Path) -> None:

@@ -64,7 +64,7 @@ class DumpReader:
                     WHEN starts_with(path, './') OR contains(path, '//')
                         THEN regexp_replace(regexp_replace(path, '^(\w+://[^/]*)?(\.?/)*', ''), '//+', '/', 'g')
                     WHEN starts_with(path, '/') THEN substring(path, 2) ELSE path END AS path,
-                TRY_CAST(size AS BIGINT) AS bytes,
+                CASE WHEN NOT contains(size, '.') THEN TRY_CAST(size AS BIGINT) END AS bytes,
                 CASE WHEN checksum <> '' THEN TRY_CAST('0x' || CASE WHEN strlen(checksum) <= 8 THEN checksum
                     ELSE regexp_replace(checksum, '(?i)^((ad|adler32)[:=]|0x)', '') END AS UINTEGER) END AS adler32
             FROM trimmed"""
