@@ -135,6 +135,7 @@ def test_a_given_database_is_used_and_no_server_is_started(start_cluster, databa
         (["--set", "audit.grase=5s"], "", "Did you mean audit.grace?"),
         (["--set", "processes.api=many"], "", "not a whole number"),
         (["--ha", "--database-url", "postgresql://localhost/x"], "", "only one of them"),
+        (["--database-url", "postgresql://me:pass/word@localhost/x"], "", "percent-encoded"),
         ([], "[stores.A]\nstandin = { dealy = '1s' }", "Did you mean delay?"),
         ([], "[stores.A]\nstandin = { rate = 'fast' }", "store A: 'fast' is not a size"),
         ([], "[stores.'../A']", "../A"),

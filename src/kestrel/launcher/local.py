@@ -4,6 +4,7 @@ import copy
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from kestrel.catalogue.primary import servers_in
 from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.credentials import new_password
 from kestrel.launcher.errors import LaunchError
@@ -68,6 +69,12 @@ def _new_plan(request: Request) -> Plan:
 def _check_catalogue(plan: Plan, request: Request) -> None:
     if request.ha and request.database_url:
         raise LaunchError("--ha starts three catalogue nodes, and --database-url uses yours: give only one of them.")
+    try:
+        servers_in(request.database_url or "")
+    except ValueError:  # Its message may quote a part of the password.
+        raise LaunchError(
+            "Write --database-url as postgresql://USER:PASSWORD@HOST:PORT/NAME, percent-encoded."
+        ) from None
     if request.database_url and isinstance(plan.catalogue, External):
         plan.catalogue = External(address=request.database_url)
     elif request.database_url or (request.ha and not isinstance(plan.catalogue, Replicated)):

@@ -1,6 +1,6 @@
 """Loopback ports."""
 
-import random
+import secrets
 import socket
 from collections.abc import Iterable
 from itertools import islice
@@ -14,7 +14,10 @@ _RANGE = range(10_000, 32_768)
 
 def free_ports(count: int) -> list[int]:
     """For the next minute, no other caller on this machine is given the same ports."""
-    return list(islice(filter(_reserve, random.SystemRandom().sample(_RANGE, len(_RANGE))), count))
+    ports = list(islice(filter(_reserve, (secrets.choice(_RANGE) for _ in _RANGE)), count))
+    if len(ports) < count:
+        raise LaunchError(f"There are too few free ports from {_RANGE.start} to {_RANGE.stop} on this machine.")
+    return ports
 
 
 def require_free(host: str, ports: Iterable[int]) -> None:
