@@ -31,6 +31,7 @@ async def evaluate(tx: Tx, *, bulk: bool) -> int:
                 asked[id_].append(piece.rule)
     async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
         coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
+        held.modest = {piece.rule for piece in pieces if piece.rule and coverage.is_all_of_its_rule(piece)}
         if any(store.cache for store in tx.grid.stores.values()):
             held.purging = set(
                 await tx.column(SQL.purging, {lock.rule for file in held.values() for lock in file.locks})
@@ -123,6 +124,9 @@ class _Coverage:
         if run := bisect_right(runs, file.id, key=lambda run: run[0]):
             self._purse.free_up(rule, set(runs[run - 1][1]) - held, file.bytes)
         return self._choose(rule, alone)
+
+    def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
+        return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did
 
     def has_own_rule(self, file: File) -> bool:
         return file.id in self._above

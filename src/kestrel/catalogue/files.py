@@ -41,6 +41,7 @@ class Held(dict[int, File]):
     def __init__(self, found: dict[int, File]) -> None:
         super().__init__(found)
         self.purging: Collection[int] = ()  # Rules whose released replicas no cache is to keep.
+        self.modest: Collection[int] = ()  # Rules whose copies are not bulk work, even if this transaction is.
         self.before = {id_: msgspec.structs.replace(file) for id_, file in found.items()}
 
     def add_new(self, file: File) -> None:
@@ -58,7 +59,7 @@ async def hold(tx: Tx, ids: Iterable[int], urgency: Urgency = Urgency.ORDINARY) 
     if any(replica.store not in tx.grid.stores for file in held.values() for replica in file.replicas):
         raise Retry("a store is newer than this transaction")
     yield held
-    changes = _Changes(tx, urgency)
+    changes = _Changes(tx, urgency, held.modest)
     for file in held.values():
         if file != (before := held.before[file.id]):
             tidy(before, file, tx.grid, held.purging)
@@ -67,8 +68,8 @@ async def hold(tx: Tx, ids: Iterable[int], urgency: Urgency = Urgency.ORDINARY) 
 
 
 class _Changes:
-    def __init__(self, tx: Tx, urgency: Urgency) -> None:
-        self._tx, self._urgency = tx, urgency
+    def __init__(self, tx: Tx, urgency: Urgency, modest: Collection[int]) -> None:
+        self._tx, self._urgency, self._modest = tx, urgency, modest
         self._rows: dict[str, Rows] = defaultdict(list)  # By statement.
         self._alike: dict[Hashable, list[tuple[File, File]]] = defaultdict(list)
 
@@ -108,7 +109,8 @@ class _Changes:
         if need.job in FIRST_LOOK:
             due = before.seen_at + FIRST_LOOK[need.job]
         repair = need.job is Job.COPY and (before.lost or before.at(need.store, ReplicaState.AVAILABLE))
-        urgency, sources = Urgency.REPAIR if repair else self._urgency, file.holders if need.rule else ()
+        urgency = Urgency.REPAIR if repair else Urgency.ORDINARY if need.rule in self._modest else self._urgency
+        sources = file.holders if need.rule else ()
         return Queue(need.job, need.store, urgency, need.rule, need.account, due, sources)
 
     async def write(self) -> None:

@@ -7,6 +7,8 @@ commit, so of two concurrent changes at least one evaluation sees both.
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+import asyncpg
+
 from kestrel.catalogue.files import MOST_HELD
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
@@ -32,6 +34,7 @@ class Piece(NamedTuple):
     did: int
     rule: int | None
     files: list[int]
+    whole: bool  # It is not a part of a dataset that had to be cut up.
 
 
 async def add_walks(tx: Tx, walks: Iterable[Walk]) -> None:
@@ -53,46 +56,31 @@ async def add_files(tx: Tx, by_dataset: Mapping[int, Collection[int]], *, releas
 
 async def take(tx: Tx, *, bulk: bool) -> list[Piece]:
     """Removes about one transaction's worth from the queue. What is too large is put back in parts."""
-    rows = await tx.rows(SQL.take, bulk, 1 if bulk else SMALL_ROWS)
-    if bulk and rows and (more := min(MOST_HELD // max(rows[0]["size"], 1) - 1, 2 * SMALL_ROWS)):
-        rows += await tx.rows(SQL.take, bulk, max(more, 0))
+    rows = await tx.rows(SQL.take, bulk, 1 if bulk else SMALL_ROWS, None)
+    if bulk and rows and (largest := max(2 * rows[0]["size"], 10)) <= MOST_HELD // 2:
+        rows += await tx.rows(SQL.take, bulk, MOST_HELD // largest, largest)
+    listed = await _members(tx, [row for row in rows if row["files"] is None and row["kind"] == "dataset"])
     pieces = []
-    room = MOST_HELD if bulk else SMALL_ROWS * SMALL
-    ranges = [row for row in rows if row["files"] is None and row["kind"] == "dataset"]
-    limits = [min(MOST_HELD, 2 * row["size"] + SMALL) if bulk else SMALL for row in ranges]
-    members = await tx.for_all(
-        SQL.members,
-        [
-            (row["did"], row["first_file"], row["last_file"], limit + 1)
-            for row, limit in zip(ranges, limits, strict=True)
-        ],
-    )
-    listed = {
-        row["id"]: found[0] for row, found, limit in zip(ranges, members, limits, strict=True) if len(found[0]) <= limit
-    }
     for row in rows:
-        did, rule, releasing = row["did"], row["rule"], row["releasing"]
-        ids = [did] if row["kind"] == "file" else row["files"] or listed.get(row["id"])
+        walk = row["did"], row["rule"], row["releasing"]
+        ids = [row["did"]] if row["kind"] == "file" else row["files"] or listed.get(row["id"])
         if row["kind"] == "container":
-            await tx.execute(SQL.expand, did, rule, releasing, SMALL, SECONDS_A_FILE)
-        elif row["kind"] == "dataset" and (ids is None or (len(ids) > room and row["files"] is None)):
-            await tx.execute(
-                SQL.split,
-                did,
-                rule,
-                releasing,
-                row["first_file"],
-                row["last_file"],
-                MOST_HELD,
-                SPLIT_AT_ONCE,
-                SECONDS_A_FILE,
-            )
-            ids = None
+            await tx.execute(SQL.expand, *walk, SMALL, SECONDS_A_FILE)
+        elif row["kind"] == "dataset" and ids is None:
+            span = row["first_file"], row["last_file"]
+            await tx.execute(SQL.split, *walk, *span, MOST_HELD, SPLIT_AT_ONCE, SECONDS_A_FILE)
         if ids is None:
             tx.wakes.add(QUEUE)
-        room -= len(ids or ())
-        pieces.append(Piece(did, rule, ids or []))
+        pieces.append(Piece(row["did"], row["rule"], ids or [], whole=row["first_file"] == 0))
     return pieces
+
+
+async def _members(tx: Tx, ranges: list[asyncpg.Record]) -> dict[int, list[int]]:
+    """The files in each range, unless there are far more than it was thought to have."""
+    limits = [min(MOST_HELD, 2 * row["size"] + 10) if row["bulk"] else SMALL for row in ranges]
+    asked = [(r["did"], r["first_file"], r["last_file"], most + 1) for r, most in zip(ranges, limits, strict=True)]
+    found = await tx.for_all(SQL.members, asked)
+    return {row["id"]: ids for row, (ids,), most in zip(ranges, found, limits, strict=True) if len(ids) <= most}
 
 
 async def could_lock(tx: Tx, datasets_by_file: Mapping[int, Collection[int]]) -> set[int]:

@@ -12,7 +12,7 @@ GROUP BY dataset, releasing, bulk, part;
 
 -- name: take
 DELETE FROM pending p WHERE id = ANY(ARRAY(
-    SELECT id FROM pending WHERE bulk = $1 ORDER BY turn LIMIT $2 FOR UPDATE SKIP LOCKED))
+    SELECT id FROM pending WHERE bulk = $1 AND (size <= $3 OR $3 IS NULL) ORDER BY turn LIMIT $2 FOR UPDATE SKIP LOCKED))
 RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
 
 -- name: members
@@ -44,12 +44,12 @@ SELECT $1, $2, $3, file, coalesce(lead(file) OVER (ORDER BY part) - 1, $5),
 FROM starts;
 
 -- name: could_lock
-WITH asked AS (SELECT * FROM unnest($1::bigint[], $2::bigint[]) pair (file, did)),
-open_work AS MATERIALIZED (
-    SELECT a.did, a.ancestor, p.files, p.first_file, p.last_file
-    FROM above(ARRAY(SELECT DISTINCT did FROM asked)) a JOIN pending p ON p.did = a.ancestor WHERE NOT p.releasing)
-SELECT DISTINCT file FROM open_work JOIN asked USING (did)
-WHERE CASE WHEN files IS NULL THEN file BETWEEN first_file AND last_file ELSE file = ANY(files) END;
+SELECT DISTINCT file
+FROM (SELECT did, array_agg(file) AS files FROM unnest($1::bigint[], $2::bigint[]) pair (file, did) GROUP BY did) asked,
+    above(ARRAY[asked.did]) a,
+    LATERAL (SELECT files, first_file, last_file FROM pending WHERE did = a.ancestor AND NOT releasing OFFSET 0) p,
+    unnest(asked.files) file
+WHERE CASE WHEN p.files IS NULL THEN file BETWEEN first_file AND last_file ELSE file = ANY(p.files) END;
 
 -- name: has_bulk
 SELECT EXISTS (SELECT FROM pending WHERE bulk);
