@@ -32,7 +32,14 @@ from kestrel.model.names import INCARNATION_SUFFIX, replica_path
 from kestrel.standin import synthetic
 from tests.support.cluster import Cluster, wait_until
 
-GRID = '[stores.A]\nstandin.processes = 3\n[stores.B]\n[accounts.root]\nscopes = ["new"]\nquotas = { "*" = "unlimited" }'
+GRID = """
+[stores.A]
+standin.processes = 3  # One alone is the bottleneck of a repair.
+[stores.B]
+[accounts.root]
+scopes = ["new"]
+quotas = { "*" = "unlimited" }
+"""
 PER_DATASET = 10_000
 LINES_AT_ONCE = 250_000
 SCATTER = 2_654_435_761  # A prime. Line n lists file n * SCATTER, so that the dump is in no useful order.
