@@ -16,6 +16,7 @@ from kestrel.catalogue.uploads import Attempt, Upload
 from kestrel.model.errors import KestrelError, ReplicaNotFound
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.names import parse_adler32, parse_did
+from kestrel.runner.worker import looker
 
 Md5 = Annotated[str, msgspec.Meta(pattern="^[0-9a-fA-F]{32}$")]
 AttemptId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,15}-[0-9a-f]{16}$")]
@@ -97,7 +98,10 @@ async def _finish(call: Call, id_: str) -> Finished:
 
 
 async def _is_available(call: Call, file_id: int, incarnation: int) -> bool:
-    file = await FILES.one(call, file_id)
+    # Usually the upload is open, and the answer will come from a later, fenced, transaction.
+    file = await call.shared(looker)(file_id)
+    if not (file and any(r.incarnation == incarnation and r.state is ReplicaState.UPLOADING for r in file.replicas)):
+        file = await FILES.one(call, file_id)
     if file:
         await require_writer(call, file.scope, file)
     replica = next((one for one in file.replicas if one.incarnation == incarnation), None) if file else None
