@@ -5,6 +5,7 @@ import os
 import secrets
 import time
 import zlib
+from dataclasses import replace
 
 import pytest
 
@@ -141,6 +142,17 @@ async def test_an_unmounted_store_has_lost_its_marker_too(driver, sites, path):
     set_fault(site.state, "unmounted")
     assert await driver.stat(site.store, path) is None
     assert not await driver.has_folder(site.store, ".marker")
+
+
+async def test_an_unmounted_store_has_deleted_nothing(driver, sites, path):
+    site = sites["a"]
+    store = replace(site.store, marker=".mounted")
+    await driver.make_folder(store, store.marker)
+    await driver.delete(store, "never-written", time.time() + 60)
+    set_fault(site.state, "unmounted")
+    with pytest.raises(StorageError, match="lost its mount") as failure:
+        await driver.delete(store, path, time.time() + 60)
+    assert failure.value.store == store.id
 
 
 async def test_a_full_store_says_so_until_room_is_made(driver, sites, path):

@@ -39,7 +39,7 @@ async def _idle(session):
     erasures = await session.call("erasures", "GET", "/v1/erasures?account=owner")
     return (
         status.done
-        and not any(queue["files"] for queue in status.answer["queues"] if queue["job"] in ("copy", "delete"))
+        and not any(queue["files"] for queue in status.answer["queues"] if queue["job"] in ("evaluate", "copy", "reap"))
         and erasures.done
         and all(erasure["stage"] == "final" for erasure in erasures.answer)
     )

@@ -262,6 +262,15 @@ def what_should_go_goes(h):
                     yield "An erased file is gone", left and f"{left}"
 
 
+def nothing_is_forgotten(h):
+    """A replica that Kestrel has stopped listing must not stay on the disk, where it would be dark."""
+    before, finally_ = set(), set()
+    for call, _, _, store, path in h.listings():
+        (finally_ if call.about.get("final") else before).add((store, path))
+    for copy in (h.copies[key] for key in before - finally_ if key in h.copies and h.calls["check"]):
+        yield "An unlisted replica is gone from its store", copy.on_disk and copy.deleted == NEVER and f"{copy}"
+
+
 def answers_are_orderly(h):
     for call in h.calls["check"]:
         yield "`kestrel check` finds nothing", (not call.done or call.answer["breaches"]) and f"{call}"
@@ -283,5 +292,6 @@ CHECKS = [
     quotas_hold,
     paths_are_used_once,
     what_should_go_goes,
+    nothing_is_forgotten,
     answers_are_orderly,
 ]

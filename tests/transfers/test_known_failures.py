@@ -63,7 +63,8 @@ async def test_failure_6_a_reaper_that_outlives_its_claim_hits_no_newer_copy(sta
             await rig.until_on_disk("f", "A")
             await rig.place("f", "B")
             go_on.set()
-            await rig.until_true(lambda: len(rig.events("B", "delete", None)) == 2)
+            # The late DELETE finds nothing, and so is sent again after a look at the marker.
+            await rig.until_true(lambda: len(rig.events("B", "delete", None)) == 3)
             await rig.until_idle()
     assert [path.read_bytes() for path in rig.files_at("B")] == [b"physics"]
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.deleted'") == 1

@@ -99,16 +99,29 @@ class Driver:
             raise pull.refused(refused)
 
     async def delete(self, store: Store, path: str, expires: float) -> None:
-        """The store refuses the request if it arrives after `expires`. A missing file counts as deleted."""
+        """The store refuses the request if it arrives after `expires`.
+
+        A missing file counts as deleted, unless the store has lost its mount and so says that of every file.
+        """
         if not path or any(part in ("", ".", "..") for part in path.split("/")):
             raise StorageError(
                 f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
             )
+        if await self._delete(store, path, expires) or not store.marker:
+            return
+        if not await self.has_folder(store, store.marker):
+            message = f"{store.name} lacks its marker folder, so it may have lost its mount."
+            raise StorageError(message, store=store.id, kind=Failure.OTHER)
+        await self._delete(store, path, expires)  # The mount may have come back just before the look at the marker.
+
+    async def _delete(self, store: Store, path: str, expires: float) -> bool:
+        """Whether the store found the file."""
         url = url_of(store, path)
         token = await self.session.for_path(store, "delete", path, expires, store)
         answer = await self.session.call(store, "DELETE", url, {"Authorization": token})
         if answer.status not in (200, 204, 404):
             raise refusal(store, "DELETE", url, answer)
+        return answer.status != 404
 
     def get(self, store: Store, path: str) -> AsyncIterator[bytes]:
         """The file's bytes as they arrive. A body that is cut short raises; it never just ends."""
