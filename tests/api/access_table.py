@@ -83,6 +83,7 @@ PUBLIC = {
     "GET /ui/{name}",
     "GET /ui/views/{name}",
     "GET /health",
+    "GET /metrics",
     "GET /ping",
     "GET /ready",
     "GET /openapi.json",

@@ -45,9 +45,14 @@ async def totals(tx: Tx, account: int | None) -> list[HeldTotal]:
     return [HeldTotal(name, tx.grid.stores[store].name, files, size) for name, store, files, size in rows]
 
 
+async def files_of(tx: Tx, account: int, after: int) -> list[int]:
+    """A page of the registered files that the account owns, held or not."""
+    return await tx.column(SQL.owned, account, after, PAGE)
+
+
 async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
     """Looks at a page of the account's files. Returns the held ones."""
-    ids = await tx.column(SQL.owned, selection.account, after, PAGE)
+    ids = await files_of(tx, selection.account, after)
     found = {
         id_: HeldFile(did, tx.grid.stores[store].name, *rest)
         for id_, did, store, *rest in await tx.rows(SQL.held, ids)

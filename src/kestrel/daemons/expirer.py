@@ -1,13 +1,14 @@
-"""The expirer: ends the rules whose time has come, and carries out erasures."""
+"""The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history."""
 
+import asyncio
 from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
-from kestrel.catalogue import erasing, rules
-from kestrel.catalogue.database import Work
+from kestrel.catalogue import draining, erasing, feed, history, rules
+from kestrel.catalogue.database import Database, Work
 from kestrel.catalogue.transaction import Tx
-from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
@@ -25,6 +26,21 @@ async def unless_paused(step: Work[bool], tx: Tx) -> bool:
     return not tx.grid[DELETION_PAUSED] and await step(tx)
 
 
+async def trim_events(db: Database) -> bool:
+    due = await db.peek(lambda tx: feed.begins_old(tx, tx.grid[HISTORY_KEEP]))
+    return due and await db.run(lambda tx: feed.trim(tx, tx.grid[HISTORY_KEEP]))
+
+
+async def trim_findings(db: Database) -> bool:
+    return await db.run(lambda tx: history.forget_findings(tx, tx.grid[HISTORY_KEEP]), long=True)
+
+
+async def end_moves(db: Database) -> None:
+    after = 0
+    while after := await db.run(partial(draining.end_moves, after=after)):
+        await asyncio.sleep(0.1)
+
+
 async def main(context: Context) -> None:
     """Each step has a loop of its own, so that emptying a huge dataset holds up no expiry."""
 
@@ -33,4 +49,10 @@ async def main(context: Context) -> None:
         run = partial(context.db.run, partial(unless_paused, step))
         return context.repeat(run, every=0.5, woken_by=wake, pace=0.02)
 
-    await together(*map(repeated, STEPS))
+    await together(
+        *map(repeated, STEPS),
+        context.repeat(partial(draining.advance, context.db), every=1),
+        context.repeat(partial(end_moves, context.db), every=1),
+        context.repeat(partial(trim_events, context.db), every=1),
+        context.repeat(partial(trim_findings, context.db), every=3600),
+    )

@@ -11,7 +11,7 @@ from urllib.parse import quote, unquote, urlsplit
 
 import asyncpg
 
-from kestrel.catalogue import access, passwords, settings, stores
+from kestrel.catalogue import access, feed, passwords, settings, stores
 from kestrel.catalogue.database import Database
 from kestrel.catalogue.migrate import migrate
 from kestrel.catalogue.restore import pause_deletion
@@ -26,8 +26,6 @@ from kestrel.model.accounts import ROOT
 from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
 
 _CHECKSUMS = "SHA256SUMS"  # pg_restore loads a table whose file is cut short without a word.
-# Events are ordered by transaction id, and another server's ids may lie in this one's future.
-_RENUMBER_EVENTS = "UPDATE events SET tx = '1' WHERE (SELECT max(tx) FROM events) > pg_current_xact_id()"
 _JOBS = "--jobs=4"
 
 
@@ -77,7 +75,7 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
         assert plan.founding
         await access.set_password(tx, ROOT, await passwords.hashed(plan.founding.root_password))
         await settings.change(tx, {TOKEN_ISSUER.key: plan.founding.contents.settings[TOKEN_ISSUER.key]})
-        await tx.execute(_RENUMBER_EVENTS)
+        await feed.restart(tx)
         known = plan.standins.keys() & (await stores.hold(tx)).keys()
         await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
 

@@ -1,6 +1,5 @@
 """The parts of Kestrel that need nothing but the catalogue."""
 
-ROLES = {
-    "api": "kestrel.api.server",
-    **{name: f"kestrel.daemons.{name}" for name in ("evaluator", "mover", "verifier", "expirer", "reaper", "auditor")},
-}
+from kestrel.model import node
+
+ROLES = {role: "kestrel.api.server" if role == "api" else f"kestrel.daemons.{role}" for role in node.ROLES}

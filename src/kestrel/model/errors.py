@@ -110,6 +110,10 @@ class UnsupportedOperation(Conflict):
     pass
 
 
+class CursorExpired(KestrelError):
+    status = 410
+
+
 class FileConsistencyMismatch(KestrelError):
     status = 412
 

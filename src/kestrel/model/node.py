@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 
 from kestrel.model.errors import InvalidObject
 
+ROLES = ("api", "evaluator", "mover", "verifier", "expirer", "reaper", "auditor")
+
 
 @dataclass(frozen=True, slots=True)
 class NodeConfig:

@@ -125,6 +125,9 @@ READ_DIRECTLY = _define(
     "verify.read_directly", "1MiB", parse_size, "Files up to this size are read by Kestrel; larger ones by their store."
 )
 
+HISTORY_KEEP = _define("history.keep", "90d", parse_duration, "How long events stay in the feed and the history.")
+DRAIN_WINDOW = _define("drain.window", "200000", parse_positive, "Last copies that drains may be moving at once.")
+
 AUDIT_GRACE = _define("audit.grace", "3d", parse_duration, "How old a dump must be, and how far apart two must be.")
 AUDIT_EVERY = _define("audit.every", "7d", parse_period, "How often dumps are collected from the stores, or never.")
 AUDIT_DARK_SHARE = _define(

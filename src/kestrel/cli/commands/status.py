@@ -4,9 +4,9 @@ from typing import Any
 
 from kestrel.cli import cli, connect, output
 from kestrel.cli.commands.store import STORE_HEADINGS, store_row
+from kestrel.model.node import ROLES
 from kestrel.model.units import format_duration
 
-ROLES = ("api", "evaluator", "mover", "verifier", "expirer", "reaper", "auditor")
 STORES_SHOWN = 30
 
 
@@ -52,5 +52,5 @@ def _problems(now: dict[str, Any], running: Counter[str]) -> list[str]:
         stuck = output.plural(now["stuck_rules"], "rule is", "rules are")
         found.append(f"{stuck} stuck: kestrel rule list --all --state stuck")
     if now["deletion_paused"]:
-        found.append("All deletion is paused.")
+        found.append("All deletion is paused: kestrel deletion status")
     return found

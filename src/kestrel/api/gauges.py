@@ -1,0 +1,90 @@
+"""The cluster's state as Prometheus gauges. All come from the catalogue, so every API process gives the same."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from datetime import UTC, datetime
+
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+import kestrel
+from kestrel.catalogue.measures import Audited, Inflow, Measures
+from kestrel.catalogue.status import Queue
+from kestrel.model.counts import Occupancy
+from kestrel.model.node import ROLES
+from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.stores import Store
+from kestrel.model.tasks import Job
+
+
+class Gauges(Collector):
+    def __init__(self, measures: Measures | None) -> None:
+        """None if the catalogue did not answer."""
+        self._measures = measures
+
+    def collect(self) -> Iterator[Metric]:
+        yield _by("version", "build_info", "The version of the API process that answered.", {kestrel.__version__: 1})
+        yield _gauge("catalogue_up", "Whether the catalogue can commit.", self._measures is not None)
+        if self._measures:
+            for group in (_whole, _work, _stores):
+                yield from group(self._measures)
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"kestrel_{name}", meaning, value=value)
+
+
+def _by(label: str, name: str, meaning: str, values: Mapping[str, float | None]) -> Metric:
+    family = GaugeMetricFamily(f"kestrel_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        if value is not None:
+            family.add_metric([key], value)
+    return family
+
+
+def _whole(now: Measures) -> Iterator[Metric]:
+    yield _gauge("catalogue_standbys", "Standbys that are connected to the primary.", now.server.standbys)
+    yield _gauge("catalogue_bytes", "The catalogue's size on disk.", now.server.bytes)
+    yield _gauge("catalogue_oldest_transaction_seconds", "It holds back vacuum.", now.server.oldest_transaction)
+    yield _gauge("catalogue_xid_age", "Transactions since the oldest unfrozen row.", now.server.xid_age)
+    yield _gauge("deletion_paused", "Whether all deletion is paused.", now.grid[DELETION_PAUSED])
+    yield _gauge("rules_stuck", "Rules that are stuck.", now.stuck_rules)
+    yield _gauge("files_lost", "Registered files with no available replica.", now.lost_files)
+    yield _gauge("held_files", "Last copies that no rule wants.", now.held.files)
+    yield _gauge("held_bytes", "Their size.", now.held.bytes)
+
+
+def _work(now: Measures) -> Iterator[Metric]:
+    running = Counter(worker.role for worker in now.workers)
+    yield _by("role", "processes", "Processes with a live heartbeat.", {role: running[role] for role in ROLES})
+    queues = {job.value: Queue(job, 0, 0, 0) for job in Job} | {queue.job: queue for queue in now.queues}
+    yield _by("queue", "queue_files", "Files that wait for work.", {job: q.files for job, q in queues.items()})
+    yield _by("queue", "queue_bytes", "Their size.", {job: q.bytes for job, q in queues.items()})
+    ages = {job: queue.oldest_seconds for job, queue in queues.items()}
+    yield _by("queue", "queue_oldest_seconds", "The age of the oldest work.", ages)
+
+
+def _stores(now: Measures) -> Iterator[Metric]:
+    def each(name: str, meaning: str, value: Callable[[Store], float | None]) -> Metric:
+        return _by("store", f"store_{name}", meaning, {store.name: value(store) for store in now.grid.stores.values()})
+
+    def inflow(store: Store) -> Inflow:
+        return now.inflows.get(store.id, Inflow())
+
+    def audit(store: Store) -> Audited:
+        return now.audits.get(store.id, Audited())
+
+    time = datetime.now(UTC)
+    yield each("sick", "Whether a breaker has tripped.", lambda s: bool(s.sick_reading_since or s.sick_writing_since))
+    yield each("downtime", "Whether it is in scheduled downtime.", lambda s: s.in_downtime(time))
+    yield each("draining", "Whether it is being drained.", lambda s: s.draining)
+    yield each(
+        "capacity_bytes", "Its capacity, if it has one and is no cache.", lambda s: None if s.cache else s.capacity
+    )
+    yield each("used_bytes", "Its replicas in any state.", lambda s: sum(now.at(s.id, o).bytes for o in Occupancy))
+    yield each("available_files", "Its available replicas.", lambda s: now.at(s.id, Occupancy.AVAILABLE).files)
+    yield each("copies_per_second", "Verified copies to it in the last minute.", lambda s: inflow(s).files)
+    yield each("copied_bytes_per_second", "Their bytes.", lambda s: inflow(s).bytes)
+    yield each("failed_copies_per_second", "Failed copies to it in the last minute.", lambda s: inflow(s).failed)
+    yield each("dark_files_held", "Dark files whose clean-up waits for an operator.", lambda s: audit(s).dark_held)
+    yield each("last_audit_timestamp_seconds", "When a dump of it was last judged.", lambda s: audit(s).judged_at)

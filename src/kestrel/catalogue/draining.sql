@@ -1,0 +1,64 @@
+-- name: start
+INSERT INTO drains (store, destination, move_rules) VALUES ($1, $2, $3)
+ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, after_file = 0, pass = drains.pass + 2, pass_from = now()
+WHERE (drains.destination, drains.move_rules) <> ($2, $3) RETURNING true;
+
+-- name: cancel
+DELETE FROM drains WHERE store = $1;
+
+-- name: due
+SELECT store FROM drains WHERE pass_from <= now();
+
+-- name: take
+SELECT * FROM drains WHERE store = $1 AND pass_from <= now() FOR UPDATE SKIP LOCKED;
+
+-- name: first_file
+SELECT min(file) FROM replicas WHERE file > $1;
+
+-- name: files_at
+SELECT DISTINCT file FROM replicas WHERE file BETWEEN $2 AND $3 AND store = $1 ORDER BY file LIMIT $4;
+
+-- name: advance
+UPDATE drains SET after_file = $2 WHERE store = $1;
+
+-- name: end_pass
+-- It rests for as long as the pass took, so that a drain which is held up costs little.
+WITH superseded AS (DELETE FROM drain_remains WHERE store = $1 AND pass < $2)
+UPDATE drains SET pass = $2 + 1, after_file = 0, emptied = $3,
+    pass_from = now() + greatest(least(now() - pass_from, '10 minutes'), '1 second') WHERE store = $1;
+
+-- name: note_remains
+INSERT INTO drain_remains AS r (store, pass, cause, rule, files, bytes, example)
+SELECT * FROM unnest($1::int[], $2::int[], $3::text[], $4::bigint[], $5::bigint[], $6::bigint[], $7::text[])
+ON CONFLICT (store, pass, cause, rule) DO UPDATE SET files = r.files + excluded.files, bytes = r.bytes + excluded.bytes;
+
+-- name: note_refusal
+UPDATE drain_remains SET refusal = $5 WHERE (store, pass, cause, rule) = ($1, $2, $3, $4);
+
+-- name: erasing
+SELECT file FROM unnest($1::bigint[], $2::bigint[]) asked (file, did)
+WHERE EXISTS (SELECT FROM above(ARRAY[asked.did]) a JOIN erasures e ON e.did = a.ancestor
+              WHERE stage IN ('window', 'final') OR (stage = 'scheduled' AND due <= now()));
+
+-- name: moves_of
+SELECT file, rule FROM drain_moves WHERE file = ANY($1::bigint[]);
+
+-- name: moves
+SELECT count(*) FROM drain_moves;
+
+-- name: add_moves
+INSERT INTO drain_moves SELECT did, id, $2 FROM rules WHERE uuid = ANY($1::uuid[]) ON CONFLICT DO NOTHING;
+
+-- name: short_rules
+SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND shortfall IS NOT NULL;
+
+-- name: review_moves
+-- A move is over when its file has left, its rule has ended, or its drain has been cancelled or sent elsewhere.
+SELECT m.file, m.rule, coalesce(r.ended, true) OR r.clauses -> 0 ->> 'expression' IS DISTINCT FROM d.destination
+    OR NOT EXISTS (SELECT FROM replicas p JOIN drains USING (store) WHERE p.file = m.file AND p.state = 'available')
+FROM (SELECT * FROM drain_moves WHERE file > $1 ORDER BY file LIMIT $2) m
+LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER BY m.file;
+
+-- name: forget_moves
+DELETE FROM drain_moves m USING unnest($1::bigint[], $2::bigint[]) over (file, rule)
+WHERE (m.file, m.rule) = (over.file, over.rule);

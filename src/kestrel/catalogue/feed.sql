@@ -1,0 +1,42 @@
+-- name: page
+-- One snapshot for the bounds and the events. Transactions below its xmin have all ended, so none can add an event.
+SELECT f.epoch, f.trimmed_tx, f.trimmed_id, pg_snapshot_xmax(pg_current_snapshot()) AS unborn, e.*
+FROM feed f LEFT JOIN LATERAL (
+    SELECT * FROM events WHERE (tx, id) > (coalesce($1::xid8, f.trimmed_tx), coalesce($2::bigint, f.trimmed_id))
+        AND tx < pg_snapshot_xmin(pg_current_snapshot())
+    ORDER BY tx, id LIMIT $3) e ON true
+ORDER BY e.tx, e.id;
+
+-- name: head
+SELECT epoch, pg_snapshot_xmin(pg_current_snapshot()) FROM feed;
+
+-- name: bounds
+SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
+
+-- name: last_old
+-- The end of the run of old events with which the feed begins.
+SELECT tx, id FROM (
+    SELECT tx, id, max(at) OVER (ORDER BY tx, id) AS newest FROM (
+        SELECT tx, id, at FROM events WHERE (tx, id) > ($1::xid8, $2::bigint)
+            AND tx < pg_snapshot_xmin(pg_current_snapshot())
+        ORDER BY tx, id LIMIT $4) first) run
+WHERE newest < now() - $3::interval ORDER BY tx DESC, id DESC LIMIT 1;
+
+-- name: begins_old
+SELECT at < now() - $1::interval FROM events
+WHERE (tx, id) > ((SELECT trimmed_tx FROM feed), (SELECT trimmed_id FROM feed)) ORDER BY tx, id LIMIT 1;
+
+-- name: trim
+WITH gone AS (
+    DELETE FROM events WHERE (tx, id) > ($1::xid8, $2::bigint) AND (tx, id) <= ($3::xid8, $4::bigint) RETURNING 1),
+moved AS (UPDATE feed SET trimmed_tx = $3, trimmed_id = $4)
+SELECT count(*) FROM gone;
+
+-- name: renumber
+-- Another server's transaction ids may lie in this one's future.
+UPDATE events SET tx = '1' WHERE (SELECT max(tx) FROM events) >= pg_current_xact_id();
+
+-- name: new_epoch
+-- Event ids go on from the clock, so that none which was given out after the backup is given out again.
+UPDATE feed SET epoch = DEFAULT, trimmed_tx = DEFAULT, trimmed_id = DEFAULT
+RETURNING setval(pg_get_serial_sequence('events', 'id'), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);

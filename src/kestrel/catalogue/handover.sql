@@ -1,0 +1,34 @@
+-- name: people
+-- The identities that are the leaver's own: named as the account, or with no other account that is plainly theirs.
+SELECT i.name FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts own ON own.id = m.account
+WHERE m.account = $1 AND own.kind = 'user' AND (i.name = own.name OR NOT EXISTS (
+    SELECT FROM memberships o JOIN accounts a ON a.id = o.account
+    WHERE o.identity = i.id AND a.id <> $1 AND (a.kind = 'user' OR a.name = i.name))) ORDER BY 1;
+
+-- name: revoke_tokens
+DELETE FROM tokens WHERE account = $1;
+
+-- name: subscriptions
+UPDATE subscriptions s SET account = $2, updated_at = now(),
+    name = CASE WHEN EXISTS (SELECT FROM subscriptions WHERE account = $2 AND name = s.name)
+                THEN s.name || '-' || s.id ELSE s.name END
+WHERE account = $1 RETURNING name;
+
+-- name: erasures
+UPDATE erasures SET account = $2 WHERE account = $1;
+
+-- name: collections
+WITH given AS (UPDATE dids SET owner = $2 WHERE kind <> 'file' AND owner = $1 RETURNING 1) SELECT count(*) FROM given;
+
+-- name: set_owner
+UPDATE dids SET owner = $2 WHERE id = ANY($1::bigint[]);
+
+-- name: rules
+SELECT id, uuid FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended IS NOT TRUE
+ORDER BY account, id LIMIT $3;
+
+-- name: inventory
+SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended),
+    (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1),
+    (SELECT count(*) FROM dids WHERE owner = $1 AND kind = 'file' AND state = 'registered'),
+    (SELECT count(*) FROM subscriptions WHERE account = $1);

@@ -1,0 +1,75 @@
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from kestrel.cli import cli, connect, output
+from kestrel.cli.commands.history import EVENT_HEADINGS, event_row
+from kestrel.client.private_files import write_private
+from kestrel.model.errors import ServiceUnavailable
+
+POLL = 0.5
+
+
+@cli.command()
+@click.option("--after", metavar="CURSOR", help="A cursor, start or now. The default is start, or now with --follow.")
+@click.option("--kind", "kinds", multiple=True, help="Only this kind, such as rule.ok, or this noun's, such as rule.")
+@click.option("--follow", is_flag=True, help="Wait for new events. With --json, print one object a line.")
+@click.option(
+    "--cursor-file",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Go on from the cursor in this file, if it exists, and keep it up to date.",
+)
+def events(after: str | None, kinds: tuple[str, ...], follow: bool, cursor_file: Path | None) -> None:
+    """Read the event feed, in which no event is ever skipped."""
+    if not after and cursor_file and cursor_file.exists():
+        after = cursor_file.read_text(encoding="utf-8-sig", errors="replace").strip()
+    reader = _Reader(("now" if follow else "start") if after is None else after, kinds, cursor_file)
+    if follow:
+        _follow(reader)
+    output.listing(reader.backlog(), EVENT_HEADINGS, event_row, empty="No events.")
+    reader.save()
+    output.warn(f"To go on from here: kestrel events --after {reader.cursor}")
+
+
+class _Reader:
+    def __init__(self, cursor: str, kinds: tuple[str, ...], file: Path | None) -> None:
+        self.cursor, self.more = cursor, True
+        self._kinds, self._file, self._saved = list(kinds), file, ""
+
+    def page(self) -> list[dict[str, Any]]:
+        page = connect().get("/v1/events", after=self.cursor, kind=self._kinds)
+        self.cursor, self.more = page["cursor"], page["more"]
+        return list(page["events"])
+
+    def backlog(self) -> Iterator[dict[str, Any]]:
+        while self.more:
+            yield from self.page()
+
+    def save(self) -> None:
+        """Call it once the events are printed. After a crash some may then come again, and none is lost."""
+        sys.stdout.flush()
+        if self._file and self.cursor != self._saved:
+            write_private(self._file, f"{self.cursor}\n")
+            self._saved = self.cursor
+
+
+def _follow(reader: _Reader) -> None:
+    while True:
+        try:
+            page = reader.page()
+        except ServiceUnavailable as error:
+            output.warn(f"{error.message} Still trying.")
+            page, reader.more = [], False
+        for one in page:
+            if output.wants_json():
+                click.echo(msgspec.json.encode(one))
+            else:
+                output.say("  ".join(str(cell) for cell in event_row(one) if cell))
+        reader.save()
+        if not reader.more:
+            time.sleep(POLL)

@@ -1,0 +1,116 @@
+import time
+from datetime import UTC, datetime, timedelta
+from typing import Any
+
+import click
+
+from kestrel.cli import connect, output
+from kestrel.cli.arguments import DURATION, Parsed
+from kestrel.cli.commands.store import store
+from kestrel.client import route
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.settings import parse_moment
+
+MOMENT = Parsed("TIME", parse_moment)
+POLL = 1.0
+PATIENCE = 10.0  # For how long everything that is left must be blocked before waiting is given up.
+
+
+@store.command()
+@click.argument("name", metavar="STORE")
+@click.option("--from", "start", type=MOMENT, help="Such as 2027-03-01T08:00Z. The default is now.")
+@click.option("--until", "end", type=MOMENT)
+@click.option("--for", "length", type=DURATION)
+@click.option("--cancel", is_flag=True, help="End it, or call it off.")
+def downtime(name: str, start: datetime | None, end: datetime | None, length: timedelta | None, cancel: bool) -> None:
+    """Schedule a downtime or, with no options, show it.
+
+    Meanwhile readers are sent elsewhere, copies and deletions there wait, and no data moves.
+    """
+    if (end and length is not None) or (cancel and (start or end or length is not None)):
+        raise click.UsageError("Give only one of --until, --for and --cancel.")
+    path = route("v1", "stores", name, "downtime")
+    if length is not None:
+        end = (start or datetime.now(UTC)) + length
+    if cancel:
+        connect().delete(path)
+    elif start or end:
+        connect().put(path, {"start": start, "end": end})
+    now = connect().get(path)
+    span = f"from {_utc(now['start'])} until {_utc(now['end']) or 'further notice'}"
+    output.show(now, f"{name} is down {span}." if now["start"] else f"{name} has no downtime scheduled.")
+
+
+def _utc(moment: str | None) -> str | None:
+    return moment and f"{datetime.fromisoformat(moment).astimezone(UTC):%F %T} UTC"
+
+
+@store.command()
+@click.argument("name", metavar="STORE")
+@click.option("--to", metavar="EXPRESSION", help="Where last copies go. The default is any store of the same type.")
+@click.option("--move-rules", is_flag=True, help="Point rules that allow no other store at those stores too.")
+@click.option("--wait", is_flag=True, help="Wait until it is empty. Fail if all that is left is blocked.")
+@click.option("--status", is_flag=True, help="Change nothing, and show what is left and why.")
+@click.option("--cancel", is_flag=True, help="Open the store again. What has moved stays where it is.")
+def drain(name: str, to: str | None, move_rules: bool, wait: bool, status: bool, cancel: bool) -> None:
+    """Move everything off a store. Rules keep their ids, and nothing goes before it is safe elsewhere."""
+    if (status or cancel) and (to or move_rules or (cancel and (status or wait))):
+        raise click.UsageError("--cancel takes no other option, and --status takes only --wait.")
+    path = route("v1", "stores", name, "drain")
+    if cancel:
+        connect().delete(path)
+        output.show({"store": name, "draining": False}, f"{name} is no longer being drained.")
+        return
+    if not status:
+        connect().put(path, {"to": to, "move_rules": move_rules})
+    report = _settled(path) if wait else connect().get(path)
+    if wait and report["files"]:
+        if not output.wants_json():
+            _describe(report)
+        raise UnsupportedOperation(f"What is left at {name} is blocked. The drain goes on once it can.", **report)
+    output.show(report, _describe)
+
+
+def _settled(path: str) -> dict[str, Any]:
+    files, hopeful_at = None, time.monotonic()
+    while (report := dict(connect().get(path)))["files"]:
+        if report["files"] != files:
+            output.warn(f"{output.plural(report['files'], 'replica')} left ({output.size(report['bytes'])}).")
+        if report["files"] != files or not report["groups"] or not all(one["blocked"] for one in report["groups"]):
+            files, hopeful_at = report["files"], time.monotonic()
+        elif time.monotonic() - hopeful_at > PATIENCE:
+            break
+        time.sleep(POLL)
+    return report
+
+
+def _describe(report: dict[str, Any]) -> None:
+    name = report["store"]
+    if not report["files"]:
+        output.say(f"{name} is empty. To remove it: kestrel store remove {name}")
+        return
+    left = f"{output.plural(report['files'], 'replica')} ({output.size(report['bytes'])})"
+    output.say(f"{name} is being drained to {report['destination']}. Left: {left}.")
+    output.table(
+        ["cause", "files", "size", "such as", "rule", "account", "blocked", "why"],
+        (
+            [
+                *(one["cause"], one["files"], output.size(one["bytes"]), one["example"]),
+                *(one["rule"] and one["rule"][:8], one["account"], one["blocked"], one["why"]),
+            ]
+            for one in report["groups"]
+        ),
+        empty=f"They are being looked at. To follow it: kestrel store drain {name} --status",
+    )
+    if report["more_groups"]:
+        output.say("... and more rules.")
+    if any(one["blocked"] and one["rule"] for one in report["groups"]):
+        output.say("To give a rule other stores: kestrel rule move, or for all that name only this one: --move-rules")
+
+
+@store.command()
+@click.argument("name", metavar="STORE")
+def remove(name: str) -> None:
+    """Remove a store that has been drained."""
+    connect().delete(route("rses", name))
+    output.show({"store": name, "removed": True}, f"Removed {name}. Take it out of your grid file too.")

@@ -1,0 +1,100 @@
+"""The feed's order and trimming, with the interleavings forced."""
+
+import asyncio
+import random
+from datetime import timedelta
+from functools import partial
+
+import asyncpg
+import pytest
+
+from kestrel.catalogue import feed
+from kestrel.model.errors import CursorExpired
+from kestrel.model.events import Event
+from tests.support.rig import eventually
+
+ADD = "INSERT INTO events (kind, actor, detail, at) VALUES ('test', 'test', $1, now() - $2::interval)"
+DAY = timedelta(days=1)
+
+
+async def tell(rig, detail, age=timedelta()):
+    await rig.db.run(lambda tx: tx.execute(ADD, detail, age))
+
+
+async def read(rig, cursor, limit=1000):
+    found, cursor = await rig.db.read(partial(feed.page, after=cursor, limit=limit))
+    return [one.detail for one in found if one.kind == "test"], cursor
+
+
+async def read_until(rig, cursor, last):
+    """The server's other databases can hold the feed back for a moment too."""
+    seen = []
+
+    async def arrived():
+        nonlocal cursor
+        found, cursor = await read(rig, cursor)
+        seen.extend(found)
+        return last in seen
+
+    await eventually(arrived)
+    return seen, cursor
+
+
+async def test_an_event_that_commits_late_is_not_skipped(rig, database_url):
+    slow = await asyncpg.connect(database_url)
+    await slow.execute("BEGIN")
+    await slow.execute(ADD, "slow", timedelta())
+    await tell(rig, "quick")
+    found, cursor = await read(rig, None)
+    assert found == []
+    await slow.execute("COMMIT")
+    await slow.close()
+    assert (await read_until(rig, cursor, "quick"))[0] == ["slow", "quick"]
+
+
+async def test_a_follower_of_racing_writers_sees_each_event_once(rig):
+    async def write(writer):
+        async def work(tx, n):
+            await tx.execute("SELECT pg_current_xact_id(), pg_sleep($1)", random.random() / 100)
+            tx.events.append(Event("test", detail=f"{writer}.{n}"))
+
+        for n in range(40):
+            await rig.db.run(partial(work, n=n))
+
+    async def write_all():
+        await asyncio.gather(*map(write, range(6)))
+        await tell(rig, "end")
+
+    (seen, _), _ = await asyncio.gather(read_until(rig, None, "end"), write_all())
+    assert sorted(seen) == sorted(["end", *(f"{writer}.{n}" for writer in range(6) for n in range(40))])
+
+
+async def test_a_cursor_behind_the_trimmed_history_is_refused(rig):
+    await rig.db.run(lambda tx: tx.execute("DELETE FROM events"))
+    await tell(rig, "first", 3 * DAY)
+    _, behind = await read_until(rig, None, "first")
+    await tell(rig, "second", 2 * DAY)
+    _, level = await read_until(rig, behind, "second")
+    await tell(rig, "young")
+    await tell(rig, "old, but after a young one", 2 * DAY)
+    await read_until(rig, level, "old, but after a young one")
+    await rig.db.run(partial(feed.trim, age=DAY))
+
+    kept = ["young", "old, but after a young one"]
+    assert (await read(rig, level))[0] == (await read(rig, None))[0] == kept
+    with pytest.raises(CursorExpired, match="trimmed") as refusal:
+        await read(rig, behind)
+    assert (await read(rig, feed.parse_cursor(refusal.value.details["oldest"])))[0] == kept
+
+
+async def test_events_from_a_server_with_later_transaction_ids_are_read_after_a_restore(rig):
+    await tell(rig, "before")
+    _, cursor = await read_until(rig, None, "before")
+    with pytest.raises(CursorExpired):
+        await read(rig, cursor._replace(tx=cursor.tx + 10**9))
+    await rig.db.run(lambda tx: tx.execute("UPDATE events SET tx = '99999999999'"))
+    await rig.db.run(feed.restart, long=True)
+    await tell(rig, "after")
+    with pytest.raises(CursorExpired, match="restored"):
+        await read(rig, cursor)
+    assert (await read_until(rig, None, "after"))[0] == ["before", "after"]
