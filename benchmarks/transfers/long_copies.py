@@ -25,7 +25,7 @@ def long_copies(in_flight, movers, folder):
     stores = dict.fromkeys(SOURCES, "max_outbound = 10000") | dict.fromkeys(
         targets, f'max_inbound = {each * 5 // 4}\nstandin = {{ rate = "{each * MEAN_SIZE // 60}B" }}'
     )
-    settings = {"processes.mover": movers, "standin.stores_per_process": 6}
+    settings = {"processes.mover": movers, "standin.stores_per_process": 4}
     with stage.running(stores, settings, folder) as cluster:
         for target in targets:
             datasets = [Dataset(f"{target}-{source}", ROUNDS * FIRST_LIMIT, (source,)) for source in SOURCES]

@@ -11,6 +11,7 @@ HOLD = 6  # Epochs between experiments.
 GAIN, LOSS = 1.15, 0.9
 LONGEST_REST = 10.0
 METER_MEMORY = 30.0
+TOLERABLE_LAG, LEAST_SHARE = 0.15, 1 / 32
 RESERVE = 4
 PATIENCE = 4
 
@@ -83,6 +84,11 @@ class Meter:
     def time_for(self, size: float) -> float | None:
         """Seconds until it has carried that much more, if it has been measured for long enough."""
         return (self.owed + size) * self._seconds / self._bytes if self._seconds > 1 and self._bytes else None
+
+
+def restraint(share: float, lag: float) -> float:
+    """The share of its bulk window that a mover uses. It shrinks while the mover is late, or its heartbeat would be."""
+    return max(LEAST_SHARE, share / 2) if lag > TOLERABLE_LAG else min(1.0, share * 1.25)
 
 
 def fits(held: int, in_use: int, cap: int) -> bool:

@@ -7,7 +7,7 @@ from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.ledger import Ledger
 from kestrel.daemons.mover.recalls import Recalls
 from kestrel.daemons.mover.relocation import Relocation
-from kestrel.daemons.mover.scheduler import Scheduler
+from kestrel.daemons.mover.scheduler import TICK, Scheduler
 from kestrel.daemons.mover.tenancy import Tenancy
 from kestrel.daemons.mover.upkeep import Upkeep
 from kestrel.model.tasks import Job
@@ -36,7 +36,7 @@ async def main(context: Context) -> None:
             repeat(intake.survey, every=1, woken_by=intake.unsurveyed),
             repeat(intake.fetch_files, every=1, woken_by=backlog.hunger, pace=0.01),
             repeat(intake.refresh_standings, every=1),
-            repeat(upkeep.watch, every=0.25),
+            repeat(upkeep.watch, every=TICK),
             repeat(upkeep.review, every=1, woken_by=backlog.to_review, pace=0.1),
             repeat(copier.make_room, every=1, woken_by=copier.out_of_room, pace=0.2),
             repeat(recalls.admit, every=1, woken_by=recalls.wake, pace=0.05),

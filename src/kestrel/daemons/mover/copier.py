@@ -151,6 +151,7 @@ class Copier:
 
     def _progress(self, copy: Copy, lane: Lane, done: int) -> None:
         copy.heard_at = _advance(copy, lane, done, files=0)
+        self._ledger.advanced(lane, copy.heard_at)
 
     def _measure(self, copy: Copy, lane: Lane, file: File, began: float) -> None:
         now = _advance(copy, lane, file.bytes, files=1)

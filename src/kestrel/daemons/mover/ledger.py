@@ -44,13 +44,16 @@ class Ledger:
         self._evidence: dict[tuple[int, Direction], Evidence] = {}
         self._complaints: dict[tuple[int, Direction], str] = {}
 
+    def advanced(self, lane: Lane, now: float) -> None:
+        self._breakers.heard(lane.source, now)
+        self._breakers.heard(lane.store, now)
+
     def succeeded(self, lane: Lane, size: int, now: float) -> None:
         totals = self._totals[lane.source, lane.store]
         totals.files += 1
         totals.bytes += size
         self.copied[lane.store] += 1
-        self._breakers.heard(lane.source, now)
-        self._breakers.heard(lane.store, now)
+        self.advanced(lane, now)
         if self._evidence:
             for end in ((lane.source, Direction.READING), (lane.store, Direction.WRITING)):
                 if evidence := self._evidence.get(end):

@@ -21,6 +21,7 @@ from kestrel.model.settings import BULK_WINDOW
 from kestrel.model.tasks import Urgency
 from kestrel.runner.context import Context
 
+TICK = 0.25
 REPAIR_WEIGHT = 4
 TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
 FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
@@ -39,6 +40,7 @@ class Scheduler:
         self.inlets: dict[int, Gate] = defaultdict(Gate)
         self.outlets: dict[int, Gate] = defaultdict(Gate)
         self.desk = Gate()  # Bulk copies that await the catalogue. Bounding them leaves time for all other work.
+        self._bulk_share, self._ticked_at = 1.0, time.monotonic()
         self.busy: set[Lane] = set()
         self.short_of_slots = asyncio.Event()
         self.recovered: dict[int, float] = {}  # When each store's breaker was last reset.
@@ -116,7 +118,7 @@ class Scheduler:
             if gate is lane.outlet and self.movers > 1:
                 self.short_of_slots.set()
             return False
-        if lane.urgency == Urgency.BULK and self.desk.active >= self._db.grid[BULK_WINDOW]:
+        if lane.urgency == Urgency.BULK and self.desk.active >= self._db.grid[BULK_WINDOW] * self._bulk_share:
             self.desk.waiting.add(lane)
             return False
         if now < lane.window.resumes_at:
@@ -256,10 +258,12 @@ class Scheduler:
         del self.copies[copy.opened.flow.key.store, copy.file]
 
     def tick(self, now: float) -> None:
-        """Wakes what waits for a time to come."""
+        """Wakes what waits for a time to come. Call it every TICK."""
+        self._bulk_share = pacing.restraint(self._bulk_share, now - self._ticked_at - TICK)
+        self._ticked_at = now
         self.stir(self._resting)
         self._resting.clear()
-        for gate in (*self.inlets.values(), *self.outlets.values()):
+        for gate in (self.desk, *self.inlets.values(), *self.outlets.values()):
             self.reopen(gate)
         for flow in [flow for flow in self._resting_flows if flow.resumes_at <= now]:
             self._resting_flows.remove(flow)

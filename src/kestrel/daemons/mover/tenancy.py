@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 
 BALANCE_EVERY = 2.0
 SMOOTHING = 0.3
+LOAD_IN_FLIGHT = 0.1  # A long copy's progress reports cost about as much as this many copies a second.
 ABSENCE = 2.0  # After we were out of touch for so long, the other movers may have been too.
 GRACE = 1.5
 DRAIN_TIME = 0.3
@@ -67,8 +68,9 @@ class Tenancy:
     async def _publish_loads(self, now: float) -> None:
         elapsed, self._balanced_at = now - self._balanced_at, now
         copied, changed = self._ledger.copied, {}
-        for store in (copied.keys() | self._loads.keys()) & self._backlog.stores:
-            rate = copied[store] / elapsed
+        flying = {store: gate.active for store, gate in self._scheduler.inlets.items() if gate.active}
+        for store in (copied.keys() | flying.keys() | self._loads.keys()) & self._backlog.stores:
+            rate = copied[store] / elapsed + flying.get(store, 0) * LOAD_IN_FLIGHT
             changed[store] = round(rate + (1 - SMOOTHING) * (self._loads.get(store, rate) - rate), 2)
         copied.clear()
         self._loads = {store: load for store, load in changed.items() if load > 0.1}
