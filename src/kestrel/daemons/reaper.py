@@ -13,6 +13,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_of
+from kestrel.verification.markers import may_be_one_copy
 from kestrel.verification.tape import Localities
 
 IN_FLIGHT = 1000  # Files for each store.
@@ -66,6 +67,9 @@ class Reaper:
             fresh = witness.read_at is not None and file.seen_at - witness.read_at < grid[WITNESS_FRESHNESS]
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             try:
+                if await may_be_one_copy(self._context, file, doomed, witness):
+                    obstacle = Later(f"Its witness at {store.name} may lie on the same storage.", blamed=store.id)
+                    continue
                 fault = await fault_of(self._context, file, witness, read=read)
                 if not fault and store.tape and file.bytes and not (await self._locality(file, witness)).on_tape:
                     fault = "it is not on tape"

@@ -6,6 +6,7 @@ import secrets
 
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.events import Event
+from kestrel.model.files import File, Replica
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
@@ -13,7 +14,8 @@ from kestrel.storage.errors import StorageError
 log = logging.getLogger(__name__)
 
 SET_MARKERS = """
-    UPDATE stores SET marker = new.marker, can_write = can_write AND NOT overlapping
+    UPDATE stores SET marker = new.marker, can_read = can_read AND NOT overlapping,
+        can_write = can_write AND NOT overlapping, can_delete = can_delete AND NOT overlapping
     FROM unnest($1::int[], $2::text[], $3::boolean[]) new (id, marker, overlapping)
     WHERE stores.id = new.id AND stores.marker IS NULL"""
 
@@ -28,7 +30,7 @@ async def mark_new_stores(context: Context) -> None:
         for store, marker, neighbours in made:
             twin = next((owners[name] for name in neighbours if name in owners and owners[name].id != store.id), None)
             if twin:
-                detail = f"It is the same storage as {twin.name}, so writing is switched off."
+                detail = f"It is the same storage as {twin.name}, so it is switched off."
                 tx.events.append(Event("store.overlapping", store=store.id, detail=detail))
             owners[marker] = store
             rows.append((store.id, marker, twin is not None))
@@ -46,3 +48,20 @@ async def _make(context: Context, store: Store) -> tuple[Store, str, list[str]] 
     except StorageError as error:
         log.info("%s has no marker folder yet: %s", store.name, error)
         return None
+
+
+async def may_be_one_copy(context: Context, file: File, first: Replica, second: Replica) -> bool:
+    """Whether two replicas could be the same bytes, because one store is another name for a folder of the other.
+
+    Then one path ends with the other, which never happens between two paths that Kestrel wrote.
+    """
+    if not (first.path or second.path):
+        return False
+    stores, suspicious = context.db.grid.stores, False
+    for outer, inner in ((first, second), (second, first)):
+        long, short = file.path(outer), file.path(inner)
+        if outer.store != inner.store and f"/{long}".endswith(f"/{short}"):
+            if marker := stores[inner.store].marker:
+                return await context.driver.has_folder(stores[outer.store], long.removesuffix(short) + marker)
+            suspicious = True
+    return suspicious
