@@ -5,7 +5,7 @@ would be deleted, and these bytes are not Kestrel's to delete.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from kestrel.catalogue import collections, dark, dids, files, paths, pending, uploads
@@ -41,10 +41,12 @@ def _as_listed(one: Existing, store: Store, file: File, replica: Replica) -> boo
     return Duplicate(f"{one.path} at {store.name} is a replica of {file.did}, in the state {replica.state}.")
 
 
-async def register(tx: Tx, store: Store, checked: list[Existing]) -> list[bool | KestrelError]:
+async def register(
+    tx: Tx, store: Store, checked: list[Existing], listed: Collection[str] = ()
+) -> list[bool | KestrelError]:
     """Invariant: a path becomes available only by winning its claim, so never once it was handed to deletion.
 
-    Returns, for each, whether its replica is new.
+    Returns, for each, whether its replica is new. The paths in `listed` were replicas already, so were not checked.
     """
     datasets = await dids.find_steady(tx, {one.upload.dataset for one in checked if one.upload.dataset})
     owners = await dids.scope_owners(tx, (one.upload.did.scope for one in checked))
@@ -55,11 +57,13 @@ async def register(tx: Tx, store: Store, checked: list[Existing]) -> list[bool |
         for file in created.values():
             held.add_new(file)
         fit: dict[int, File] = {}
-        for index, (upload, _) in enumerate(checked):
+        for index, (upload, path) in enumerate(checked):
             try:
                 dids.check_scope(owners, upload.did.scope, upload.author)
                 file = created.get(upload.did) or uploads.existing(held, upload.did, *known[upload.did])
                 _check(tx, file, upload, datasets)
+                if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
+                    raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
                 fit[index] = file
             except KestrelError as refusal:
                 outcomes[index] = refusal

@@ -9,6 +9,7 @@ from kestrel.catalogue.transaction import Gate, Retry, Tx
 from kestrel.decisions import transitions
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, DidState, File
+from kestrel.model.settings import ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
 
@@ -44,6 +45,7 @@ async def make_final(tx: Tx) -> bool:
         if not gates.issuperset(await tx.column(SQL.gates, ids)):
             raise Retry("it joined another collection meanwhile")
         clear = set(await erasures.reconsider(tx, ids))
+        clear -= set(await tx.column(SQL.restart_windows, list(clear), tx.grid[ERASURE_WINDOW]))
         for row in due:
             if row["did"] in clear and row["did"] in held:
                 _unregister(tx, held[row["did"]], row["person"])

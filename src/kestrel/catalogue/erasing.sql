@@ -6,6 +6,15 @@ WHERE stage = $1 AND due <= now() ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
 JOIN collections c ON c.id = up.ancestor;
 
+-- name: restart_windows
+-- A window is looked at only when it is over, so what held the erasure up meanwhile is known from the history alone.
+UPDATE erasures e SET due = freed.at + $2::interval
+FROM unnest($1::bigint[]) subject, LATERAL (
+    SELECT max(v.at) AS at FROM above(subject || ARRAY(SELECT dataset FROM contents WHERE file = subject)) up
+    JOIN events v ON v.did = up.ancestor
+    WHERE v.kind IN ('rule.removed', 'rule.expired', 'rule.erased', 'content.detached')) freed
+WHERE e.did = subject AND freed.at + $2::interval > now() RETURNING e.did;
+
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
 final AS (UPDATE erasures SET stage = 'final', ended = '[]' WHERE did = ANY($1)),

@@ -122,6 +122,11 @@ async def obstacles(tx: Tx, ids: Collection[int]) -> dict[int, list[str]]:
     return dict(found)
 
 
+async def rules_of_others(tx: Tx, ids: Collection[int], account: int) -> dict[int, str]:
+    """For each DID that a rule of another account covers, one such rule in words."""
+    return {row["subject"]: _named(row) for row in await tx.rows(SQL.covering, list(ids)) if row["account"] != account}
+
+
 def _named(rule: asyncpg.Record) -> str:
     return f"{'locked ' * rule['locked']}rule {rule['uuid'].hex} of {rule['owner']} on {rule['target']}"
 

@@ -4,12 +4,12 @@ from collections.abc import Iterable, Sequence
 from datetime import datetime
 from typing import NamedTuple
 
-from kestrel.catalogue import dids, files, paths, replicas, rules
+from kestrel.catalogue import dids, erasures, files, paths, replicas, rules
 from kestrel.catalogue.dids import Author
 from kestrel.catalogue.statements import statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.decisions import transitions
-from kestrel.model.errors import DataIdentifierNotFound, KestrelError, UnsupportedOperation
+from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, ReplicaState
 from kestrel.model.names import Did
@@ -73,9 +73,13 @@ async def write_off(tx: Tx, names: Sequence[Did], author: Author) -> list[Kestre
     erased = {Did(*row) for row in await tx.for_all(SQL.erased, set(names) - found.keys())}
     outcomes: dict[Did, KestrelError | None] = dict.fromkeys(erased)
     async with files.hold(tx, (entry.id for entry in found.values())) as held:
+        # An owner may declare every replica bad, so "lost" alone gives no right over what others keep.
+        wanted = {} if author.admin else await erasures.rules_of_others(tx, held, author.account)
         for name in set(names) - erased:
             try:
                 found[name].check_author(author)
+                if rule := wanted.get(found[name].id):
+                    raise AccessDenied(f"Only an administrator may write {name} off, because {rule} covers it.")
                 _write_off(tx, name, held.get(found[name].id), author)
                 outcomes[name] = None
             except KestrelError as refusal:

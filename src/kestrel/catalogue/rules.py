@@ -221,9 +221,10 @@ async def set_lifetime(
     """Counted from now. None keeps the rule for ever. A rule that erases goes on doing so, unless `erases` is given."""
     check_lifetime(lifetime)
     rule = await take(tx, uuid, author)
-    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
-    if lifetime == timedelta(0):  # Rucio's scripts remove rules this way.
+    if lifetime == timedelta(0):  # Rucio's scripts remove rules this way, and a removal cancels the erasure.
+        erases = bool(erases)
         tx.wakes.add(EXPIRY_QUEUE)
+    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
     detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
 

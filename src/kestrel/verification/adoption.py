@@ -29,7 +29,8 @@ async def adopt(context: Context, store: Store, wanted: list[Existing]) -> list[
     if store.tape:
         refusals |= await _not_on_tape(context, store, {i: one for i, one in new.items() if i not in refusals})
     checked = [one for index, one in enumerate(wanted) if index not in refusals]
-    outcomes = iter(await context.db.run(lambda tx: adoption.register(tx, store, checked)) if checked else ())
+    known = {one.path for one, outcome in zip(wanted, listed, strict=True) if outcome is True}
+    outcomes = iter(await context.db.run(lambda tx: adoption.register(tx, store, checked, known)) if checked else ())
     return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
 
 
