@@ -11,8 +11,8 @@ WHERE d.state < 'deleted' OR d.changed_at < $4;
 
 -- name: confirm
 UPDATE dark_files d SET second_dump = $3, state = CASE d.state WHEN 'suspected' THEN 'confirmed' ELSE d.state END
-FROM unnest($2::text[]) shown
-WHERE (d.store, d.key) = ($1, md5(shown)::uuid) AND d.second_dump IS NULL AND d.state::text <> 'adopted'
+WHERE d.store = $1 AND d.key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid))
+    AND d.second_dump IS NULL AND d.state::text <> 'adopted'
     AND (SELECT greatest($4 - first.latest, first.earliest - $5) >= greatest($6::interval, '1 microsecond')
          FROM dumps first WHERE first.id = d.first_dump);
 
@@ -41,12 +41,13 @@ SELECT key, path, state, first_dump, second_dump, approved_at FROM dark_files WH
 ORDER BY key FOR UPDATE;
 
 -- name: forget
-DELETE FROM dark_files d USING unnest($1::int[], $2::uuid[]) old (store, key) WHERE (d.store, d.key) = (old.store, old.key);
+DELETE FROM dark_files d USING unnest($1::int[], $2::uuid[]) old (store, key)
+WHERE (d.store, d.key) = (old.store, old.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
 -- name: change
 UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = now()
 FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[]) new (store, key, state, bytes, note)
-WHERE (d.store, d.key) = (new.store, new.key);
+WHERE (d.store, d.key) = (new.store, new.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
 -- name: review
 -- One statement, so that it sees each dump whole or not at all.

@@ -1,6 +1,6 @@
 -- name: claimants
-SELECT file FROM unnest($2::text[]) path JOIN claimed_paths c ON (c.store, c.key) = ($1, md5(path)::uuid)
-WHERE file IS NOT NULL;
+SELECT file FROM claimed_paths
+WHERE store = $1 AND key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid)) AND file IS NOT NULL;
 
 -- name: end_expired_reservations
 DELETE FROM early_paths e USING unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
