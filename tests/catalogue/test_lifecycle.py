@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue import pending, replicas
+from kestrel.catalogue import pending, replicas, rules
 from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch, InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -119,6 +119,18 @@ async def test_a_lost_file_keeps_its_rule_stuck_until_its_bytes_come_back(rig):
         assert (await rig.file("f")).datasets
         path.write_bytes(b"physics")
         await rig.until_state(rule)
+
+
+async def test_a_late_repeat_of_a_request_does_not_bring_back_its_rule(rig):
+    await rig.upload("f", "A")
+    request = rig.request("f", "A")
+    async with rig.running():
+        await rig.db.run(lambda tx: rules.add_together(tx, [request]))
+        await rig.remove_rule(request.uuid)
+        await eventually(lambda: rig.db.read(lambda tx: tx.value("SELECT count(*) = 0 FROM rules")))
+    [repeat] = await rig.db.run(lambda tx: rules.add_together(tx, [request]))
+    assert repeat.uuid == request.uuid
+    assert await rig.db.read(lambda tx: tx.value("SELECT count(*) FROM rules")) == 0
 
 
 async def test_an_expired_rule_frees_its_quota(rig):

@@ -1,13 +1,14 @@
 """Prints a verdict, the faults by kind, and what each fault cost."""
 
 from collections import Counter, defaultdict
-from statistics import median
+from itertools import pairwise
+from statistics import mean
 
 from tests.faults.record import NEVER
 
 WRITES = ("upload", "add rule", "create")
-FULL_RATE = 0.8
-WINDOW_SECONDS = 2
+LATE_SECONDS = 2
+LATE_SHARE = 0.1
 
 
 def print_verdict(history, verdict):
@@ -31,33 +32,32 @@ def print_verdict(history, verdict):
 def print_costs(history):
     """For a run with one fault at a time."""
     calls = [call for op, each in history.calls.items() for call in each if op not in ("get", "put")]
-    acknowledged = sorted(call.answered for op in WRITES for call in history.calls[op] if call.done)
-    copies = [event.time for event in history.events if event.op == "copy" and event.outcome == "ok"]
+    acknowledged = [call.answered for op in WRITES for call in history.calls[op] if call.done]
+    copied = [event.time for event in history.events if event.op == "copy" and event.outcome == "ok"]
+    late = _late_seconds(history)
     faults = sorted(history.faults, key=lambda fault: fault.began)
-    seconds = range(int(faults[0].began), int(faults[-1].began))
-    by_second = Counter(map(int, copies))
-    usual = median(by_second[second] for second in seconds)
-    print(f"Usually {usual} copies a second; {len(history.calls['upload']) / len(seconds):.0f} uploads a second")
-    print("| Fault | No write acknowledged | Slowest call | Calls over 1 s | Copies at full rate after |")
-    for fault in faults:
+    span = max(acknowledged) - min(acknowledged)
+    print(f"Each second: {len(history.calls['upload']) / span:.0f} uploads, {len(copied) / span:.0f} copies")
+    print("| Fault | No write acknowledged | Slowest call | No copy finished | Copies on time after |")
+    for fault, following in pairwise([*faults, None]):
         start, end = fault.began, fault.began + fault.seconds
-        moments = [start, *(moment for moment in acknowledged if start < moment < end), end]
-        silence = max(later - earlier for earlier, later in zip(moments, moments[1:], strict=False))  # noqa: RUF007
-        waits = [call.answered - call.sent for call in calls if start - 1 <= call.sent < end]
-        slowest = max(waits)
-        print(
-            f"| {fault.kind} {fault.part} | {silence:.1f} s | {'failed' if slowest == NEVER else f'{slowest:.1f} s'} "
-            f"| {sum(wait > 1 for wait in waits) / len(waits):.1%} | {_recovery(copies, usual, start, end):.0f} s |"
-        )
+        slowest = max(call.answered - call.sent for call in calls if start - 1 <= call.sent < end)
+        behind = [second + 1 - start for second in late if start <= second < (following.began if following else end)]
+        figures = [_silence(acknowledged, start, end), slowest, _silence(copied, start, end), max(behind, default=0)]
+        print(f"| {fault.kind} {fault.part} |", *(f"{figure:.1f} s |" for figure in figures))
 
 
-def _recovery(copies, usual, start, end):
-    """Until the end of the last whole second of the first stretch in which copies ran below the full rate."""
-    counts = Counter(int(moment - start) for moment in copies if start <= moment < end + 20)
-    slow = [s for s in range(int(end - start) + 18) if counts[s] + counts[s + 1] < WINDOW_SECONDS * FULL_RATE * usual]
-    second = min(slow, default=NEVER)
-    if second > 5:
-        return 0
-    while second in slow:
-        second += 1
-    return second
+def _silence(moments, start, end):
+    return max(b - a for a, b in pairwise([start, *sorted(m for m in moments if start < m < end), end]))
+
+
+def _late_seconds(history):
+    """The seconds in which many of the uploads' second copies arrived late. Rates are too uneven to judge by."""
+    lateness = defaultdict(list)
+    for file in history.files.values():
+        rules = [rule for did in history.parents[file.name] for rule in history.rules_on[did] if rule.lifetime]
+        for rule in (rule for rule in rules if rule.accepted < file.verified):
+            arrived = min((copy.written for copy in file.copies if copy.store in rule.stores), default=NEVER)
+            if -NEVER < arrived < rule.until:
+                lateness[int(arrived)].append(arrived - file.verified > LATE_SECONDS)
+    return [second for second, flags in lateness.items() if mean(flags) >= LATE_SHARE]

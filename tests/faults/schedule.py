@@ -74,5 +74,5 @@ def one_at_a_time(layout, seconds, without=()):
     for group, kind, part in (entry for entry in TIMED if not set(entry) & set(without)):
         host = "primary" if group == "catalogue" else layout[group][-1]
         faults.append(Planned(at, TIMED_SECONDS, kind, part, host, 0.0))
-        at += TIMED_SECONDS + (3 if kind == "kill" and group != "catalogue" else 8 if group != "catalogue" else 20)
+        at += TIMED_SECONDS + (3 if kind == "kill" and group != "catalogue" else 8 if group != "catalogue" else 35)
     return [fault for fault in faults if fault.at + fault.seconds <= seconds]

@@ -46,6 +46,7 @@ DELETE FROM erasures WHERE did = $1 AND stage <> 'final' RETURNING account, ende
 
 -- name: free_rule_ids
 -- An ended rule's row lingers until its locks have gone.
+WITH forgotten AS (DELETE FROM stated_rules WHERE uuid = ANY($1::uuid[]))
 UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended IS TRUE;
 
 -- name: was_erased

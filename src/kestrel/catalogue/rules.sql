@@ -1,6 +1,7 @@
 -- name: earlier
 -- For each request, the rule that it repeats or duplicates.
 SELECT coalesce(
+    (SELECT uuid FROM stated_rules WHERE uuid = new.uuid),
     (SELECT uuid FROM rules WHERE uuid = new.uuid),
     (SELECT uuid FROM rules WHERE NOT ended
         AND (did, account, md5(clauses::text)) = (new.did, new.account, md5(new.clauses::jsonb::text))))
@@ -8,6 +9,7 @@ FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[]) WITH ORDINALITY new
 ORDER BY n;
 
 -- name: add
+WITH stated AS (INSERT INTO stated_rules SELECT unnest($1::uuid[]) ON CONFLICT DO NOTHING RETURNING uuid)
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
                    comment, stores, subscription, expires_at, erases, by_upload)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
@@ -17,6 +19,7 @@ FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::tex
             $16::boolean[], $17::boolean[])
     new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
          comment, stores, subscription, lifetime, erases, by_upload)
+WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
 -- name: place
