@@ -46,7 +46,7 @@ requirements: $(BIN)/python  ## Pin the dependencies again, after a change in py
 PIN = $(BIN)/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-header --no-annotate $(ARGS)
 
 $(BIN)/python:
-	$(or $(PYTHON),$(error Kestrel needs Python 3.11 or later. Name one with: make PYTHON=/path/to/python)) -m venv .venv \
+	@$(or $(PYTHON),$(error Kestrel needs Python 3.11 or later. Name one with: make PYTHON=/path/to/python)) -m venv .venv \
 		|| { rm -rf .venv; exit 1; }
 
 .venv/%.done: requirements/%.txt pyproject.toml | $(BIN)/python
