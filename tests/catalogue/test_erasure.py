@@ -2,6 +2,7 @@
 
 from datetime import timedelta
 from functools import partial
+from uuid import uuid4
 
 import pytest
 
@@ -122,6 +123,16 @@ async def test_the_window_holds_the_last_copy_and_undo_states_the_rules_again(ri
         assert (await undo(rig)).restored_rules == [rule.hex]
         assert not (await undo(rig)).cancelled
     assert await sql(rig, "SELECT expires_at < now() + '1000s' FROM rules WHERE NOT ended") == [(True,)]
+
+
+async def test_a_late_repeat_of_the_request_does_not_override_an_undo(rig):
+    await rig.set("erasure.window", "1h")
+    ask = partial(erasures.erase, did=did("set"), author=rig.author, request=uuid4())
+    assert await rig.db.run(ask) == await rig.db.run(ask)
+    await undo(rig)
+    with pytest.raises(UnsupportedOperation, match="made before"):
+        await rig.db.run(ask)
+    assert await sql(rig, "SELECT FROM erasures") == []
 
 
 async def test_a_rules_lifetime_never_erases_nor_does_a_strangers_delete_after(rig):

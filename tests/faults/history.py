@@ -196,7 +196,7 @@ class History:
 
     def surely_undone(self, did):
         erase, undo = self.erasures[did], self.undone.get(did)
-        return bool(erase.done and not erase.failed_tries and undo and undo.done and undo.answer["cancelled"])
+        return bool(erase.done and undo and undo.done and undo.answer["cancelled"])
 
     def _follow_rules(self):
         for call in self.calls["add rule"]:

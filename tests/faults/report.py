@@ -38,7 +38,7 @@ def print_costs(history):
     faults = sorted(history.faults, key=lambda fault: fault.began)
     span = max(acknowledged) - min(acknowledged)
     print(f"Each second: {len(history.calls['upload']) / span:.0f} uploads, {len(copied) / span:.0f} copies")
-    print("| Fault | No write acknowledged | Slowest call | No copy finished | Copies on time after |")
+    print("| Fault | No write acknowledged | Slowest call | No copy finished | Late copies until |")
     for fault, following in pairwise([*faults, None]):
         start, end = fault.began, fault.began + fault.seconds
         slowest = max(call.answered - call.sent for call in calls if start - 1 <= call.sent < end)

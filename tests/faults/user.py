@@ -17,10 +17,15 @@ def _dids(names):
     return {"dids": [{"scope": SCOPE, "name": name} for name in names]}
 
 
+def _erasure(name):
+    return f"/v1/erasures/{SCOPE}/{name}?id={uuid.uuid5(uuid.NAMESPACE_URL, name).hex}"
+
+
 class User:
     def __init__(self, session):
         self.session = session
         self._call = session.call
+        self._erased = {}
 
     async def create(self, name, kind="DATASET"):
         call = await self._call("create", "POST", f"/dids/{SCOPE}/{name}", {"type": kind}, account=OWNER, did=name)
@@ -108,10 +113,12 @@ class User:
                     await self._call("suspect", "POST", "/v1/suspects", body, account=FRIEND, **about)
 
     async def erase(self, name):
-        await self._call("erase", "POST", f"/v1/erasures/{SCOPE}/{name}", account=OWNER, did=name)
+        self._erased[name] = (await self._call("erase", "POST", _erasure(name), account=OWNER, did=name)).done
 
     async def undo_erasure(self, name):
         await self._call("undo", "DELETE", f"/v1/erasures/{SCOPE}/{name}", account=OWNER, did=name)
+        if self._erased.pop(name):  # As a try that had lain in a paused API process would.
+            await self._call("late repeat", "POST", _erasure(name), account=OWNER, did=name)
 
     async def quotas(self):
         await self._call("quotas", "GET", "/v1/quotas")

@@ -67,13 +67,17 @@ def _owner(entry: Entry, author: Author) -> int:
     return entry.owner if author.admin else author.account
 
 
-async def erase(tx: Tx, did: Did, author: Author) -> Erasure:
+async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -> Erasure:
+    """A repeat of a `request` changes nothing, so one that arrives late cannot override an undo."""
     entry = (await dids.find(tx, [did]))[did]
-    await _schedule(tx, entry, author, "erase", timedelta(0))
-    if not tx.grid[DELETION_PAUSED]:
-        await begin(tx, [entry.id])
-    [found] = await describe(tx, await tx.rows(SQL.of_dids, [entry.id]))
-    return found
+    entry.check_author(author)
+    if request is None or await tx.value(SQL.note_request, request):
+        await _schedule(tx, entry, author, "erase", timedelta(0))
+        if not tx.grid[DELETION_PAUSED]:
+            await begin(tx, [entry.id])
+    if not (found := await describe(tx, await tx.rows(SQL.of_dids, [entry.id]))):
+        raise UnsupportedOperation(f"This request was made before, and {did} is not being erased now. Use a new id.")
+    return found[0]
 
 
 async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author: Author) -> None:

@@ -41,6 +41,9 @@ FROM erasures e,
 JOIN names d USING (id) JOIN collections c USING (id)
 WHERE e.did = ANY($1::bigint[]) AND (c.monotonic OR (d.kind = 'dataset' AND e.account NOT IN (SELECT owners(d.id))));
 
+-- name: note_request
+INSERT INTO erasure_requests VALUES ($1) ON CONFLICT DO NOTHING RETURNING true;
+
 -- name: cancel
 DELETE FROM erasures WHERE did = $1 AND stage <> 'final' RETURNING account, ended, now();
 

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from uuid import UUID
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
@@ -12,6 +13,10 @@ from kestrel.catalogue.transaction import Tx
 from kestrel.model.names import Did, parse_did
 
 PAGE = 1000
+
+
+class Erasing(Input):
+    id: UUID | None = None  # The same in each repeat of the request.
 
 
 class ErasureFilter(Input):
@@ -30,9 +35,9 @@ class HeldFilter(Input):
 
 
 @route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER)
-async def erase(call: Call, scope: str, name: str) -> Erasure:
+async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
-    return await call.write(lambda tx: erasures.erase(tx, Did(scope, name), call.author))
+    return await call.write(lambda tx: erasures.erase(tx, Did(scope, name), call.author, query.id))
 
 
 @route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER)

@@ -108,3 +108,5 @@ CREATE INDEX matches_due ON matches (due) WHERE due IS NOT NULL;
 -- Every id under which a rule was ever accepted. A request can arrive after its repeat, for instance from an API
 -- process that was paused, and must not bring back a rule that has ended meanwhile.
 CREATE TABLE stated_rules (uuid uuid PRIMARY KEY);
+-- Likewise, so that a late request to erase cannot override an undo.
+CREATE TABLE erasure_requests (uuid uuid PRIMARY KEY);

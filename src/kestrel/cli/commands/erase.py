@@ -1,4 +1,5 @@
 from typing import Any
+from uuid import uuid4
 
 import click
 
@@ -35,7 +36,7 @@ def erase(did: Did | None, undo: bool, listing: bool, account: str | None) -> No
     elif undo:
         _undo(did)
     else:
-        output.show(client.post(route("v1", "erasures", *did)), _describe)
+        output.show(client.post(route("v1", "erasures", *did), id=uuid4().hex), _describe)
 
 
 def _describe(erasure: dict[str, Any]) -> None:
