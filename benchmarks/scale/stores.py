@@ -106,7 +106,9 @@ def _outage(cluster):
     yield "\n" + _phase(cluster, f"{len(gone)} stores go down", begin, lambda: settled(len(gone)), look_up)
     yield _phase(cluster, "They return", end, lambda: settled(0), look_up)
     for each, store in zip(datasets, stores, strict=True):
-        copied = {name_in(event.path) for event in cluster.store_log(store) if scope in event.path and event.outcome == "ok"}
+        copied = {
+            name_in(event.path) for event in cluster.store_log(store) if scope in event.path and event.outcome == "ok"
+        }
         assert copied == set(map(each.file, range(each.files))), f"{store} has {copied}"
 
 

@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from kestrel.runner.breakers import Breakers
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
 
@@ -146,3 +147,18 @@ async def test_a_crawling_store_finishes_its_work_and_holds_up_nobody(start):
         assert (await rig.progress(crawling)).state == "REPLICATING"
         await rig.until_state(crawling)
     assert len(rig.events("B", outcome=None)) == 100
+
+
+async def test_stores_that_fail_together_are_saved_together(start):
+    """Each save has every process load all stores, so one for each would cost the square of their number."""
+    names = [f"S{n}" for n in range(12)]
+    rig = await start(**{name: {} for name in names})
+    breakers = Breakers(rig.context)
+    for name in names:
+        rig.fault(name, "unmounted")
+    for name in names:
+        breakers.doubt(rig.store(name).id)
+    await rig.until("SELECT count(sickness) = $1 FROM stores", len(names))
+    breakers.close()
+    assert await rig.value("SELECT count(DISTINCT xmin::text) FROM stores WHERE sickness IS NOT NULL") <= len(names) / 2
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'store.sick'") == len(names)

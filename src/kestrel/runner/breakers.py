@@ -10,9 +10,11 @@ from dataclasses import dataclass
 
 from kestrel.catalogue import health
 from kestrel.catalogue.health import Direction
+from kestrel.catalogue.transaction import Tx
 from kestrel.decisions.breakers import LONGEST_PROBATION, probation
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
+from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 
@@ -24,6 +26,7 @@ PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely sl
 PING_EVERY = 0.5
 DEPUTY_EVERY, DEPUTY_AFTER = 5.0, LONGEST_PROBATION + 2  # For processes that do not lease the store.
 TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
+SAVE_EVERY = 0.5  # Each save has every process load all stores again, so those that fail together are saved together.
 
 
 @dataclass(slots=True)
@@ -40,6 +43,7 @@ class Breakers:
         self._context = context
         self._charts: dict[int, _Chart] = defaultdict(_Chart)
         self._ours: Collection[int] = ()
+        self._record = Batcher(self._save, pace=SAVE_EVERY)
         self.suspects: set[int] = set()  # They have missed one ping, and are being given another.
 
     def heard(self, store: int, now: float) -> None:
@@ -92,8 +96,7 @@ class Breakers:
         if not (problem := await self._ping(store, PING_TIMEOUT)) or chart.heard_at > began:
             return False
         log.warning("%s is down: %s", store.name, problem)
-        await self._context.db.run(lambda tx: health.trip(tx, store.id, Direction.BOTH, problem))
-        await self._context.db.refresh_grid()
+        await self._record((store.id, problem))
         return True
 
     async def _await_return(self, id_: int, chart: _Chart) -> None:
@@ -107,11 +110,24 @@ class Breakers:
                 answering_since = math.inf
             elif time.monotonic() - (answering_since := min(answering_since, time.monotonic())) >= needed:
                 log.info("%s is back", store.name)
-                await db.run(lambda tx: health.reset(tx, id_, Direction.BOTH))
-                await db.refresh_grid()
+                await self._record((id_, None))
                 break
             await asyncio.sleep(pause)
         chart.recovered_at = time.monotonic()
+
+    async def _save(self, verdicts: list[tuple[int, str | None]]) -> list[None]:
+        """Each is a store, and what is wrong with it if anything."""
+
+        async def save(tx: Tx) -> None:
+            for id_, problem in verdicts:
+                if problem:
+                    await health.trip(tx, id_, Direction.BOTH, problem)
+                else:
+                    await health.reset(tx, id_, Direction.BOTH)
+
+        await self._context.db.run(save)
+        await self._context.db.refresh_grid()
+        return [None] * len(verdicts)
 
     async def _ping(self, store: Store, timeout: float) -> str | None:
         """What is wrong with the store, if anything."""
