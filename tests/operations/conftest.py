@@ -17,6 +17,7 @@ attributes = { pool = "wide" }
 [stores.NEW]
 attributes = { pool = "wide" }
 [stores.PINNED]
+[stores.BURNT]
 [stores.CACHE]
 cache = true
 [stores.TAPE]

@@ -106,6 +106,22 @@ def test_last_copies_are_recalled_from_tape_unless_they_are_being_erased(site, u
     site.wait_until(lambda: erased.stores() == {"NEAR"})
 
 
+def test_a_dead_store_can_be_removed_once_its_sole_copies_are_written_off(site, upload):
+    copied, sole = upload("BURNT"), upload("BURNT", 1, rule=False)
+    satisfied(site, copied, "HOME")
+    site.fault("BURNT", "down")
+    site.cli("audit", "declare-lost", "BURNT", "--all", "--reason", "a fire")
+    site.cli("store", "drain", "BURNT", "--dead", "--move-rules", "--to", "NEAR")
+    site.wait_until(
+        lambda: [(one["cause"], one["example"]) for one in groups(site, "BURNT")] == [("lost", *sole.files)]
+    )
+    site.cli("audit", "write-off", *sole.files)
+    site.cli("store", "drain", "BURNT", "--status", "--wait")
+    assert site.client.wait(copied.rule, timeout=60).state == "OK"
+    site.cli("store", "remove", "BURNT")
+    assert readable_at(site, copied) == {"HOME", "NEAR"}
+
+
 def test_an_heir_gets_everything_and_the_leaver_nothing(site, upload):
     mei, as_group = (site.client_as("mei", "a long enough password", account) for account in ("mei", "higgs"))
     omar = site.client_as("omar", "another long password")

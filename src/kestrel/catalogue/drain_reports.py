@@ -40,6 +40,7 @@ class Report(msgspec.Struct):
     store: str
     destination: str
     started_at: datetime
+    done: bool
     files: int  # Now. The groups are as the last whole pass found them.
     bytes: int
     groups: list[Group]
@@ -64,7 +65,8 @@ async def report(tx: Tx, name: str) -> Report:
         obstacle = refusal or errors.get(rule) or obstacles.get(cause)
         why = obstacle or UNDER_WAY[cause]
         groups.append(Group(Cause(cause), count, bytes_, example, uuid and uuid.hex, account, bool(obstacle), why))
-    return Report(name, drain["destination"], drain["started_at"], files, size, groups, len(rows) > MOST_GROUPS)
+    done = drain["emptied"] and not files
+    return Report(name, drain["destination"], drain["started_at"], done, files, size, groups, len(rows) > MOST_GROUPS)
 
 
 def _closed_to_deletion(tx: Tx, store: Store) -> str | None:

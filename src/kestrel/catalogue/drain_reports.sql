@@ -1,5 +1,5 @@
 -- name: drain
-SELECT destination, started_at, pass - 1 AS last_pass FROM drains WHERE store = $1;
+SELECT destination, started_at, emptied, pass - 1 AS last_pass FROM drains WHERE store = $1;
 
 -- name: remains
 -- Rules that cannot be placed come first, since only a person can help those.

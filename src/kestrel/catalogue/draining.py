@@ -40,10 +40,10 @@ class Drain(NamedTuple):
 class Step(NamedTuple):
     drain: Drain
     last_copies: list[File]  # Those that have no rule of the drain's yet.
-    short_rules: list[int]
+    pinned_rules: list[int]
 
 
-async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool) -> None:
+async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool, dead: bool) -> None:
     """Repeating it changes where the rest goes."""
     store = tx.grid.store_named(name)
     destination = destination or f"type={'tape' if store.tape else 'disk'}"
@@ -54,8 +54,8 @@ async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool)
     await stores.change(tx, name, draining=True)
     await accounts.save(tx, {ACCOUNT: {"kind": "service", "status": "active"}})
     await limits.set_limits(tx, {(ACCOUNT, "*"): None})
-    if await tx.value(SQL.start, store.id, destination, move_rules):
-        tx.events.append(Event("store.draining", store=store.id, detail=f"to {destination}"))
+    if await tx.value(SQL.start, store.id, destination, move_rules, dead):
+        tx.events.append(Event("store.draining", store=store.id, detail=f"to {destination}{', as dead' * dead}"))
 
 
 async def cancel(tx: Tx, name: str) -> None:
@@ -73,7 +73,7 @@ async def advance(db: Database) -> bool:
             stepped = True
             if step.last_copies:
                 await db.run(partial(_carry_away, drain=step.drain, last_copies=step.last_copies))
-            for rule in step.short_rules:
+            for rule in step.pinned_rules:
                 try:
                     await db.run(partial(_redirect, drain=step.drain, id_=rule))
                 except KestrelError as refusal:
@@ -87,19 +87,19 @@ async def _step(tx: Tx, store: int) -> Step | None:
     drain = Drain(store, row["destination"], row["move_rules"], row["pass"])
     empty = not (await stores.contents(tx, [store]))[store][0]
     if empty or (first := await tx.value(SQL.first_file, row["after_file"])) is None:
-        await tx.execute(SQL.end_pass, store, drain.pass_number, empty)
-        if empty and not row["emptied"]:
+        done = empty and not await tx.value(SQL.drifting, store)
+        await tx.execute(SQL.end_pass, store, drain.pass_number, done)
+        if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
-        return None
+        return Step(drain, [], await _pinned_rules(tx, store) if drain.move_rules else [])
     ids = await tx.column(SQL.files_at, store, first, first + IDS_A_STEP, FILES_A_STEP)
     await tx.execute(SQL.advance, store, ids[-1] if len(ids) == FILES_A_STEP else first + IDS_A_STEP)
     found = await files.look(tx, ids)
-    async with files.hold(tx, (file.id for file in found.values() if draining.is_kept_unlocked(file, store))) as held:
-        for file in held.values():
-            draining.release(file, store)
-            tx.events.append(Event("replica.released", file.id, store=store, detail="its store is being drained"))
+    found |= await _let_go(tx, store, found.values(), dead=row["dead"])
     moves = await tx.rows(SQL.moves_of, ids)
-    remains = await _sort(tx, store, (found | held).values(), {rule for _, rule in moves})
+    remains = await _sort(
+        tx, store, [file for file in found.values() if draining.is_at(file, store)], {rule for _, rule in moves}
+    )
     await tx.for_all(
         SQL.note_remains,
         (
@@ -109,15 +109,33 @@ async def _step(tx: Tx, store: int) -> Step | None:
     )
     moving = {file for file, _ in moves}
     last_copies = [file for file in remains.get(Remainder(Cause.LAST_COPY), ()) if file.id not in moving]
-    short = await tx.column(SQL.short_rules, [why.rule for why in remains]) if drain.move_rules else []
-    return Step(drain, last_copies, short)
+    return Step(drain, last_copies, [])
+
+
+async def _pinned_rules(tx: Tx, store: int) -> list[int]:
+    """Not found through the files, since such a rule may have none at the store."""
+    short = await tx.rows(SQL.short_rules)
+    return [id_ for id_, clauses in short if any(draining.pins(one["expression"], store, tx.grid) for one in clauses)]
+
+
+async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
+    """Holds only the files that it changes, and returns them."""
+    ids = [f.id for f in found if draining.kept_unlocked(f, store) or (dead and draining.forgettable(f, store))]
+    async with files.hold(tx, ids) as held:
+        for file in held.values():
+            for replica in draining.kept_unlocked(file, store):
+                file.change(replica, cached_at=None, keep_until=None)
+                tx.events.append(Event("replica.released", file.id, store=store, detail="its store is being drained"))
+            for replica in draining.forgettable(file, store) if dead else ():
+                file.forget(replica)
+                tx.events.append(Event("replica.forgotten", file.id, store=store, detail="its store is dead"))
+    return held
 
 
 async def _sort(tx: Tx, store: int, found: Collection[File], moves: set[int]) -> dict[Remainder, list[File]]:
     """A last copy that is being erased is left alone, since a rule would save it from its dataset's erasure."""
     causes = {file.id: draining.remainder(file, store, tx.grid, moves) for file in found}
-    last = (file for file in found if causes[file.id].cause is Cause.LAST_COPY)
-    for (id_,) in await tx.for_all(SQL.erasing, ((file.id, did) for file in last for did in (file.id, *file.datasets))):
+    for id_ in await tx.column(SQL.erasing, [id_ for id_, why in causes.items() if why.cause is Cause.LAST_COPY]):
         causes[id_] = Remainder(Cause.ERASING)
     remains = defaultdict(list)
     for file in found:
@@ -141,8 +159,7 @@ async def _redirect(tx: Tx, drain: Drain, id_: int) -> None:
     """Points the clauses that allow nothing but draining stores at the destination."""
 
     def redirected(clause: Clause) -> Clause:
-        allowed = tx.grid.index.matching(clause.expression)
-        pinned = drain.store in allowed and all(tx.grid.stores[store].draining for store in allowed)
+        pinned = draining.pins(clause.expression, drain.store, tx.grid)
         return replace(clause, expression=drain.destination) if pinned else clause
 
     if rule := await revision.take(tx, id_):

@@ -1,7 +1,9 @@
 -- name: start
-INSERT INTO drains (store, destination, move_rules) VALUES ($1, $2, $3)
-ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, after_file = 0, pass = drains.pass + 2, pass_from = now()
-WHERE (drains.destination, drains.move_rules) <> ($2, $3) RETURNING true;
+-- New orders start a new pass, with nothing to show from the old ones.
+INSERT INTO drains AS d (store, destination, move_rules, dead) VALUES ($1, $2, $3, $4)
+ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, dead = $4, after_file = 0, pass = d.pass + 2,
+    pass_from = now(), emptied = false
+WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 
 -- name: cancel
 DELETE FROM drains WHERE store = $1;
@@ -36,9 +38,7 @@ ON CONFLICT (store, pass, cause, rule) DO UPDATE SET files = r.files + excluded.
 UPDATE drain_remains SET refusal = $5 WHERE (store, pass, cause, rule) = ($1, $2, $3, $4);
 
 -- name: erasing
-SELECT file FROM unnest($1::bigint[], $2::bigint[]) asked (file, did)
-WHERE EXISTS (SELECT FROM above(ARRAY[asked.did]) a JOIN erasures e ON e.did = a.ancestor
-              WHERE stage IN ('window', 'final') OR (stage = 'scheduled' AND due <= now()));
+SELECT file FROM unnest($1::bigint[]) file WHERE being_erased(file);
 
 -- name: moves_of
 SELECT file, rule FROM drain_moves WHERE file = ANY($1::bigint[]);
@@ -50,12 +50,16 @@ SELECT count(*) FROM drain_moves;
 INSERT INTO drain_moves SELECT did, id, $2 FROM rules WHERE uuid = ANY($1::uuid[]) ON CONFLICT DO NOTHING;
 
 -- name: short_rules
-SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND shortfall IS NOT NULL;
+SELECT id, clauses FROM rules WHERE shortfall IS NOT NULL;
+
+-- name: drifting
+SELECT EXISTS (SELECT FROM drifts WHERE store = $1);
 
 -- name: review_moves
--- A move is over when its file has left, its rule has ended, or its drain has been cancelled or sent elsewhere.
+-- A move is over when its file has left or is to be erased, its rule has ended, or its drain has been cancelled or sent elsewhere.
 SELECT m.file, m.rule, coalesce(r.ended, true) OR r.clauses -> 0 ->> 'expression' IS DISTINCT FROM d.destination
     OR NOT EXISTS (SELECT FROM replicas p JOIN drains USING (store) WHERE p.file = m.file AND p.state = 'available')
+    OR being_erased(m.file)
 FROM (SELECT * FROM drain_moves WHERE file > $1 ORDER BY file LIMIT $2) m
 LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER BY m.file;
 

@@ -57,9 +57,8 @@ async def preview(tx: Tx, who: Parties) -> list[Item]:
 
 
 async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[list[Item]]:
-    """Yields what has been committed. The quota moves before the rules that need it."""
+    """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it."""
     leaver, heir = who.leaver.id, who.heir.id
-    yield await db.run(partial(_shut_out, who=who), actor=actor)
     yield await db.run(partial(_give_rights, who=who), actor=actor)
     yield [Item("collections", await db.run(lambda tx: tx.value(SQL.collections, leaver, heir), long=True))]
     after = 0
@@ -81,7 +80,7 @@ async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
     ]
 
 
-async def _shut_out(tx: Tx, who: Parties) -> list[Item]:
+async def shut_out(tx: Tx, who: Parties) -> list[Item]:
     await accounts.change(tx, who.leaver.name, status="suspended", admin=False)
     memberships = await _memberships(tx, who.leaver)
     for identity, name in memberships:

@@ -5,7 +5,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from kestrel.decisions.sparing import spare
-from kestrel.model.files import DISCARDED, File, ReplicaState
+from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 
 
@@ -23,15 +23,24 @@ class Remainder(NamedTuple):
     rule: int = 0
 
 
-def is_kept_unlocked(file: File, store: int) -> bool:
-    """Whether a cache keeps it there, or it is still given time to gain a lock."""
-    return any(replica.cached_at or replica.keep_until for replica in file.at(store, ReplicaState.AVAILABLE))
+def pins(expression: str, store: int, grid: Grid) -> bool:
+    """Whether it allows this store, and none that stays."""
+    allowed = grid.index.matching(expression)
+    return store in allowed and all(grid.stores[id_].draining for id_ in allowed)
 
 
-def release(file: File, store: int) -> None:
-    """Leaves the replica to the reaper, which takes it only if it is unlocked and another copy bears witness."""
-    for replica in file.at(store, ReplicaState.AVAILABLE):
-        file.change(replica, cached_at=None, keep_until=None)
+def is_at(file: File, store: int) -> bool:
+    return any(replica.store == store for replica in file.replicas)
+
+
+def kept_unlocked(file: File, store: int) -> list[Replica]:
+    """What a cache keeps there, or is still given time to gain a lock. Without that mark it is the reaper's."""
+    return [replica for replica in file.at(store, ReplicaState.AVAILABLE) if replica.cached_at or replica.keep_until]
+
+
+def forgettable(file: File, store: int) -> list[Replica]:
+    """What is unlisted there and only awaits deletion. The remains of a lost file are not."""
+    return [replica for replica in spare(file) if replica.store == store and replica.state in DISCARDED]
 
 
 def remainder(file: File, store: int, grid: Grid, moves: Collection[int]) -> Remainder:

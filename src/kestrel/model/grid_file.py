@@ -1,5 +1,6 @@
 """The grid file: stores, accounts with their scopes and quotas, and settings. What it leaves out stays as it is."""
 
+import io
 import re
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -15,6 +16,7 @@ from kestrel.model.units import parse_duration, parse_size
 T = TypeVar("T", bound=msgspec.Struct)
 Scalar = str | bool | int | float
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+_CHOICES = {"type": "disk or tape", "kind": "user, group or service"}
 
 
 class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -85,7 +87,9 @@ def parse_limit(text: str) -> int | None:
 
 def parse_grid_file(content: bytes) -> GridFile:
     try:
-        tables = _convert(tomllib.loads(content.decode("utf-8-sig")), _Tables, "the top level")
+        tables = _convert(
+            tomllib.loads(io.TextIOWrapper(io.BytesIO(content), "utf-8-sig").read()), _Tables, "the top level"
+        )
     except UnicodeDecodeError:
         raise InvalidObject("The grid file is not UTF-8 text. Save it as UTF-8.") from None
     except (tomllib.TOMLDecodeError, RecursionError) as error:
@@ -106,13 +110,16 @@ def parse_grid_file(content: bytes) -> GridFile:
 
 
 def _convert(table: Any, kind: type[T], place: str) -> T:
+    if kind is not _Tables and isinstance(table, dict):
+        table = table | {key: table[key].lower() for key in _CHOICES if isinstance(table.get(key), str)}
     try:
-        return msgspec.convert(table, kind)
+        return msgspec.convert(table, kind, strict=False)
     except msgspec.ValidationError as error:
         if unknown := re.search(r"unknown field `(.*)`", str(error)):
             hint = suggestion(unknown[1], kind.__struct_fields__)
             raise InvalidObject(f"In the grid file, {place} has the unknown key {unknown[1]!r}.{hint}") from None
-        raise InvalidObject(f"In the grid file, {place}: {error}.") from None
+        choices = "".join(f" Use {words}." for key, words in _CHOICES.items() if str(error).endswith(f"`$.{key}`"))
+        raise InvalidObject(f"In the grid file, {place}: {error}.{choices}") from None
 
 
 def flattened(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:

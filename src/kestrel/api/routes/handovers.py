@@ -1,7 +1,9 @@
 """Hands the account of someone who has left to an heir."""
 
+import asyncio
 from collections.abc import AsyncIterator
 
+from kestrel.api.authentication import REVOCATION_POLL
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue import handover
@@ -22,6 +24,7 @@ async def retire_account(call: Call, account: str, body: Retiring) -> AsyncItera
     if body.dry_run:
         yield await call.write(lambda tx: handover.preview(tx, who), long=True)
         return
+    yield await call.write(lambda tx: handover.shut_out(tx, who))
+    await asyncio.sleep(2 * REVOCATION_POLL)  # Until the API processes have forgotten the tokens.
     async for items in handover.hand_over(call.context.db, who, call.caller.person):
-        if items:
-            yield items
+        yield items

@@ -21,6 +21,7 @@ class Downtime(Input):
 class Draining(Input):
     to: str | None = None  # An expression. None for the stores of the same type.
     move_rules: bool = False
+    dead: bool = False  # Replicas that were declared lost are forgotten, with no call to the store.
 
 
 @route("GET", "/v1/stores/{name}/downtime", Who.USER)
@@ -49,7 +50,7 @@ async def cancel_downtime(call: Call, name: str) -> None:
 
 @route("PUT", "/v1/stores/{name}/drain", Who.ADMIN)
 async def start_drain(call: Call, name: str, body: Draining) -> None:
-    await call.write(lambda tx: draining.start(tx, name, body.to, move_rules=body.move_rules))
+    await call.write(lambda tx: draining.start(tx, name, body.to, move_rules=body.move_rules, dead=body.dead))
 
 
 @route("GET", "/v1/stores/{name}/drain", Who.USER)

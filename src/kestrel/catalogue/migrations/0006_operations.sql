@@ -12,6 +12,7 @@ CREATE TABLE drains (
     store       integer PRIMARY KEY REFERENCES stores ON DELETE CASCADE,
     destination text NOT NULL,  -- An expression, for the copies that no rule places.
     move_rules  boolean NOT NULL,  -- Rules that allow no other store are pointed there too.
+    dead        boolean NOT NULL,  -- The store will never answer again, so what is unlisted there is just forgotten.
     started_at  timestamptz NOT NULL DEFAULT now(),
     emptied     boolean NOT NULL DEFAULT false,
     pass        integer NOT NULL DEFAULT 1,
@@ -34,3 +35,12 @@ CREATE TABLE drain_remains (
 
 -- The rules that carry last copies away. Each ends when its file has left the stores that are being drained.
 CREATE TABLE drain_moves (file bigint NOT NULL, rule bigint NOT NULL, store integer NOT NULL, PRIMARY KEY (file, rule));
+
+-- Whether nothing but time stands between the file, or a collection above it, and its erasure.
+CREATE FUNCTION being_erased(bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM above(ARRAY(SELECT dataset FROM contents WHERE file = $1) || $1) a,
+            LATERAL (SELECT stage, due FROM erasures WHERE did = a.ancestor OFFSET 0) e
+        WHERE stage IN ('window', 'final') OR (stage = 'scheduled' AND due <= now()));
+END $$;

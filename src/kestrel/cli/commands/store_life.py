@@ -49,12 +49,13 @@ def _utc(moment: str | None) -> str | None:
 @click.argument("name", metavar="STORE")
 @click.option("--to", metavar="EXPRESSION", help="Where last copies go. The default is any store of the same type.")
 @click.option("--move-rules", is_flag=True, help="Point rules that allow no other store at those stores too.")
+@click.option("--dead", is_flag=True, help="It will never answer again: forget what was declared lost there.")
 @click.option("--wait", is_flag=True, help="Wait until it is empty. Fail if all that is left is blocked.")
 @click.option("--status", is_flag=True, help="Change nothing, and show what is left and why.")
 @click.option("--cancel", is_flag=True, help="Open the store again. What has moved stays where it is.")
-def drain(name: str, to: str | None, move_rules: bool, wait: bool, status: bool, cancel: bool) -> None:
+def drain(name: str, to: str | None, move_rules: bool, dead: bool, wait: bool, status: bool, cancel: bool) -> None:
     """Move everything off a store. Rules keep their ids, and nothing goes before it is safe elsewhere."""
-    if (status or cancel) and (to or move_rules or (cancel and (status or wait))):
+    if (status or cancel) and (to or move_rules or dead or (cancel and (status or wait))):
         raise click.UsageError("--cancel takes no other option, and --status takes only --wait.")
     path = route("v1", "stores", name, "drain")
     if cancel:
@@ -62,9 +63,9 @@ def drain(name: str, to: str | None, move_rules: bool, wait: bool, status: bool,
         output.show({"store": name, "draining": False}, f"{name} is no longer being drained.")
         return
     if not status:
-        connect().put(path, {"to": to, "move_rules": move_rules})
+        connect().put(path, {"to": to, "move_rules": move_rules, "dead": dead})
     report = _settled(path) if wait else connect().get(path)
-    if wait and report["files"]:
+    if wait and not report["done"]:
         if not output.wants_json():
             _describe(report)
         raise UnsupportedOperation(f"What is left at {name} is blocked. The drain goes on once it can.", **report)
@@ -73,7 +74,7 @@ def drain(name: str, to: str | None, move_rules: bool, wait: bool, status: bool,
 
 def _settled(path: str) -> dict[str, Any]:
     files, hopeful_at = None, time.monotonic()
-    while (report := dict(connect().get(path)))["files"]:
+    while not (report := dict(connect().get(path)))["done"]:
         if report["files"] != files:
             output.warn(f"{output.plural(report['files'], 'replica')} left ({output.size(report['bytes'])}).")
         if report["files"] != files or not report["groups"] or not all(one["blocked"] for one in report["groups"]):
@@ -86,7 +87,7 @@ def _settled(path: str) -> dict[str, Any]:
 
 def _describe(report: dict[str, Any]) -> None:
     name = report["store"]
-    if not report["files"]:
+    if report["done"]:
         output.say(f"{name} is empty. To remove it: kestrel store remove {name}")
         return
     left = f"{output.plural(report['files'], 'replica')} ({output.size(report['bytes'])})"

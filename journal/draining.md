@@ -1,0 +1,20 @@
+# Draining a store
+
+**Problem.** Rules leave a draining store by themselves. A held last copy has no rule, and only a lock causes a copy.
+
+| Option | Verdict |
+|---|---|
+| The drain copies by itself | Needs its own tape recalls, breakers, space and fair share. Not built |
+| One hidden dataset with one rule | A file in a second dataset survives the erasure of its first. Not built |
+| Locks with no rule | Breaks an invariant of `kestrel check`, and the evaluator would release them. Not built |
+| A short-lived rule on each file | Chosen: 980 files a second from start to empty, and no new way to delete |
+
+The rule must outlive the copy. If it ended at `OK`, both replicas would be spare and the reaper could take the new one.
+A rule on a file also saves it from its dataset's erasure, so the drain leaves alone what is being erased.
+
+**Finding the replicas.** No index leads from a store to its replicas, and one would slow every copy for the sake of a
+rare task. A drain reads the table in ranges, in passes, and keeps no state that the next pass could not find again.
+
+**A wrong guess.** `--move-rules` first found the rules that name only this store through the locks of the files there.
+The test with a dead store failed: the replicas were forgotten, the drain was done, and their rule stayed stuck. A rule
+can be pinned to a store at which it has nothing. Such rules are now found among those that could not be placed.
