@@ -47,7 +47,9 @@ in `perf`, the stand-in spent about 35% in the interpreter, 25% in the kernel an
   object's done-callback had let go of it.
 - XRootD 5.9.2 answers 403, not 409, to a copy onto an existing name when the token cannot overwrite. The driver looks
   before it calls that a refusal.
-- XRootD 5.9.2 does not decode percent escapes in a token's scope, so a token for `caf%C3%A9` opened nothing.
+- XRootD 5.9.2 does not decode percent escapes in a token's scope, so a token for `caf%C3%A9` opened nothing. We first opened
+  the folder for every such name, users' URLs included, which let a reader of one file read its neighbours. Of 24 odd
+  characters, XRootD accepts all unescaped but the space. So a user's token now has both spellings, and never a folder.
 - The stand-in first closed silently after every 404, and the stock client once failed on it. Real XRootD announces the
   close, except after a DELETE. The stand-in now does the same.
 

@@ -1,6 +1,7 @@
 """Faults that appear only where two features meet."""
 
 import asyncio
+from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 
@@ -9,12 +10,12 @@ import pytest
 from kestrel.catalogue import adoption, erasures, lost_files, reports, rules, shortfalls
 from kestrel.catalogue.dids import Author
 from kestrel.daemons import evaluator, reaper
-from kestrel.model.errors import AccessDenied, KestrelError
+from kestrel.model.errors import AccessDenied, InvalidObject, KestrelError
 from kestrel.model.files import DidKind
 from kestrel.verification.adoption import adopt
 from tests.support.audit import Audit
 from tests.support.rig import did, only
-from tests.support.rule_steps import add_as, expire, new_account, sql
+from tests.support.rule_steps import add_as, change_store, expire, new_account, sql
 
 
 async def is_live(rig, name):
@@ -128,3 +129,30 @@ class TestARuleThatIsShortOfQuota:
         await sql(rig, "UPDATE rules SET updated_at = updated_at - '2 min'::interval")
         await self.retry(rig, outlooks)
         assert (await rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("together", [False, True])
+async def test_a_rule_id_that_another_did_has_is_refused_and_not_taken_for_a_repeat(rig, together):
+    await rig.create("one")
+    await rig.create("two")
+    first = rig.request("one", "A")
+    requests = [first, replace(rig.request("two", "A"), uuid=first.uuid)]
+    if not together:
+        only(await rig.db.run(lambda tx: rules.add(tx, [first])))
+    accepted, refused = await rig.db.run(lambda tx: rules.add(tx, requests))
+    assert accepted.uuid == first.uuid
+    assert isinstance(refused, InvalidObject)
+
+
+async def test_a_store_that_stops_being_a_cache_gives_up_what_it_cached(rig):
+    await change_store(rig, "B", cache=True)
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "A")
+    async with rig.running():
+        rule = await rig.add_rule("f", "B")
+        await rig.until_state(rule)
+        await rig.remove_rule(rule)
+        await rig.until_idle()
+        assert set(rig.on_disk("f")) == {"A", "B"}
+        await change_store(rig, "B", cache=False)
+        await rig.until_on_disk("f", "A")

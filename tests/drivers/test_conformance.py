@@ -148,6 +148,19 @@ async def test_an_imported_name_reaches_that_very_file(driver, site, other, path
     assert not file.exists()
 
 
+@pytest.mark.parametrize("name", ["a,b(1):#&", "with space", "100%25", "%2F"])
+def test_a_users_url_for_an_imported_name_opens_nothing_else(issuer, site, path, name, request):
+    def status(url):
+        return requests.get(url, verify=issuer.identity.ca_file, timeout=10).status_code
+
+    for planted in (name, "neighbour"):
+        site.plant(f"{path}/{planted}", DATA)
+    url = issuer.signer.signed_url(site.store, "read", f"{path}/{name}", soon())
+    assert status(f"{site.store.url}{path}/neighbour?{urlsplit(url).query}") == 403
+    unspellable = "real-xrootd" in request.node.name and not {" ", "%"}.isdisjoint(name)
+    assert status(url) == (403 if unspellable else 200)
+
+
 async def test_many_copies_and_checks_at_once(driver, site, other, path):
     async def verified(number):
         other.plant(f"{path}{number}", DATA[number:])

@@ -101,6 +101,7 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
         for request in requests
     ]
     earlier = {key[1:]: row[0] for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]}
+    stated_on = {rule.uuid: rule.did for rule in (await get(tx, earlier.values())).values()} if earlier else {}
     units = await planning.units_beneath(tx, {entry.id for entry in targets.values()})
     budgets = await quotas.budgets(tx, (request.account for request in requests))
     free = await planning.free_space(tx)
@@ -111,7 +112,9 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
             target = targets[request.did]
             if request.did in gone:
                 raise DataIdentifierNotFound(f"There is no file {request.did}.")
-            if (twin := earlier.get(key[1:])) == request.uuid:
+            if stated_on.get(request.uuid, target.id) != target.id:
+                raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")
+            if (twin := earlier.get(key[1:])) == request.uuid or request.uuid in stated_on:
                 outcomes.append(Accepted(request.uuid, None))
                 continue
             if twin:
@@ -127,7 +130,7 @@ async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> 
             outcomes.append(refusal)
             continue
         budgets[request.account] = plan.budget
-        earlier[key[1:]] = request.uuid
+        earlier[key[1:]], stated_on[request.uuid] = request.uuid, target.id
         accepted.append((request, target, plan))
         outcomes.append(Accepted(request.uuid, plan))
     if accepted and not dry_run:

@@ -47,6 +47,18 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
     return bool(oldest or row["going"])
 
 
+async def release_from_former_caches(tx: Tx) -> bool:
+    """Leaves to the reaper what stores kept while they were caches. Returns whether there may be more."""
+    plain = [store.id for store in tx.grid.stores.values() if not store.cache]
+    ids = await tx.column(SQL.cached_at, plain, EVICTED_AT_ONCE)
+    async with files.hold(tx, ids) as held:
+        for file in held.values():
+            for replica in file.replicas:
+                if replica.cached_at and not tx.grid.stores[replica.store].cache:
+                    file.change(replica, cached_at=None)
+    return len(ids) == EVICTED_AT_ONCE
+
+
 def stale_use(file: File, replica: Replica) -> bool:
     return replica.cached_at is not None and file.seen_at - replica.cached_at > USE_PRECISION
 

@@ -16,3 +16,6 @@ SELECT file FROM (
         SELECT file, cached_at, (SELECT bytes FROM dids WHERE id = file) FROM replicas
         WHERE store = $1 AND cached_at IS NOT NULL ORDER BY cached_at LIMIT $2) oldest) summed
 WHERE ahead < $3::bigint;
+
+-- name: cached_at
+SELECT file FROM replicas WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL LIMIT $2;

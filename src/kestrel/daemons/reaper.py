@@ -1,6 +1,6 @@
 """The reaper: deletes spare replicas and leftovers, each after another copy has just passed its check."""
 
-from kestrel.catalogue import deletion, replicas
+from kestrel.catalogue import deletion, replicas, space
 from kestrel.catalogue.deletion import Intent
 from kestrel.catalogue.replicas import Observation, Verdict
 from kestrel.catalogue.transaction import Tx
@@ -10,6 +10,7 @@ from kestrel.model.settings import DELETION_PAUSED, READ_DIRECTLY, WITNESS_FRESH
 from kestrel.model.tasks import Job, Later, Task
 from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
+from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_of
@@ -104,4 +105,7 @@ async def _suspect(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:
 
 
 async def main(context: Context) -> None:
-    await Worker(context, Job.REAP, Reaper(context).reap, room=IN_FLIGHT, pace=0.1).run()
+    await together(
+        Worker(context, Job.REAP, Reaper(context).reap, room=IN_FLIGHT, pace=0.1).run(),
+        context.repeat(lambda: context.db.run(space.release_from_former_caches), every=5),
+    )

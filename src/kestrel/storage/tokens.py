@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import msgspec
 from cryptography.hazmat.primitives import serialization
@@ -66,6 +66,14 @@ class Signer:
         self._header = msgspec.json.encode({"alg": "ES256", "typ": "JWT", "kid": key.id})
 
     def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
+        """For a store's eyes only."""
+        return self._sign(store, operation, map(_scope, paths), expires)
+
+    def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
+        """For a client, so it opens that path alone, even at a store that then refuses it."""
+        return f"{url_of(store, path)}?authz={self._sign(store, operation, _spellings(path), expires)}"
+
+    def _sign(self, store: Store, operation: Operation, scopes: Iterable[str], expires: float) -> str:
         issued = int(time.time()) - _CLOCK_SKEW
         claims = {
             "wlcg.ver": "1.0",
@@ -76,12 +84,17 @@ class Signer:
             "nbf": issued,
             "exp": int(expires),
             "jti": secrets.token_hex(8),
-            "scope": " ".join(f"storage.{right}:/{_scope(path)}" for path in paths for right in _RIGHTS[operation]),
+            "scope": " ".join(f"storage.{right}:/{scope}" for scope in scopes for right in _RIGHTS[operation]),
         }
         return es256.sign(self._header, msgspec.json.encode(claims), self._private)
 
-    def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
-        return f"{url_of(store, path)}?authz={self.token(store, operation, [path], expires)}"
+
+def _spellings(path: str) -> list[str]:
+    """Escaped, as the profile asks, and also as it is for XRootD, unless another store would misread that."""
+    if not _NEEDS_ESCAPING.search(path):
+        return [path]
+    misread = unquote(path) != path or path.split() != [path]
+    return [quote(path)] if misread else [quote(path), path]
 
 
 def _scope(path: str) -> str:
