@@ -38,8 +38,13 @@ add more of. The price is that the path's formula exists in SQL as well as in Py
 - **Avoiding `trim` with a `CASE` gained nothing at first** (48 s, with a cheaper compression too). Our `WHERE` on the
   finished path seems to have been pushed down by repeating the expressions under it. With one step in each subquery, and
   unwanted lines given a null key and dropped later, it took 18 s.
+- **Registering 10,000 files took 17 s, 14 of them in PostgreSQL.** Its look-up of claimed paths was a join on `md5(path)`,
+  planned while that table was empty. Asking for `key = ANY(...)` instead made it 4 s.
 
 ## What would reopen it
+
+Look-ups more than doubled during the run at 80 million lines, on a machine too busy to say why. If a quiet run agrees,
+the export must be paced.
 
 Each dump scans every replica of every store. At 1,000 stores and 9 billion files, one export should serve all the dumps
 that are due, or come from a standby. Neither is built.
