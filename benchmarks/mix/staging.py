@@ -2,6 +2,7 @@
 
 import math
 import os
+import platform
 import shutil
 import tempfile
 from contextlib import ExitStack, contextmanager
@@ -20,6 +21,7 @@ CONTINENTS = ("europe", "north-america", "asia", "south-america")
 # The K that one process of each kind is given.
 K_A_PROCESS = {"api": 8, "evaluator": 34, "mover": 20, "verifier": 100, "reaper": 25}
 K_A_STANDIN, K_A_LOAD = 8, 15
+IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
 K_A_CORE = 4  # More processes than this calls for would only take turns.
 
 
@@ -40,7 +42,7 @@ def layout(shape):
         counts[rank] += shape.k > K_A_STANDIN  # For the big rule's copies.
     grid = "".join(
         f'[stores.S{rank:04d}]\nsite = "site{rank}"\ncontinent = "{CONTINENTS[rank % 4]}"\n'
-        f"standin = {{ processes = {count} }}\n"
+        f"max_inbound = {IN_FLIGHT}\nmax_outbound = {IN_FLIGHT}\nstandin = {{ processes = {count} }}\n"
         for rank, count in enumerate(counts, 1)
     )
     memory = min(max(2000 * (shape.files + shape.big), 2**30), psutil.virtual_memory().total // 4)
@@ -88,7 +90,8 @@ def unusual_settings(cluster):
     shared = {one["key"]: one["value"] for one in cluster.client.get("/v1/settings") if one["value"] != one["default"]}
     shared.pop("tokens.issuer", None)
     hot = {f"{name}.processes": one.table.processes for name, one in plan.standins.items() if one.table.processes > 1}
-    return plan.given_options | hot | shared
+    caps = cluster.sql("SELECT max(max_inbound) AS max_inbound, max(max_outbound) AS max_outbound FROM stores")[0]
+    return plan.given_options | hot | caps | shared | {"python": platform.python_version()}
 
 
 def prepare(cluster, shape):

@@ -9,10 +9,18 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.supervisor import Program, kestrel_run
 from kestrel.standin.spec import StandinSpec
 
+URGENT_ROLES = ("api", "evaluator", "mover")  # Somebody is waiting for these.
+
 
 def services(plan: Plan, directory: Directory) -> list[Program]:
     return [
-        Program(role, f"{role}-{number}", kestrel_run(role), plan.environment(directory))
+        Program(
+            role,
+            f"{role}-{number}",
+            kestrel_run(role),
+            plan.environment(directory),
+            background=role not in URGENT_ROLES,
+        )
         for role, count in plan.processes.items()
         for number in range(1, count + 1)
     ]
@@ -33,5 +41,5 @@ def stores(plan: Plan, directory: Directory) -> list[Program]:
         )
         path = directory.root / "specs" / f"{name}.json"
         write_private(path, msgspec.json.encode(spec), durable=False)
-        programs.append(Program("store", name, kestrel_run("store", f"--spec={path}")))
+        programs.append(Program("store", name, kestrel_run("store", f"--spec={path}"), background=True))
     return programs

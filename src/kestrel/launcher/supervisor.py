@@ -1,6 +1,7 @@
 """Keeps programs running: each is started again as soon as it dies."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -9,12 +10,14 @@ import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.roster import Entry, Roster, Running
 
 log = logging.getLogger(__name__)
 
+_NICENESS = 5
 _STEADY_SECONDS = 10  # A program that fails later than this did start properly.
 _LONGEST_PAUSE = 5.0
 _FAILURES_THAT_END_A_START = 3
@@ -29,6 +32,7 @@ class Program:
     environment: Mapping[str, str] = field(default_factory=dict, repr=False)
     stop_signal: signal.Signals = signal.SIGTERM
     patience: float = 5  # Seconds from the request to stop until it is killed.
+    background: bool = False  # When cores are short, it gives way to the others.
 
 
 def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
@@ -36,6 +40,12 @@ def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
         return [sys.executable, "-P", "-m", "kestrel", "run", *arguments]
 
     return command
+
+
+def _give_way(pid: int) -> None:
+    with contextlib.suppress(OSError):
+        os.setpriority(os.PRIO_PROCESS, pid, _NICENESS)
+        Path(f"/proc/{pid}/autogroup").write_text(str(_NICENESS))  # Linux may share time between sessions first.
 
 
 class Supervisor:
@@ -110,6 +120,8 @@ class Supervisor:
                 env={**os.environ, **program.environment},
                 start_new_session=True,  # Ctrl-C then reaches the supervisor alone, which stops things in order.
             )
+        if program.background:
+            _give_way(child.pid)
         entry.running = Running.of(child.pid)
         self._changed.set()
         try:

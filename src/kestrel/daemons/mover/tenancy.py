@@ -20,7 +20,7 @@ SMOOTHING = 0.3
 LOAD_IN_FLIGHT = 0.1  # A long copy's progress reports cost about as much as this many copies a second.
 ABSENCE = 2.0  # After we were out of touch for so long, the other movers may have been too.
 GRACE = 1.5
-DRAIN_TIME = 0.3
+DRAIN_TIME = 1.5  # A busy mover, which most needs to hand over, takes a second to record its copies.
 RETRY_HANDOVER = 30.0
 LOAN_MEMORY = 0.9  # A loan shrinks slowly, so that the next burst finds it there.
 
