@@ -17,6 +17,9 @@ site = "hung"
 standin = { rate = "1MB" }
 [stores.TAPE]
 type = "tape"
+[stores.LAZY_TAPE]
+type = "tape"
+standin = { archive_delay = "1h" }
 [accounts.root]
 scopes = ["demo", "other"]
 quotas = { "*" = "1TB" }
@@ -136,6 +139,11 @@ def test_a_file_on_tape_is_offered_the_rule_that_recalls_it(cluster, run):
     cluster.cli(*result.stderr.partition("To recall from tape: kestrel ")[2].split())
     cluster.cli("download", run.did, "--to", run.out)
     assert read(run.out) == {file.name: run.contents[file.name]}
+
+
+def test_repeating_an_upload_does_not_call_a_file_safe_that_is_not_yet_on_tape(cluster, run):
+    command = ("upload", run.folder / f"{run.tag}-0", "--to", "LAZY_TAPE", "--dataset", run.did, "--timeout", "1s")
+    assert [cluster.cli(*command, check=False).returncode for _ in range(2)] == [75, 75]
 
 
 def test_an_interrupted_download_leaves_no_partial_file(cluster, run):

@@ -67,7 +67,10 @@ class Upload:
                 if ticket["error"]["ExceptionClass"] in NAME_TAKEN:
                     self._result.names_taken.append(did)
             elif not ticket["url"]:
-                self._result.skipped.append(did)
+                if ticket["pending"]:
+                    self._pending[ticket["attempt"]] = did
+                else:
+                    self._result.skipped.append(did)
                 self._crew.advance(1, facts[did].size)
             else:
                 meters[did] = Meter(self._crew)

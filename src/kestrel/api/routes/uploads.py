@@ -42,6 +42,7 @@ class Ticket(msgspec.Struct):
     attempt: str | None = None
     url: str | None = None  # None, with no error, if the store has the file already.
     error: Failure | None = None
+    pending: bool = False  # It has it, but not yet on tape.
 
 
 class Finishing(Input):
@@ -78,7 +79,7 @@ def _ticket(call: Call, did: str, outcome: Attempt | KestrelError) -> Ticket:
         return Ticket(did, error=Failure.of(outcome))
     file, replica = outcome
     url = signed_for_writing(call, file, replica) if replica.state is ReplicaState.UPLOADING else None
-    return Ticket(did, f"{file.id:x}-{replica.incarnation:016x}", url)
+    return Ticket(did, f"{file.id:x}-{replica.incarnation:016x}", url, None, replica.state is ReplicaState.ARCHIVING)
 
 
 @route("POST", "/v1/uploads/finish", Who.OWNER)
