@@ -8,7 +8,7 @@ from functools import partial
 import asyncpg
 import pytest
 
-from kestrel.catalogue import feed
+from kestrel.catalogue import feed, history
 from kestrel.model.errors import CursorExpired
 from kestrel.model.events import Event
 from tests.support.rig import eventually
@@ -98,3 +98,26 @@ async def test_events_from_a_server_with_later_transaction_ids_are_read_after_a_
     with pytest.raises(CursorExpired, match="restored"):
         await read(rig, cursor)
     assert (await read_until(rig, None, "after"))[0] == ["before", "after"]
+
+
+async def test_only_old_and_settled_findings_are_forgotten(rig):
+    async def work(tx):
+        for state, days in (("repaired", 100), ("repaired", 5), ("lost", 100)):
+            await tx.execute(
+                "INSERT INTO losses (file, bytes, adler32, store, evidence, outcome, found_at) "
+                "VALUES (1, 1, 1, 1, '', $1, now() - $2::interval)",
+                *(state, days * DAY),
+            )
+        for state, days in (("deleted", 100), ("deleted", 5), ("held", 100)):
+            await tx.execute(
+                "INSERT INTO dark_files (key, first_dump, second_dump, last_dump, store, path, state, changed_at) "
+                "VALUES (gen_random_uuid(), 1, 2, 2, 1, '', $1, now() - $2::interval)",
+                *(state, days * DAY),
+            )
+        await history.forget_findings(tx, DAY)
+        return await tx.column(
+            "SELECT outcome::text || (now() - found_at) FROM losses "
+            "UNION ALL SELECT state::text || (now() - changed_at) FROM dark_files ORDER BY 1"
+        )
+
+    assert await rig.db.run(work, long=True) == ["deleted5 days", "held100 days", "lost100 days", "repaired5 days"]

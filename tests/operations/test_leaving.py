@@ -106,6 +106,18 @@ def test_last_copies_are_recalled_from_tape_unless_they_are_being_erased(site, u
     site.wait_until(lambda: erased.stores() == {"NEAR"})
 
 
+def test_a_drain_that_is_held_up_does_not_save_files_from_an_erasure(site, upload):
+    data = upload("NEW", rule=False)
+    site.cli("store", "downtime", "NEAR", "--for", "1h")
+    site.cli("store", "drain", "NEW", "--to", "NEAR")
+    site.wait_until(lambda: all(list(site.client.rules(file)) for file in data.files))
+    site.cli("erase", data.did)
+    site.wait_until(lambda: not any(list(site.client.rules(file)) for file in data.files))
+    site.cli("store", "drain", "NEW", "--cancel")
+    site.cli("store", "downtime", "NEAR", "--cancel")
+    assert data.stores() == {"NEW"}
+
+
 def test_a_dead_store_can_be_removed_once_its_sole_copies_are_written_off(site, upload):
     copied, sole = upload("BURNT"), upload("BURNT", 1, rule=False)
     satisfied(site, copied, "HOME")
@@ -130,6 +142,9 @@ def test_an_heir_gets_everything_and_the_leaver_nothing(site, upload):
     shared = upload("HOME", 1, client=mei, scope="mei")
     twin = omar.add_rule(shared.did, where="HOME").id
     assert as_group.whoami() == "higgs"
+    for account in ("mei", "omar"):
+        site.cli("subscription", "add", "raw", "one copy on tape", "--match", "scope=none", "--account", account)
+    mei.post("/v1/erasures/" + held.did.replace(":", "/"))
     writes = len(site.store_log("HOME"))
 
     preview = site.json("account", "retire", "mei", "--heir", "omar", "--dry-run")
@@ -153,6 +168,8 @@ def test_an_heir_gets_everything_and_the_leaver_nothing(site, upload):
         lambda: {q["expression"]: (q["limit"], q["used"]) for q in omar.get("/v1/quotas", account="omar")} == expected
     )
     assert [(one["store"], one["files"]) for one in omar.get("/v1/held", account="omar")] == [("NEAR", 3)]
+    assert [one["account"] for one in site.json("subscription", "list")] == ["omar", "omar"]
+    assert [one["did"] for one in omar.get("/v1/erasures", account="omar")] == [held.did]
     time.sleep(1)  # Long enough for a copy or deletion to have begun.
     assert len(site.store_log("HOME")) == writes
     upload("HOME", client=omar, scope="mei")

@@ -48,6 +48,9 @@ def test_history_says_who_copied_and_deleted_a_file_and_why(site, upload):
     assert (deleted["actor"], deleted["detail"]) == ("reaper", "no rule wants it; checked at NEAR")
     assert {one["did"] for one in site.json("history", data.did)} == {data.did, *data.files}
     assert {one["did"] for one in site.json("history", data.did, "--no-files")} == {data.did}
+    site.cli("dataset", "create", "demo:all", "--container")
+    site.client.attach("demo:all", [data.did])
+    assert {one["did"] for one in site.json("history", "demo:all")} == {"demo:all", data.did, *data.files}
     cut = site.cli("history", data.did, "--limit", 2)
     assert len(cut.stdout.splitlines()) == 3
     assert "There is more" in cut.stderr
