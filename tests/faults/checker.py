@@ -116,7 +116,8 @@ def rules_come_true(h):
             rule = h.rules[id_]
             if rule.lifetime:
                 continue
-            yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
+            if rule.did not in h.postponed:
+                yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
             for file in (h.files[name] for name in h.files_under(rule.did, call.sent, call.answered)):
                 stores = {copy.store for copy in _sound_at_the_end(file)} & set(rule.stores)
                 damaged = any(copy.damaged < NEVER for copy in file.copies)
@@ -242,12 +243,12 @@ def what_should_go_goes(h):
     live = {id_ for call in _final(h, "progress") if call.done for id_ in call.answer}
     timely = {c.about["rule"] for c in h.calls["add rule"] if c.about["lifetime"] and c.done}
     timely -= {call.about["rule"] for call in h.calls["add rule"] + h.calls["extend"] if h.clock_was_wrong(call)}
-    for id_ in timely:
+    for id_ in (id_ for id_ in timely if h.rules[id_].did not in h.postponed):
         yield "A rule ends with its lifetime", id_ in live and h.rules[id_].did not in h.undone and f"{h.rules[id_]}"
     listed, once_listed = defaultdict(set), set()
     for call, _, file, store, path in h.listings():
         once_listed.add((store, path))
-        if call.about.get("final"):
+        if call.about.get("final") and file.name not in h.postponed:
             listed[file.name].add((store, path))
     uploaded = {(call.about["store"], call.about["path"]) for call in h.calls["put"]}  # These may wait for a lock.
     for name, replicas in listed.items():
@@ -255,7 +256,7 @@ def what_should_go_goes(h):
         spare = {(store, path) for store, path in replicas - uploaded if all(store not in r.stores for r in rules)}
         yield "A spare copy is deleted", len(spare) > (not rules) and f"{spare}"
     for did, call in h.erasures.items():
-        if call.done and did not in h.undone and not h.clock_was_wrong(call):
+        if call.done and did not in h.undone and did not in h.postponed and not h.clock_was_wrong(call):
             for file in (h.files[name] for name in h.children[did] if len(h.parents[name]) == 1):
                 if file.verified < call.sent and not any(rule.id in live for rule in h.rules_on[did]):
                     left = [c for c in _sound_at_the_end(file) if (c.store, c.path) in once_listed]
@@ -265,8 +266,8 @@ def what_should_go_goes(h):
 def nothing_is_forgotten(h):
     """A replica that Kestrel has stopped listing must not stay on the disk, where it would be dark."""
     before, finally_ = set(), set()
-    for call, _, _, store, path in h.listings():
-        (finally_ if call.about.get("final") else before).add((store, path))
+    for call, _, file, store, path in h.listings():
+        (finally_ if call.about.get("final") or file.name in h.postponed else before).add((store, path))
     for copy in (h.copies[key] for key in before - finally_ if key in h.copies and h.calls["check"]):
         yield "An unlisted replica is gone from its store", copy.on_disk and copy.deleted == NEVER and f"{copy}"
 

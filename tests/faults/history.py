@@ -6,9 +6,12 @@ the call that made it until the sending of the first call that could end it.
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, StoreEvent
 
+LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
+TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
 SKEW_LINGERS = 2  # Seconds by which a clock may be put right later than planned.
 
 
@@ -127,6 +130,26 @@ class History:
 
     def clock_was_wrong(self, call):
         return any(f.began <= call.answered and f.began + f.seconds + SKEW_LINGERS >= call.sent for f in self.skews)
+
+    @cached_property
+    def postponed(self):
+        """The collections and files that were in use while a catalogue's clock was far ahead.
+
+        A lifetime, window or retry that began then rightly ends long after the run, so their end cannot be judged.
+        """
+        jumps = [f for f in self.skews if f.part == "catalogue machine" and f.detail > LONGEST_WAIT]
+        used = defaultdict(list)
+        for op in ("create", "upload", "add rule", "extend", "remove rule", "erase") if jumps else ():
+            for call in self.calls[op]:
+                did = call.about.get("did") or self.rules[call.about["rule"]].did
+                used[did] += [call.sent, min(call.answered, call.sent + LONGEST_WAIT)]
+        dids = {
+            did
+            for did, moments in used.items()
+            for jump in jumps
+            if min(moments) <= jump.began + jump.seconds + SKEW_LINGERS and jump.began <= max(moments) + TIMERS
+        }
+        return dids | {child for did in dids for child in self.children[did]}
 
     def _copy(self, store, path):
         if not (copy := self.copies.get((store, path))):
