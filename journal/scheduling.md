@@ -58,8 +58,12 @@ drops everything when the restore's time changes.
   step, so not all of that gain is the change's. The share is still only approximately equal.
 - **The first comparison of policies showed no difference**, because the patch was on a relative path and never loaded.
   Those are the four runs of the chosen policy quoted above.
-- **A slow link held the tail.** With sources of 3 and 12 MB/s, a backlog used 75% of the 15. We took the cause to be
-  the slow link's 32 copies in flight at the end. A link now passes a file to a rival that would finish all the rest first.
+- **A slow link holds the tail, and this is not solved.** With sources of 3 and 12 MB/s, a backlog used 75% of the 15. We took the cause to be
+  the slow link's copies in flight at the end, and made a link pass a file to a rival that would finish all the rest
+  first. That did not cure it: 84% and 73%. Guessing next that the slow link was used too little, we stopped judging bulk
+  links by their pace (79%), and then also stopped moving their files to the faster link (61%). Both were undone. The
+  last result points back at the tail. Each is one run on a loaded machine. Untried: copying the last files again on the
+  fast link, and sending the largest first.
 - **A giant rule took every spare cycle**, and look-ups suffered. Bulk copies now have their own transactions, and a
   bounded number may wait for the catalogue.
 - **A mover lost its leases while starting thousands of copies at once**, as its heartbeat came late. The bound on bulk

@@ -10,7 +10,7 @@ from kestrel.standin.faults import unanswered
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
 WELL = "SELECT sickness IS NULL FROM stores WHERE name = $1"
-REWRITTEN = "SELECT count(*) FROM tasks WHERE job = 'copy' AND xmin::text <> written::text"
+VERSIONS = "SELECT array_agg(xmin::text ORDER BY id) FROM tasks WHERE job = 'copy' AND store = $1"
 
 
 @pytest.mark.parametrize("fault", ["down", "hang", "unmounted"])
@@ -22,14 +22,17 @@ async def test_a_dead_destination_gets_only_probes_and_its_work_resumes(start, f
         await rig.place("set", "A")
         rule = await rig.add_rule("set", "B")
         await rig.until(SICK, "B")
-        await rig.place("set", "C")
+        await rig.until("SELECT NOT EXISTS (SELECT FROM replicas WHERE state = 'copying')")
+        await rig.fill("other", "A", 100)
+        await rig.place("other", "C")
         waiting = await rig.progress(rule)
         assert (waiting.state, waiting.stuck) == ("STUCK", 600)
         assert "B is down" in waiting.error
-        assert await rig.value(REWRITTEN) <= 3
         assert await rig.value(WELL, "A")
         before = unanswered(rig.sites["B"].state)
+        versions = await rig.value(VERSIONS, rig.store("B").id)
         await asyncio.sleep(2)
+        assert await rig.value(VERSIONS, rig.store("B").id) == versions  # Waiting work is not rewritten.
         assert unanswered(rig.sites["B"].state) - before <= 20
         rig.fault("B", "ok")
         await rig.until_state(rule)
