@@ -14,6 +14,7 @@ import asyncpg
 from kestrel.catalogue import access, feed, passwords, settings, stores
 from kestrel.catalogue.database import Database
 from kestrel.catalogue.migrate import migrate
+from kestrel.catalogue.primary import CONNECT_TIMEOUT, Lookout, servers_in
 from kestrel.catalogue.restore import pause_deletion
 from kestrel.catalogue.transaction import Tx
 from kestrel.client.private_files import move_durably, write_private
@@ -113,8 +114,19 @@ async def _swap(admin: asyncpg.Connection, admin_url: str, live: str, staged: st
         renaming.result()
 
 
-async def _run(program: str, url: str, *options: str) -> None:
+async def _at_primary(url: str) -> str:
+    """libpq gives up at the first server that lacks the database, as a standby does just after it was made."""
+    if len(servers_in(url)) < 2:
+        return url
+    with closing(Lookout(url, lambda: None)) as lookout:
+        host, port = await asyncio.wait_for(lookout.primary(), CONNECT_TIMEOUT)
     parts = urlsplit(url)
+    login, at, _ = parts.netloc.rpartition("@")
+    return parts._replace(netloc=f"{login}{at}{f'[{host}]' if ':' in host else host}:{port}").geturl()
+
+
+async def _run(program: str, url: str, *options: str) -> None:
+    parts = urlsplit(url := await _at_primary(url))
     environment = os.environ | {"PGTARGETSESSIONATTRS": "primary", "PGCONNECT_TIMEOUT": "5"}
     if parts.password:  # Other users can read a command line.
         environment["PGPASSWORD"] = unquote(parts.password)
