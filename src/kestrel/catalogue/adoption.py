@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from kestrel.catalogue import collections, dark, dids, files, paths, pending, uploads
+from kestrel.catalogue import collections, dark, dids, files, paths, pending, settings, uploads
 from kestrel.catalogue.dids import Entries
 from kestrel.catalogue.paths import Claim, Standing
 from kestrel.catalogue.transaction import Tx
@@ -17,7 +17,7 @@ from kestrel.decisions import transitions
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, Replica, ReplicaState
-from kestrel.model.settings import RESUME_AFTER, UPLOAD_KEEP
+from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.model.stores import Store
 
 
@@ -81,15 +81,6 @@ async def register(
     return [outcomes[index] for index in range(len(checked))]
 
 
-async def _wait_for_old_deletions(tx: Tx) -> None:
-    """After a restore, a DELETE that this catalogue never heard of may be on its way to any path."""
-    safe = tx.grid[RESUME_AFTER]
-    if safe and (left := (safe - await tx.value("SELECT now()")).total_seconds()) > 0:
-        raise ServiceUnavailable(
-            f"Deletions from before the last restore or import may land for another {left:.0f} s. Try again then."
-        )
-
-
 def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:
     uploads.check(tx, upload, datasets, is_new=False)
     uploads.check_same(file, upload)
@@ -107,8 +98,10 @@ async def _admit(
         if file.id not in claims and path not in claimed and not file.at(store.id, ReplicaState.AVAILABLE):
             claims[file.id] = Claim(path, file.id)
             claimed.add(path)
-    if claims:
-        await _wait_for_old_deletions(tx)
+    if claims and (left := (await settings.old_tokens_left(tx)).total_seconds()):
+        raise ServiceUnavailable(
+            f"Deletions from before the last restore or import may land for another {left:.0f} s. Try again then."
+        )
     standings = await paths.claim(tx, store.id, claims.values())
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():

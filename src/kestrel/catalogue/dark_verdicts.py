@@ -61,7 +61,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     A copy of a registered file becomes a leftover of that file instead. The verifier then recovers it if the file is
     lost, and the reaper deletes it only once a witness has passed.
     """
-    now = await tx.value("SELECT clock_timestamp()")
+    now = await tx.now()
     unchanged = await dark.hold(tx, store, [one.file for one in sightings])
     sightings = [one for one in sightings if one.file in unchanged]
     in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])

@@ -33,7 +33,7 @@ def from_row(row: asyncpg.Record) -> Dump:
 
 
 async def begin(tx: Tx, store: int, name: str, taken_at: datetime | None = None, prefix: str | None = None) -> int:
-    if taken_at and taken_at > await tx.value("SELECT now()") + CLOCK_SKEW:
+    if taken_at and taken_at > await tx.now() + CLOCK_SKEW:
         raise InvalidObject(f"A dump cannot have been taken at {taken_at.isoformat()}, which is in the future.")
     await tx.execute(SQL.forget_abandoned, ABANDONED_AFTER)
     return int(await tx.value(SQL.begin, store, name, tx.actor, taken_at, prefix))

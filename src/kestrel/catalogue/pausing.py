@@ -28,16 +28,15 @@ class Deletion(msgspec.Struct):
 
 async def state(tx: Tx) -> Deletion:
     [due] = await tx.rows(SQL.awaited)
-    safe, now = tx.grid[RESUME_AFTER], await tx.value("SELECT now()")
-    return Deletion(tx.grid[DELETION_PAUSED], safe if safe and safe > now else None, *due)
+    resume_after = tx.grid[RESUME_AFTER] if await settings.old_tokens_left(tx) else None
+    return Deletion(tx.grid[DELETION_PAUSED], resume_after, *due)
 
 
 async def pause(tx: Tx, reason: str | None) -> datetime:
     """Returns the time by which the last deletion that was already decided has landed, or can no longer."""
     await settings.change(tx, {DELETION_PAUSED.key: "true"})
     tx.events.append(Event("deletion.paused", detail=reason))
-    now: datetime = await tx.value("SELECT clock_timestamp()")
-    return now + timedelta(seconds=DEADLINE) + tx.grid[DELETE_TOKEN_LIFE]
+    return await tx.now() + timedelta(seconds=DEADLINE) + tx.grid[DELETE_TOKEN_LIFE]
 
 
 async def resume(tx: Tx) -> None:

@@ -1,6 +1,6 @@
 """Records what was learnt about replicas. Each record applies only if the row is still that incarnation and state."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from datetime import timedelta
 from enum import Enum, auto
 from typing import NamedTuple
@@ -90,11 +90,10 @@ async def declare_bad(tx: Tx, pairs: list[tuple[int, int]], reason: str, person:
     return found
 
 
-async def suspect(
-    tx: Tx, pairs: Iterable[tuple[int, int]], urgency: Urgency = Urgency.REPAIR, reason: str = "a read failed"
-) -> None:
+async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]]) -> list[None]:
     """Asks the verifier to read each file at each store. Nothing is believed until it has."""
-    await probes.add(tx, pairs, Job.PROBE, urgency, reason)
+    await probes.add(tx, pairs, Job.PROBE, Urgency.REPAIR, "a read failed")
+    return [None] * len(pairs)
 
 
 async def begin_scratch(tx: Tx, id_: int, store: int, keep_for: timedelta) -> Replica | None:

@@ -12,7 +12,7 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
 
     Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
     """
-    now = await tx.value("SELECT clock_timestamp()")
+    now = await tx.now()
     safe = now + max(old_token_life, tx.grid[DELETE_TOKEN_LIFE])
     safe = max(safe, tx.grid[RESUME_AFTER] or safe)
     await settings.change(

@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.catalogue import dids, files, pending, planning, quotas
 from kestrel.catalogue.dids import Author, Entry
-from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.statements import array_text, statements_beside
 from kestrel.catalogue.transaction import Retry, Tx
 from kestrel.decisions import plans
 from kestrel.decisions.placement import weight_of
@@ -163,7 +163,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             target.id,
             request.account,
             *columns_of(request.terms),
-            _array(plan.stores),
+            None if plan.stores is None else array_text(plan.stores),
             request.subscription,
             request.lifetime,
             request.erases and request.account in (target.owner, target.scope_owner),
@@ -189,7 +189,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
 
 async def put_placements(tx: Tx, rows: Iterable[tuple[int, int, tuple[int, ...]]]) -> None:
     """Each row is a rule, a dataset and its stores. Raises Retry if another transaction placed one first."""
-    wanted = sorted((rule, dataset, _array(stores)) for rule, dataset, stores in rows)
+    wanted = sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in rows)
     if len(await tx.for_all(SQL.place, wanted)) < len(wanted):
         raise Retry("a dataset was placed meanwhile")
 
@@ -198,10 +198,6 @@ async def confirm_unchanged(tx: Tx, seen: Collection[Rule]) -> None:
     """For choices made under these rules' terms. They then stay as they are until the transaction ends."""
     if len(await tx.for_all(SQL.unchanged, ((rule.id, rule.updated_at) for rule in seen))) < len(seen):
         raise Retry("a rule was changed meanwhile")
-
-
-def _array(stores: tuple[int, ...] | None) -> str | None:
-    return None if stores is None else "{" + ",".join(map(str, stores)) + "}"
 
 
 async def get(tx: Tx, uuids: Collection[UUID]) -> dict[UUID, Rule]:

@@ -15,8 +15,11 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
         check_setting(key, text)
         if tx.grid.settings[key] != text:
             tx.events.append(Event("setting.changed", detail=f"{key} = {text}"))
-    if DELETION_PAUSED.key in values and not DELETION_PAUSED.parse(values[DELETION_PAUSED.key]):
-        await _check_old_tokens_expired(tx)
+    resuming = DELETION_PAUSED.key in values and not DELETION_PAUSED.parse(values[DELETION_PAUSED.key])
+    if resuming and (left := await old_tokens_left(tx)):
+        raise UnsupportedOperation(
+            f"Deletions decided before the restore may still land. Try again in {format_duration(left)}."
+        )
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
@@ -24,9 +27,7 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
     )
 
 
-async def _check_old_tokens_expired(tx: Tx) -> None:
+async def old_tokens_left(tx: Tx) -> timedelta:
+    """For how long a DELETE from before the last restore, which this catalogue never heard of, may still land."""
     safe = tx.grid[RESUME_AFTER]
-    if safe and (left := safe - await tx.value("SELECT clock_timestamp()")) > timedelta():
-        raise UnsupportedOperation(
-            f"Deletions decided before the restore may still land. Try again in {format_duration(left)}."
-        )
+    return max(timedelta(), safe - await tx.now()) if safe else timedelta()

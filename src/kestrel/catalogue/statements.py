@@ -1,6 +1,7 @@
 """Loads the named statements of a .sql file, and joins writes into one."""
 
 import re
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 from types import SimpleNamespace
@@ -24,3 +25,8 @@ def as_one(writes: tuple[str, ...]) -> str:
         taken = max(numbers)
         steps.append(f"write_{len(steps)} AS (\n{''.join(parts)}\n)")
     return f"WITH {', '.join(steps)} SELECT"
+
+
+def array_text(numbers: Iterable[int]) -> str:
+    """PostgreSQL has no arrays of arrays of unequal lengths, so the inner ones travel as text."""
+    return "{" + ",".join(map(str, numbers)) + "}"

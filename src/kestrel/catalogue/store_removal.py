@@ -20,7 +20,7 @@ async def remove(db: Database, name: str, actor: str) -> None:
     The store is closed to new data first. It is judged again only after every transaction that saw it open has ended.
     """
     await db.run(lambda tx: _close(tx, name), actor=actor, long=True)
-    closed_at = await db.read(lambda tx: tx.value(SQL.now))
+    closed_at = await db.read(Tx.now)
     give_up = time.monotonic() + DEADLINE
     while await db.peek(lambda tx: tx.value(SQL.older_transactions, closed_at)):
         if time.monotonic() > give_up:

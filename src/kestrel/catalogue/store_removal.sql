@@ -1,6 +1,3 @@
--- name: now
-SELECT clock_timestamp();
-
 -- name: older_transactions
 SELECT EXISTS (SELECT FROM pg_stat_activity
                WHERE datname = current_database() AND usename = current_user AND xact_start < $1);

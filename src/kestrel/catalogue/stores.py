@@ -66,6 +66,11 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     return stores
 
 
+async def set_markers(tx: Tx, rows: Iterable[tuple[int, str, bool]]) -> None:
+    """Each row is a store that has no marker yet, its marker, and whether to switch it off for overlapping."""
+    await tx.for_all(SQL.set_markers, rows)
+
+
 def _columns(store: Store) -> tuple[object, ...]:
     return (
         *(store.id, store.url, store.tape, json.dumps(store.attributes), store.capacity, store.cache, store.settling),

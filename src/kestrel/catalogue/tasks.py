@@ -1,9 +1,9 @@
 """The queues of work at stores. A claim only divides work: two workers on one task would do no harm."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from kestrel.catalogue.statements import statements_beside
+from kestrel.catalogue.statements import array_text, statements_beside
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.tasks import Job, Queue, Task
 
@@ -23,11 +23,6 @@ class Remainder(NamedTuple):
     blamed: int | None = None
 
 
-def _array(ids: Iterable[int]) -> str:
-    # PostgreSQL has no arrays of arrays of unequal lengths, so these travel as text.
-    return "{" + ",".join(map(str, ids)) + "}"
-
-
 async def enqueue(tx: Tx, queued: Mapping[Queue, Mapping[int, int]]) -> None:
     """Queues files, given by id with their sizes."""
     rows = []
@@ -35,7 +30,7 @@ async def enqueue(tx: Tx, queued: Mapping[Queue, Mapping[int, int]]) -> None:
         ids = list(sizes)
         for start in range(0, len(ids), TASK_FILES):
             part = ids[start : start + TASK_FILES]
-            rows.append((*queue[:-1], _array(queue.sources), _array(part), sum(map(sizes.__getitem__, part))))
+            rows.append((*queue[:-1], array_text(queue.sources), array_text(part), sum(map(sizes.__getitem__, part))))
         if queue.due is None:
             tx.wakes.add(queue.job)
     tx.defer(SQL.enqueue, rows)
@@ -51,7 +46,7 @@ async def settle(tx: Tx, worker: int, remainders: list[Remainder]) -> list[None]
     """Copy tasks are not claimed, and are settled as worker 0."""
     if done := [remainder.task for remainder in remainders if not remainder.files]:
         await tx.execute(SQL.finish, worker, done)
-    rows = [(worker, left.task, _array(left.files), *left[2:]) for left in remainders if left.files]
+    rows = [(worker, left.task, array_text(left.files), *left[2:]) for left in remainders if left.files]
     postponed = await tx.for_all(SQL.postpone, rows)
     tx.stirred.update(row["rule"] for row in postponed if row["rule"] and row["attempts"])
     return [None] * len(remainders)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from datetime import datetime
 from enum import IntEnum
 from typing import Any
 
@@ -58,6 +59,11 @@ class Tx:
 
     async def execute(self, statement: str, *arguments: object) -> None:
         await self.rows(statement, *arguments)
+
+    async def now(self) -> datetime:
+        """The catalogue's clock, which is the only one that decisions use."""
+        moment: datetime = await self.value("SELECT clock_timestamp()")
+        return moment
 
     async def for_all(self, statement: str, rows: Iterable[tuple[object, ...]]) -> list[asyncpg.Record]:
         """Runs the statement once, with each column of the rows as an array. Does nothing if there are no rows."""

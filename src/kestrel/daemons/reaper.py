@@ -3,7 +3,6 @@
 from kestrel.catalogue import deletion, replicas, space
 from kestrel.catalogue.deletion import Intent
 from kestrel.catalogue.replicas import Observation, Verdict
-from kestrel.catalogue.transaction import Tx
 from kestrel.decisions import sparing
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import DELETION_PAUSED, READ_DIRECTLY, WITNESS_FRESHNESS
@@ -33,7 +32,7 @@ class Reaper:
         self._locality = Localities(context)
         self._commit = batched_writes(context.db, deletion.commit, pace=0.15)
         self._record = batched_writes(context.db, replicas.record, pace=0.15)
-        self._suspect = batched_writes(context.db, _suspect, pace=0.05)
+        self._suspect = batched_writes(context.db, replicas.suspect, pace=0.05)
 
     async def reap(self, task: Task, id_: int) -> None:
         if self._context.db.grid[DELETION_PAUSED]:
@@ -97,11 +96,6 @@ def _next_spare(file: File, store: int) -> Replica | None:
         if replica.store == store and not (replica.keep_until and replica.keep_until > file.seen_at):
             return replica
     return None
-
-
-async def _suspect(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:
-    await replicas.suspect(tx, pairs)
-    return [None] * len(pairs)
 
 
 async def main(context: Context) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 
+from kestrel.catalogue import stores
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica
@@ -12,12 +13,6 @@ from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 
 log = logging.getLogger(__name__)
-
-SET_MARKERS = """
-    UPDATE stores SET marker = new.marker, can_read = can_read AND NOT overlapping,
-        can_write = can_write AND NOT overlapping, can_delete = can_delete AND NOT overlapping
-    FROM unnest($1::int[], $2::text[], $3::boolean[]) new (id, marker, overlapping)
-    WHERE stores.id = new.id AND stores.marker IS NULL"""
 
 
 async def mark_new_stores(context: Context) -> None:
@@ -34,7 +29,7 @@ async def mark_new_stores(context: Context) -> None:
                 tx.events.append(Event("store.overlapping", store=store.id, detail=detail))
             owners[marker] = store
             rows.append((store.id, marker, twin is not None))
-        await tx.for_all(SET_MARKERS, rows)
+        await stores.set_markers(tx, rows)
 
     if made:
         await context.db.run(save)
@@ -57,11 +52,11 @@ async def may_be_one_copy(context: Context, file: File, first: Replica, second: 
     """
     if not (first.path or second.path):
         return False
-    stores, suspicious = context.db.grid.stores, False
+    grid, suspicious = context.db.grid, False
     for outer, inner in ((first, second), (second, first)):
         long, short = file.path(outer), file.path(inner)
         if outer.store != inner.store and f"/{long}".endswith(f"/{short}"):
-            if marker := stores[inner.store].marker:
-                return await context.driver.has_folder(stores[outer.store], long.removesuffix(short) + marker)
+            if marker := grid.stores[inner.store].marker:
+                return await context.driver.has_folder(grid.stores[outer.store], long.removesuffix(short) + marker)
             suspicious = True
     return suspicious

@@ -113,7 +113,7 @@ async def pause_for_import(call: Call, body: Pause) -> None:
     """Stops all expiry, erasure and deletion. Once the import has finished, as after a restore."""
 
     async def pause(tx: Tx) -> None:
-        now = await tx.value("SELECT clock_timestamp()")
+        now = await tx.now()
         await settings.change(tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat()})
 
     await call.write(restore.pause_deletion if body.finished else pause)

@@ -18,7 +18,7 @@ from kestrel.storage.errors import Failure, StorageError
 
 
 async def clean(context: Context, store: Store) -> None:
-    if store.in_downtime(await context.db.peek(lambda tx: tx.value("SELECT now()"))):
+    if store.in_downtime(await context.db.peek(Tx.now)):
         raise UnsupportedOperation(f"{store.name} is in downtime.")
     cleaner = Cleaner(context, store)
     await cleaner.go_through(DarkState.SIGHTED)

@@ -6,7 +6,6 @@ from functools import partial
 
 from kestrel.catalogue import replicas, space, transfers
 from kestrel.catalogue.replicas import Observation, Verdict
-from kestrel.catalogue.transaction import Tx
 from kestrel.catalogue.transfers import NoRoom, Request, Transfer
 from kestrel.daemons.mover.flows import Backlog, Opened
 from kestrel.daemons.mover.lanes import Copy, Lane
@@ -43,7 +42,7 @@ class Copier:
     def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
         self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
         self._quick, self._bulk = _Books(context, 0.03, 0.1), _Books(context, 0.03, 0.06)
-        self._suspect = batched_writes(context.db, _suspect, pace=0.05)
+        self._suspect = batched_writes(context.db, replicas.suspect, pace=0.05)
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
         self.out_of_room = asyncio.Event()
@@ -186,8 +185,3 @@ def _advance(copy: Copy, lane: Lane, done: int, files: int) -> float:
     lane.meter.owed -= gain
     copy.owed, copy.done, lane.heard_at = copy.owed - gain, done, now
     return now
-
-
-async def _suspect(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:
-    await replicas.suspect(tx, pairs)
-    return [None] * len(pairs)
