@@ -17,6 +17,7 @@ from tests.faults.local import run_here
 from tests.faults.record import Fault, Recorder, read_record
 from tests.support.cluster import Cluster
 
+CALM_SECONDS = 25  # Users go on after the last fault, so that even a starved machine sees their stories end.
 PATH = click.Path(path_type=Path, resolve_path=True)
 SETTINGS = click.option(
     "--set", "settings", multiple=True, callback=lambda _, __, pairs: dict(p.split("=") for p in pairs)
@@ -87,7 +88,9 @@ def play(folder, record, cluster, client, seed, seconds, k, without, timed, star
     faults = (
         schedule.one_at_a_time(layout, seconds, without) if timed else schedule.draw(seed, layout, seconds, without)
     )
-    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=start + seconds, audits=not timed)
+    users = machine.start_users(
+        here, layout, client, record, k=k, seed=seed, until=start + seconds + CALM_SECONDS, audits=not timed
+    )
     set_clock = clocks.system_clock() if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start)
     for process in users:

@@ -172,7 +172,7 @@ def locked_replicas_stay(h):
 
 def _replaced(h, file, copy):
     """A store that sent wrong bytes gave good reason to condemn the copy. A report or a new copy there shows it."""
-    return any(other.store == copy.store and copy.written < other.written < NEVER for other in file.copies) or any(
+    return any(other.store == copy.store and copy.last_write < other.last_write for other in file.copies) or any(
         call.about["file"] == file.name and call.about["store"] == copy.store for call in h.calls["suspect"]
     )
 

@@ -29,6 +29,7 @@ class Copy:
     deleted: float = NEVER
     damaged: float = NEVER
     writes: int = 0
+    last_write: float = -NEVER  # Of any bytes, right or wrong.
     on_disk: OnDisk | None = None
 
     def there(self, start, end):
@@ -167,7 +168,7 @@ class History:
                     copy.deleted = min(copy.deleted, event.time)
             elif event.outcome in ("ok", "partial"):
                 logged.add((event.store, event.path))
-                copy.writes += 1
+                copy.writes, copy.last_write = copy.writes + 1, event.time
                 if file and (event.bytes, event.adler32) == file.facts:
                     copy.written = min(copy.written, event.time)
         for damage in self.damage:

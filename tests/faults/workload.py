@@ -23,7 +23,7 @@ class Workload:
         self._user, self._rng, self._stores, self._roots = user, rng, stores, roots
         self._disks = [store for store in stores if "TAPE" not in store]
         self._recorder = user.session.recorder
-        self._numbers = itertools.count()
+        self._numbers, self._turns = itertools.count(), itertools.count()
         self._recent = deque(maxlen=2000)
 
     async def run(self, k, until, *, audits):
@@ -67,7 +67,8 @@ class Workload:
         self._recent += files
         await asyncio.gather(user.list_files(name), user.wait(passing))
         endings = [self._extend, self._churn, self._share, self._overdraw, self._erase, self._let_go]
-        await rng.choice(endings + [self._damage] * 2 * (home in self._roots))(name, files, home, keeper)
+        endings = [self._damage, *endings, self._damage] if home in self._roots else endings
+        await endings[next(self._turns) % len(endings)](name, files, home, keeper)
         await user.look_up([name])
 
     async def _upload(self, dataset, store):

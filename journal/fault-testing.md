@@ -1,0 +1,50 @@
+# Fault testing
+
+## The problem
+The other tests were written with the code, and force the interleavings that their writers thought of. We needed a judge
+that knows only the promises. The checker was written from the design's promises, the manual and `/openapi.json`, and
+landed before its writer read the catalogue or the daemons. Figures are in `docs/performance/faults.md`.
+
+## Choices
+- **Intervals, not a linearizability search.** Each rule and link has one writer, so it surely holds from the answer that
+  made it until the sending of the first call that could end it. That is a few lines a promise, and judges 74,000 calls in
+  5 s. It cannot see a wrong order between two calls that overlap. No search was built.
+- **The stores are the truth.** Deletions and listings are judged from their logs and final bytes, never from SQL.
+- **No controller.** Each machine draws the same list from the seed and carries out its share. "The primary" is
+  resolved by each catalogue machine for itself. So the same commands serve namespaces and separate machines.
+- **Silent partitions.** Outgoing packets go to a link address that nobody has, and incoming ones meet a blackhole rule.
+- **A preloaded clock** of 40 lines, since time namespaces cannot shift the time of day. It does not reach etcd.
+- **Damage only under a second locked copy**, whose rule is then often removed unannounced. So every loss of a file is
+  Kestrel's fault, and the witness is what prevents it.
+
+## What it found
+1. **An unmounted store's 404 counted as a deletion.** Five files of an erased dataset were still on the disk six minutes
+   later; a check added for it found 65 such replicas in that run. As dark files they were over 5% of their store, so no
+   audit would have removed them unasked. The driver now looks at the marker after a 404, and then sends the DELETE again.
+2. **A removed rule came back.** A try timed out at a paused or cut-off API process, its repeat succeeded elsewhere, the
+   rule was removed, and then the first try arrived. Ids were remembered only as long as the rule's row. Two rules in each
+   of two runs; it showed first in a timing run, whose pauses are longer. Ids are now kept for good, at one small row a rule.
+   Keeping them for a day would have rested the promise on a clock.
+3. **By the same path an erasure could override its undo.** This was reasoned, not seen. Erasing now takes an id too, and
+   the workload sends the late repeat itself. Other writes, such as an attachment or a lifetime, still have no id.
+4. **Not fixed: a primary whose clock was two hours ahead for six seconds** leaves the lifetimes, upload windows and
+   deletions of those seconds waiting for two hours. Nothing is lost. The checker now leaves out those files' timers and
+   says how many: 1,219 of about 4,000 in a run with two such jumps, and 800 of about 8,000 with one.
+
+## Wrong guesses
+- **Random partitions would expose a missing fence.** Eleven did not: few cut the primary from its standby, for long enough,
+  while clients still reached it. With that as a fault of its own, four were enough for 1,687 bad answers.
+- **Unfenced reads alone would show too.** Six such faults showed nothing. Probably the processes leave a deposed primary
+  too fast, and their connections to it are all stuck in commits. `tests/launcher/test_failover.py` forces that case.
+- **A replica listed after a rule's acknowledgement is locked.** Nine were deleted within 70 ms of one. The design allows that
+  while the rule's work is pending, and the rule did not say OK. The checker now asks for `pending: false` first.
+- **Rules would all be OK minutes after the faults.** Ten waited for uploads whose bytes never came, as they should for
+  `upload.window`, an hour. The run now shortens that wait like the others.
+- **Recovery can be read from copies a second.** Datasets are heavy-tailed, so a killed expirer seemed to cost 6 s and a
+  killed etcd 9 s. The report now follows each upload's second copy.
+- **Seventy-five seconds reach every promise on any machine.** On two starved cores they reached neither P6 nor P7. Users
+  now take the stories in turn, and go on for 25 s after the last fault.
+
+## Not done
+No run on separate machines: none could be had. So no power loss, and a destroyed node is only a killed one with an empty
+disk. The steps for separate machines are those that the local run uses, but `--system-clock` has never run.
