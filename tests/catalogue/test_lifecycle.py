@@ -7,6 +7,7 @@ from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.support.rig import eventually
+from tests.support.rule_steps import sql
 
 
 async def test_copies_are_made_repaired_and_reaped_down_to_the_last(rig):
@@ -148,3 +149,13 @@ async def test_an_expired_rule_frees_its_quota(rig):
     assert not await accepted()
     async with rig.running():
         await eventually(accepted)
+
+
+async def test_a_deletion_that_comes_due_too_early_is_not_forgotten(rig):
+    """As when the clock is set back between the claim of its task and the look at its file."""
+    await rig.upload("f", "A")
+    await rig.upload("f", "B")
+    await sql(rig, "UPDATE tasks SET due = now() WHERE job = 'reap'")
+    async with rig.running():
+        await eventually(lambda: sql(rig, "SELECT WHERE NOT EXISTS (SELECT FROM tasks WHERE due <= now())"))
+    assert await sql(rig, "SELECT count(DISTINCT store) FROM tasks WHERE job = 'reap'") == [(2,)]

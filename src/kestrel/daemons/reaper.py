@@ -37,7 +37,6 @@ class Reaper:
     async def reap(self, task: Task, id_: int) -> None:
         if self._context.db.grid[DELETION_PAUSED]:
             raise Later("Deletion is paused.", delay=5)
-        # A replica that must be kept for now has a task of its own, due when that time is over.
         while (file := await self._look(id_)) and (replica := _next_spare(file, task.store)):
             witnesses = await self._witnesses(file, replica) if sparing.needs_witness(file) else ()
             if not (warrant := await self._commit(Intent(file, replica, witnesses))):
@@ -49,6 +48,9 @@ class Reaper:
             await self._record(Observation(id_, warrant.replica, Verdict.GONE, detail))
             if sum(other.store == task.store for other in file.replicas) == 1:
                 return
+        # Its task came due, yet it must still be kept: the catalogue's clock may have been set back in between.
+        if file and any(replica.store == task.store for replica in sparing.spare(file)):
+            raise Later("It must be kept for now.", delay=30)
 
     async def _witnesses(self, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
