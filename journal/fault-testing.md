@@ -27,7 +27,10 @@ landed before its writer read the catalogue or the daemons. Figures are in `docs
    Keeping them for a day would have rested the promise on a clock.
 3. **By the same path an erasure could override its undo.** This was reasoned, not seen. Erasing now takes an id too, and
    the workload sends the late repeat itself. Other writes, such as an attachment or a lifetime, still have no id.
-4. **Not fixed: a primary whose clock was two hours ahead for six seconds** leaves the lifetimes, upload windows and
+4. **The reaper dropped two tasks for good.** Both files had a leftover upload that had to be kept a while, and both met a
+   clock that jumped ahead and back. We infer that the task came due under the one reading and the file was judged under the
+   other; a test that makes the task due early drops it too. The reaper now keeps the task.
+5. **Not fixed: a primary whose clock was two hours ahead for six seconds** leaves the lifetimes, upload windows and
    deletions of those seconds waiting for two hours. Nothing is lost. The checker now leaves out those files' timers and
    says how many: 1,219 of about 4,000 in a run with two such jumps, and 800 of about 8,000 with one.
 
@@ -38,6 +41,8 @@ landed before its writer read the catalogue or the daemons. Figures are in `docs
   too fast, and their connections to it are all stuck in commits. `tests/launcher/test_failover.py` forces that case.
 - **A replica listed after a rule's acknowledgement is locked.** Nine were deleted within 70 ms of one. The design allows that
   while the rule's work is pending, and the rule did not say OK. The checker now asks for `pending: false` first.
+- **A replacement is a good copy.** Four locked replicas were deleted while their store was sending wrong bytes. Kestrel had
+  condemned them and begun again, which the checker allows, but it overlooked replacements that the store corrupted too.
 - **Rules would all be OK minutes after the faults.** Ten waited for uploads whose bytes never came, as they should for
   `upload.window`, an hour. The run now shortens that wait like the others.
 - **Recovery can be read from copies a second.** Datasets are heavy-tailed, so a killed expirer seemed to cost 6 s and a
