@@ -1,20 +1,25 @@
 """What a route's handler is given."""
 
+import re
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
+from uuid import UUID
 
 from aiohttp import web
 
+from kestrel.catalogue import tries
 from kestrel.catalogue.database import Work
 from kestrel.catalogue.dids import Author
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.accounts import Caller
+from kestrel.model.errors import InvalidObject
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher, batched_reads
 from kestrel.runner.context import Context
 
 T = TypeVar("T")
+_TRY = re.compile(r"([0-9a-f]{32})/([0-9]{1,9})")
 
 
 def _current_grids(context: Context) -> Batcher[None, Grid]:
@@ -43,6 +48,14 @@ class Call:
     def author(self) -> Author:
         return Author(self.caller.id, self.caller.admin, self.caller.person)
 
+    @property
+    def numbered_try(self) -> tries.Try | None:
+        if (header := self.request.headers.get("X-Kestrel-Try")) is None:
+            return None
+        if not (match := _TRY.fullmatch(header)):
+            raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
+        return tries.Try(UUID(match[1]), int(match[2]))
+
     async def current_grid(self) -> Grid:
         """The grid with every change that was acknowledged before this call."""
         return await self.shared(_current_grids)(None)
@@ -61,4 +74,11 @@ class Call:
 
     async def write(self, work: Work[T], *, long: bool = False) -> T:
         """A transaction whose events are recorded under the person who is calling."""
-        return await self.context.db.run(work, actor=self.caller.person, long=long)
+        this_try = self.numbered_try
+
+        async def unless_replaced(tx: Tx) -> T:
+            if this_try:
+                await tries.enter(tx, this_try)
+            return await work(tx)
+
+        return await self.context.db.run(unless_replaced, actor=self.caller.person, long=long)

@@ -63,7 +63,7 @@ class Merged(Generic[Item, Result]):
 
     async def together(self, call: Call, items: Sequence[Item]) -> list[Result]:
         """All succeed, or the first refusal is raised and nothing is changed."""
-        if len(items) == 1:
+        if len(items) == 1 and not (self._writes and call.numbered_try):
             return [await self.one(call, items[0])]
 
         async def work(tx: Tx) -> list[Result]:

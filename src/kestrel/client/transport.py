@@ -1,5 +1,6 @@
 """Calls to the API: logging in, failing over, retrying, and turning refusals into exceptions."""
 
+import os
 import random
 import ssl
 import threading
@@ -157,7 +158,9 @@ class Transport:
             headers["X-Rucio-Account"] = quote_plus(self.profile.account)
         urls, url = list(self._servers), self.url
         started, allowed, tries = time.monotonic(), min(ABSENCE, self.patience), 0
+        call = os.urandom(16).hex()
         while True:
+            headers["X-Kestrel-Try"] = f"{call}/{tries}"
             if body is not None and not isinstance(body, bytes):
                 body.seek(0)
             try:

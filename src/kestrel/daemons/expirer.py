@@ -5,7 +5,7 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
-from kestrel.catalogue import draining, erasing, feed, history, rules
+from kestrel.catalogue import draining, erasing, feed, history, rules, tries
 from kestrel.catalogue.database import Database, Work
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
@@ -35,6 +35,10 @@ async def trim_findings(db: Database) -> bool:
     return await db.run(lambda tx: history.forget_findings(tx, tx.grid[HISTORY_KEEP]), long=True)
 
 
+async def trim_tries(db: Database) -> None:
+    await db.run(lambda tx: tries.forget(tx, tx.grid[HISTORY_KEEP]), long=True)
+
+
 async def end_moves(db: Database) -> None:
     after = 0
     while after := await db.run(partial(draining.end_moves, after=after)):
@@ -54,5 +58,6 @@ async def main(context: Context) -> None:
         context.repeat(partial(draining.advance, context.db), every=1),
         context.repeat(partial(end_moves, context.db), every=1),
         context.repeat(partial(trim_events, context.db), every=1),
+        context.repeat(partial(trim_tries, context.db), every=3600),
         context.repeat(partial(trim_findings, context.db), every=3600),
     )

@@ -110,7 +110,7 @@ def _attachment(call: Call, parent: Did, members: list[Named], ignore_duplicates
 @route("POST", "/dids/{scope}/{name}/dids", Who.OWNER, status=201)
 async def attach(call: Call, scope: str, name: str, body: Members) -> None:
     refuse_options(body, "rse")
-    await _ATTACHMENTS.one(call, _attachment(call, Did(scope, name), body.dids))
+    await _ATTACHMENTS.together(call, [_attachment(call, Did(scope, name), body.dids)])
 
 
 @route("POST", "/dids/attachments", Who.OWNER, status=201)

@@ -90,3 +90,6 @@ CREATE TABLE early_paths (
 );
 CREATE INDEX ON early_paths (scope, name, store);
 CREATE INDEX ON early_paths (expires_at);
+
+-- The latest try of each call whose client numbers them.
+CREATE TABLE tries (call uuid PRIMARY KEY, number integer NOT NULL, at timestamptz NOT NULL DEFAULT now());

@@ -1,0 +1,27 @@
+"""A try that its client gave up on arrives after the try that replaced it, and after the client's next call."""
+
+import secrets
+
+import urllib3
+
+
+def test_a_late_try_does_not_undo_later_calls(cluster, tmp_path):
+    (tmp_path / "f").write_bytes(b"physics")
+    cluster.cli("upload", tmp_path / "f", "--to", "GENEVA_DISK", "--dataset", "demo:source")
+    cluster.client.create_dataset("demo:set")
+    [rule] = cluster.client.rules("demo:source")
+    http = urllib3.PoolManager(ca_certs=cluster.ca_file)
+
+    def status(method, path, body, call, number):
+        headers = {"X-Rucio-Auth-Token": cluster.client.token(), "X-Kestrel-Try": f"{call}/{number}"}
+        return http.request(method, cluster.url + path, json=body, headers=headers).status
+
+    attach = "POST", "/dids/demo/set/dids", {"dids": [{"scope": "demo", "name": "f"}]}, secrets.token_hex(16)
+    shorten = "PUT", f"/rules/{rule.id}", {"options": {"lifetime": 3600}}, secrets.token_hex(16)
+    assert [status(*attach, 1), status(*shorten, 1)] == [201, 200]
+    cluster.client.detach("demo:set", ["demo:f"])
+    cluster.client.put(f"/rules/{rule.id}", {"options": {"lifetime": None}})
+
+    assert [status(*attach, 0), status(*shorten, 0)] == [409, 409]
+    assert list(cluster.client.files("demo:set")) == []
+    assert cluster.client.get(f"/rules/{rule.id}")["expires_at"] is None
