@@ -7,6 +7,7 @@ import time
 import zlib
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from kestrel.standin.dialects import Dialect
@@ -92,6 +93,17 @@ async def test_a_hung_store_fails_its_whole_queue_and_delays_no_other(impatient,
     assert await impatient.stat(healthy.store, path)
     async with asyncio.timeout(60):  # One slotful at a time would take eight minutes.
         assert set(await stuck) == {(Failure.TIMEOUT, a.store.id)}
+
+
+async def test_a_burst_of_reads_from_a_hung_store_opens_few_connections(impatient, sites, path):
+    a, process = sites["a"], psutil.Process()
+    set_fault(a.state, "hang")
+    before = process.num_fds()
+    stuck = asyncio.gather(*(failure(impatient.read_facts(a.store, path)) for _ in range(2000)))
+    while not stuck.done():
+        assert process.num_fds() - before < 100
+        await asyncio.sleep(0.02)
+    assert set(await stuck) == {(Failure.TIMEOUT, a.store.id)}
 
 
 async def test_a_copy_from_a_hung_source_stalls_and_blames_nobody(impatient, sites, path):

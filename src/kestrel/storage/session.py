@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 from kestrel.model.stores import Store
@@ -15,7 +16,7 @@ from kestrel.storage.wire import HttpError, Silent
 TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300
 _SHARED_LENGTH = 1200  # Of the paths in one token, which keeps its header far under what servers take.
-_CALLS_AT_ONCE = 64  # For each store. Copies and downloads are bounded by their callers, and take no slot.
+_CALLS_AT_ONCE = 64  # For each store, and as many downloads. Copies are bounded by their callers, and take no slot.
 _LONGEST_ANSWER = 256 << 20
 
 
@@ -31,6 +32,22 @@ class _Lane:
         self.answered_at = 0.0
         self.silent_at = 0.0
 
+    @asynccontextmanager
+    async def turn(self, store: Store, method: str, url: str) -> AsyncIterator[None]:
+        """The wait for a slot is not held against the store."""
+        queued = time.monotonic()
+        async with self.slots:
+            if self.silent_at > queued:  # Else a long queue at a hung store would time out one slotful at a time.
+                raise no_answer(store, method, url, Silent("it is answering no requests"))
+            started = time.monotonic()
+            try:
+                yield
+            except HttpError as error:
+                if isinstance(error, Silent) and self.answered_at < started:
+                    self.silent_at = time.monotonic()
+                raise no_answer(store, method, url, error) from None
+            self.answered_at = time.monotonic()
+
 
 class _SharedToken:
     def __init__(self) -> None:
@@ -43,7 +60,8 @@ class Session:
         self.signer = signer
         self.http = Http(ca_file)
         self.timeout = timeout
-        self._lanes: defaultdict[int, _Lane] = defaultdict(_Lane)
+        self._calls: defaultdict[int, _Lane] = defaultdict(_Lane)
+        self._downloads: defaultdict[int, _Lane] = defaultdict(_Lane)  # Apart, so that long ones hold up no call.
         self._tokens: dict[tuple[str, Operation], tuple[str, str, float]] = {}
         self._sharing: dict[tuple[str, Operation, int, str], _SharedToken] = {}
 
@@ -78,32 +96,19 @@ class Session:
     async def call(
         self, store: Store, method: str, url: str, headers: Mapping[str, str], body: Body = None, patience: float = 0
     ) -> Answer:
-        """One request and its whole answer. The wait for a slot is not held against the store."""
-        lane, queued = self._lanes[store.id], time.monotonic()
-        async with lane.slots:
-            if lane.silent_at > queued:  # Else a long queue at a hung store would time out one slotful at a time.
-                raise no_answer(store, method, url, Silent("it is answering no requests"))
-            started = time.monotonic()
-            try:
-                with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
-                    content = await reply.read(_LONGEST_ANSWER)
-            except HttpError as error:
-                if isinstance(error, Silent) and lane.answered_at < started:
-                    lane.silent_at = time.monotonic()
-                raise no_answer(store, method, url, error) from None
-            lane.answered_at = time.monotonic()
-            return Answer(reply.status, reply.header, content)
+        """One request and its whole answer."""
+        async with self._calls[store.id].turn(store, method, url):
+            with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
+                return Answer(reply.status, reply.header, await reply.read(_LONGEST_ANSWER))
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
-        try:
+        async with self._downloads[store.id].turn(store, "GET", url):
             headers = {"Authorization": self.store_wide(store, "read")}
             with await self.http.send("GET", url, headers, timeout) as reply:
                 if reply.status != 200:
                     raise refusal(store, "GET", url, await answer_of(reply))
                 while chunk := await reply.chunk():
                     yield chunk
-        except HttpError as error:
-            raise no_answer(store, "GET", url, error) from None
 
 
 async def answer_of(reply: Reply) -> Answer:
