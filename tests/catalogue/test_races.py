@@ -175,15 +175,15 @@ async def test_a_second_client_cannot_truncate_a_verified_upload(rig):
     assert rig.on_disk("f")["A"].read_bytes() == b"physics"
 
 
-@pytest.mark.parametrize("read_directly", ["1MiB", "0B"])
-async def test_a_rotten_witness_with_a_cached_checksum_does_not_cost_the_good_copy(rig, read_directly):
+@pytest.mark.parametrize(("read_directly", "hours_old"), [("1MiB", 2), ("0B", 2), ("0B", 0)])
+async def test_a_rotten_witness_with_a_cached_checksum_does_not_cost_the_good_copy(rig, read_directly, hours_old):
     await rig.set("verify.read_directly", read_directly)
     await rig.set("deletion.witness_freshness", "1h")
     await rig.upload("f", "A")
     rule = await rig.add_rule("f", "A")
     await rig.evaluate()
     await unlocked_copies(rig, "B")
-    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET read_at = read_at - interval '2 hours'"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET read_at = read_at - $1 * interval '1h'", hours_old))
     rotten = rig.on_disk("f")["A"]
     before = rotten.stat()
     rotten.write_bytes(b"biology")

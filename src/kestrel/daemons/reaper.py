@@ -38,7 +38,7 @@ class Reaper:
         if self._context.db.grid[DELETION_PAUSED]:
             raise Later("Deletion is paused.", delay=5)
         while (file := await self._look(id_)) and (replica := _next_spare(file, task.store)):
-            witnesses = await self._witnesses(file, replica) if sparing.needs_witness(file) else ()
+            witnesses = await self._witnesses(task, file, replica) if sparing.needs_witness(file) else ()
             if not (warrant := await self._commit(Intent(file, replica, witnesses))):
                 raise Later("It changed while its witness was checked.", delay=0.2)
             stores = self._context.db.grid.stores
@@ -52,9 +52,12 @@ class Reaper:
         if file and any(replica.store == task.store for replica in sparing.spare(file)):
             raise Later("It must be kept for now.", delay=30)
 
-    async def _witnesses(self, file: File, doomed: Replica) -> tuple[Replica, ...]:
+    async def _witnesses(self, task: Task, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
         grid = self._context.db.grid
+        fresh_from = file.seen_at - grid[WITNESS_FRESHNESS]
+        if doomed.state is ReplicaState.AVAILABLE:  # A good copy does not go on the strength of an earlier reading.
+            fresh_from = max(fresh_from, task.since)
         passed: list[Replica] = []
         obstacle = Later("No other copy can be checked now.", delay=5)
         for witness in sparing.witnesses(file, doomed, grid):
@@ -66,7 +69,7 @@ class Reaper:
             if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
                 obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
                 continue
-            fresh = witness.read_at is not None and file.seen_at - witness.read_at < grid[WITNESS_FRESHNESS]
+            fresh = witness.read_at is not None and witness.read_at >= fresh_from
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             try:
                 if await may_be_one_copy(self._context, file, doomed, witness):
