@@ -17,13 +17,18 @@ def make(folder, *names):
 
 
 def names(*paths, **options):
-    return sorted(did.name for did in name_files(paths, "demo", **options))
+    return sorted(did.name for did in name_files(paths, "demo", **options).files)
 
 
 def test_files_are_named_by_their_paths_within_the_folder(tmp_path):
     make(tmp_path, "run/a", "run/day1/b", "run/day1/.notes", "run/.DS_Store", "c")
     assert names(tmp_path / "run", tmp_path / "c") == ["a", "c", "day1/b"]
     assert names(tmp_path / "run", prefix="r7/", hidden=True) == ["r7/.DS_Store", "r7/a", "r7/day1/.notes", "r7/day1/b"]
+
+
+def test_what_is_left_out_is_reported(tmp_path):
+    make(tmp_path, "a", ".git/config", "day1/.notes")
+    assert name_files([tmp_path], "demo").left_out == [tmp_path / ".git", tmp_path / "day1/.notes"]
 
 
 def test_a_file_given_twice_is_one_file(tmp_path):

@@ -79,13 +79,14 @@ class Client(Transport):
         from kestrel.client.upload import Upload
 
         dataset = _did(dataset)
-        files = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden)
+        files, left_out = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden)
         if not files:
             raise InvalidObject("There are no files to upload there.")
         if dataset in files:
             raise InvalidObject(f"Nothing was uploaded: {files[dataset]} would have the name of its own dataset.")
         rule_owed = self.prepare_dataset(dataset, to, rule)
         done = Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
+        done.left_out = left_out
         if rule_owed and len(done.failed) < len(files):  # Only now, so that a refused upload leaves no rule behind.
             self.add_owed_rule(dataset, to)
         return done

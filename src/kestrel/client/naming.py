@@ -4,6 +4,7 @@ import os
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path, PurePosixPath
+from typing import NamedTuple
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did, checked_did
@@ -11,15 +12,21 @@ from kestrel.model.names import Did, checked_did
 SHOWN = 10
 
 
-def name_files(paths: Iterable[Path], scope: str, prefix: str = "", *, hidden: bool = False) -> dict[Did, Path]:
+class Named(NamedTuple):
+    files: dict[Did, Path]
+    left_out: list[Path]
+
+
+def name_files(paths: Iterable[Path], scope: str, prefix: str = "", *, hidden: bool = False) -> Named:
     """A file is named by its base name, and a folder's files by their paths within it.
 
     Raises with every problem at once. Within folders, names that start with a dot are left out unless `hidden`.
     """
     named: dict[Did, Path] = {}
+    left_out: list[Path] = []
     problems = []
     for given in paths:
-        for path in _files_in(given, hidden):
+        for path in _files_in(given, None if hidden else left_out):
             name = prefix + (path.name if path is given else path.relative_to(given).as_posix())
             if not path.is_file():
                 problems.append(f"{path} is not an ordinary file.")
@@ -34,20 +41,23 @@ def name_files(paths: Iterable[Path], scope: str, prefix: str = "", *, hidden: b
     if problems:
         more = [f"... and {len(problems) - SHOWN:,} more."] if len(problems) > SHOWN else []
         raise InvalidObject("\n  ".join(["Nothing was uploaded:", *problems[:SHOWN], *more]), problems=len(problems))
-    return named
+    return Named(named, left_out)
 
 
-def _files_in(path: Path, hidden: bool, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
-    """Follows links, since data folders are often made of them."""
+def _files_in(path: Path, dotted: list[Path] | None, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
+    """Follows links, since data folders are often made of them. Sets dot names aside in `dotted`, if given."""
     if not path.is_dir():
         yield path
         return
     if (real := path.resolve()) in above:
         raise InvalidObject(f"Nothing was uploaded: the link {path} leads back into a folder that holds it.")
     with os.scandir(path) as entries:
-        found = sorted((entry.name, entry.is_dir()) for entry in entries if hidden or not entry.name.startswith("."))
+        found = sorted((entry.name, entry.is_dir()) for entry in entries)
     for name, is_folder in found:
-        yield from _files_in(path / name, hidden, above | {real}) if is_folder else [path / name]
+        if dotted is not None and name.startswith("."):
+            dotted.append(path / name)
+        else:
+            yield from _files_in(path / name, dotted, above | {real}) if is_folder else [path / name]
 
 
 def local_paths(dids: Iterable[Did]) -> dict[Did, str]:

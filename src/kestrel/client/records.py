@@ -101,6 +101,7 @@ class Uploaded(Struct):
     pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
     failed: dict[Did, str] = field(default_factory=dict)
     names_taken: list[Did] = field(default_factory=list)  # Those of the failed that a new name would mend.
+    left_out: list[Path] = field(default_factory=list)  # Files and folders whose names start with a dot.
     size: int = 0  # Of the files sent.
 
 

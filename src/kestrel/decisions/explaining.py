@@ -12,6 +12,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.rules import Progress, Rule, RuleState
 
 OWNER, OPERATOR, NOBODY = "the rule's owner", "Kestrel's operators", "nobody needs to"
+UPLOADER = "nobody needs to, unless an upload failed: then repeat it"
 
 
 class Queued(NamedTuple):
@@ -121,6 +122,6 @@ def _unqueued(rule: Rule, locks: Mapping[LockStatus, tuple[int, int]], queued: S
     groups = [
         group(LockStatus.STUCK, "the files are lost", "No good copy of them is left.", "the files' owner"),
         group(LockStatus.UNPLACED, "no store can take them", rule.shortfall, f"{OWNER}, or {OPERATOR}"),
-        Group(cause="not yet on tape, or still being uploaded", files=files, bytes=size),
+        Group(cause="not yet on tape, or still being uploaded", files=files, bytes=size, who_can_act=UPLOADER),
     ]
     return [each for each in groups if each.files > 0]

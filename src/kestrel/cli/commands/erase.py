@@ -1,3 +1,4 @@
+from datetime import datetime
 from typing import Any
 from uuid import uuid4
 
@@ -46,7 +47,8 @@ def _describe(erasure: dict[str, Any]) -> None:
     if erasure["waits_for"]:
         output.say(f"The erasure of {did} waits for:\n" + "\n".join(f"  {one}" for one in erasure["waits_for"]))
     else:
-        output.say(f"{did} will be erased for good {output.when(erasure['due'])}, at {erasure['due']}.")
+        due = datetime.fromisoformat(erasure["due"])
+        output.say(f"{did} will be erased for good {output.when(due)}, at {due:%Y-%m-%d %H:%M} UTC.")
     output.say(f"{WHAT_GOES[DidKind(erasure['type'])]}\nTo undo it: kestrel erase {did} --undo")
 
 

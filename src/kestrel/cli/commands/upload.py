@@ -54,11 +54,17 @@ def upload(
         "uploaded": len(done.sent),
         "bytes": done.size,
         "skipped": len(done.skipped),
+        "left_out": list(map(str, done.left_out)),
         "pending": sorted(map(str, done.pending)),
         "failed": (failed := {str(did): reason for did, reason in done.failed.items()}),
     }
     text = f"Uploaded and verified {output.moved(len(done.sent), done.size, started)} at {store}, in {dataset}."
     output.show(result, text + (f" {len(done.skipped):,} already there." if done.skipped else ""))
+    if done.left_out:
+        output.warn(
+            f"Left out {output.plural(len(done.left_out), 'name that starts', 'names that start')} with a dot, such as "
+            f"{done.left_out[0]}. --hidden takes those too."
+        )
     if done.pending:
         output.warn(
             f"{output.plural(len(done.pending), 'file')} written but not yet verified, or not yet on tape. Kestrel "
