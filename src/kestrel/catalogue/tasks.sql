@@ -15,13 +15,15 @@ rooms AS (
     SELECT store, $3::int - coalesce(($5::int[])[array_position($4::int[], store)], 0) AS room
     FROM waiting WHERE store IS NOT NULL),
 heads AS (
-    SELECT head.id, room, sum(size) OVER (PARTITION BY store ORDER BY urgency, due, head.id) - size AS ahead
+    SELECT head.*, room, sum(size) OVER (PARTITION BY store ORDER BY urgency, due, head.id) - size AS ahead
     FROM rooms, LATERAL (
         SELECT id, urgency, due, cardinality(files) AS size FROM tasks
         WHERE job = $1 AND job <> 'copy' AND holder IS NULL AND store = rooms.store AND urgency IN (0, 1, 2) AND due <= now()
-        ORDER BY urgency, due LIMIT greatest(room, 0)) head)
+        ORDER BY urgency, due LIMIT greatest(room, 0)) head),
+turns AS (
+    SELECT id, sum(size) OVER (ORDER BY ahead, urgency, due, id) - size AS before FROM heads WHERE ahead < room)
 UPDATE tasks SET holder = $2 WHERE id = ANY(ARRAY(
-    SELECT id FROM tasks WHERE id = ANY(ARRAY(SELECT id FROM heads WHERE ahead < room)) AND coalesce(holder, 0) = 0
+    SELECT id FROM tasks WHERE id = ANY(ARRAY(SELECT id FROM turns WHERE before < $6::int)) AND coalesce(holder, 0) = 0
     FOR NO KEY UPDATE SKIP LOCKED))
 RETURNING id, job, store, urgency, rule, account, files, bytes, since, attempts;
 
