@@ -32,7 +32,8 @@ DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::big
 
 -- name: postpone
 UPDATE tasks t SET holder = NULL, files = new.files::bigint[], due = now() + make_interval(secs => delay),
-    bytes = (t.bytes::numeric * cardinality(new.files::bigint[]) / cardinality(t.files))::bigint,
+    bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
+        ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids d WHERE d.id = ANY(new.files::bigint[])) END,
     attempts = attempts + failures,
     error = CASE WHEN failures > 0 OR attempts = 0 THEN new.error ELSE t.error END,
     blamed = CASE WHEN failures > 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END

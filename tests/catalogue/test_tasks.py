@@ -1,0 +1,11 @@
+from kestrel.catalogue import tasks
+from kestrel.model.tasks import Job, Queue
+
+
+async def test_what_is_left_of_a_task_keeps_its_true_size(rig):
+    small, large = await rig.upload("small", "A", b"x"), await rig.upload("large", "A", b"x" * 999)
+    queued = {Queue(Job.CHECK, rig.store("A").id): {small.id: small.bytes, large.id: large.bytes}}
+    await rig.db.run(lambda tx: tasks.enqueue(tx, queued))
+    task = await rig.db.read(lambda tx: tx.value("SELECT id FROM tasks WHERE job = 'check'"))
+    await rig.db.run(lambda tx: tasks.settle(tx, 0, [tasks.Remainder(task, [large.id])]))
+    assert await rig.db.read(lambda tx: tx.value("SELECT bytes FROM tasks WHERE id = $1", task)) == 999
