@@ -10,6 +10,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
+from threading import Condition
 from typing import Any, NamedTuple
 
 import duckdb
@@ -46,6 +47,8 @@ class Comparison:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._numbers = count()
+        self._turn = Condition()
+        self._busy: list[duckdb.DuckDBPyConnection] = []
         threads = min(THREADS, os.cpu_count() or 1)
         self._db = duckdb.connect(
             config={
@@ -57,13 +60,30 @@ class Comparison:
         )
 
     def close(self) -> None:
-        self._db.interrupt()
-        self._db.close()
+        """Waits for the threads of cancelled tasks, since DuckDB refuses to close what is in use."""
+        with self._turn:
+            for connection in (self._db, *self._busy):
+                connection.interrupt()
+            self._turn.wait_for(lambda: not self._busy)
+            self._db.close()
+
+    @contextmanager
+    def _cursor(self) -> Iterator[duckdb.DuckDBPyConnection]:
+        """The two sides are added by two threads at once, and a connection takes one call at a time."""
+        with self._turn:
+            self._busy.append(cursor := self._db.cursor())
+        try:
+            yield cursor
+        finally:
+            with self._turn:
+                self._busy.remove(cursor)
+                self._turn.notify_all()
+                cursor.close()
 
     def first_paths(self, reader: DumpReader) -> list[str]:
         (lines := self._folder / "head").write_bytes(reader.first_lines + b"\n")
-        with _blaming_the_dump():
-            rows = self._db.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()
+        with _blaming_the_dump(), self._cursor() as cursor:
+            rows = cursor.execute(reader.rows(at_start=True), {"lines": str(lines)}).fetchall()
         return [path for path, *_ in rows if path]
 
     def add_dump(self, reader: DumpReader, prefix: str) -> None:
@@ -132,9 +152,8 @@ class Comparison:
         return self._pages("SELECT DISTINCT path FROM dump WHERE key IN (SELECT key FROM odd WHERE file IS NULL)")
 
     def _keep(self, side: str, query: str, parameters: dict[str, object]) -> None:
-        """The two sides may be added by two threads at once."""
         target = str(self._folder / f"{side}-{next(self._numbers)}.parquet")
-        with self._db.cursor() as cursor:
+        with self._cursor() as cursor:
             cursor.execute(
                 f"COPY ({query}) TO $target (FORMAT parquet, COMPRESSION lz4)", parameters | {"target": target}
             )
