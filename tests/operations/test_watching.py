@@ -110,14 +110,24 @@ def test_nothing_expires_or_is_deleted_while_deletion_is_paused(site, upload):
 
 def test_metrics_follow_the_cluster(site, upload):
     data = upload("NEW", 4, rule=False)
-    site.wait_until(lambda: all(metric(site, "store_used_bytes", store="NEW") == 4000 for _ in range(6)))
-    assert metric(site, "store_available_files", store="NEW") == 4
-    assert metric(site, "held_files") >= 4
-    assert (metric(site, "processes", role="api"), metric(site, "catalogue_up")) == (2, 1)
+
+    def shown(wanted):
+        """In one answer: each API process reuses its own for a while, so two answers can differ in age."""
+        samples = {(one.name, *one.labels.values()): one.value for family in scrape(site) for one in family.samples}
+        return all(test(samples.get((f"kestrel_{name}", *labels), 0)) for (name, *labels), test in wanted.items())
+
+    uploaded = {
+        ("store_used_bytes", "NEW"): lambda value: value == 4000,
+        ("store_available_files", "NEW"): lambda value: value == 4,
+        ("held_files",): lambda value: value >= 4,
+        ("processes", "api"): lambda value: value == 2,
+        ("catalogue_up",): lambda value: value == 1,
+    }
+    site.wait_until(lambda: all(shown(uploaded) for _ in range(6)))
     with site.faulty("OLD", "down"):
         rule = site.client.add_rule(data.did, where="OLD").id
-        site.wait_until(lambda: metric(site, "store_sick", store="OLD") and metric(site, "rules_stuck"))
-        assert metric(site, "queue_files", queue="copy") == 4
+        stuck = {("store_sick", "OLD"): bool, ("rules_stuck",): bool, ("queue_files", "copy"): lambda value: value == 4}
+        site.wait_until(lambda: shown(stuck))
     assert site.client.wait(rule, timeout=90).state == "OK"
     site.wait_until(lambda: metric(site, "store_copies_per_second", store="OLD") == pytest.approx(4 / 60), every=0.5)
 
