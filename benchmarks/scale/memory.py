@@ -131,6 +131,7 @@ def _grow(cluster, cage, shape, memory):
 @click.option("--rules", default=1_000_000)
 @click.option("--memory", type=SIZE, default="2GB", help="For PostgreSQL. A quarter goes to its buffers.")
 @click.option("--cgroup", type=FOLDER, required=True, help="A memory cgroup to make, such as /sys/fs/cgroup/kestrel.")
+@click.option("--sizes", type=click.IntRange(0, 3), default=3, help="Measure only so many of the largest sizes.")
 @click.option("-k", default=10.0)
 @click.option("--duration", default=300, help="Measured seconds of the mix at each size.")
 @click.option("--lifetime", default=Shape().lifetime, help="Of a rule, in seconds.")
@@ -139,13 +140,13 @@ def _grow(cluster, cage, shape, memory):
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--folder", type=FOLDER, help="Put the cluster in FOLDER/cluster, and keep its logs in FOLDER/logs.")
 @click.option("--stores-folder", type=EXISTING, help="Put the stores' files under this folder.")
-def main(files, rules, memory, cgroup, soak, settings, folder, stores_folder, **given):
+def main(files, rules, memory, cgroup, sizes, soak, settings, folder, stores_folder, **given):
     full = Shape(files=files, dataset_size=max(1, files // rules), **given)
     settings = {"catalogue.memory": f"{memory >> 21}MiB"} | dict(settings)
     try:
         with staging.own_cluster(full, settings, folder, stores_folder, ha=False) as cluster:
             cage = Cage(cgroup, psutil.Process(cluster.processes("catalogue")[0]["pid"]))
-            for share in (100, 10, 1):
+            for share in (100, 10, 1)[3 - sizes :]:
                 run = _grow(cluster, cage, replace(full, files=files // share, without=("big",)), memory)
                 _play(cluster, cage, _lookups_of(run), "Look-ups alone")
                 _play(cluster, cage, run, "The mix")

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from kestrel.standin.dialects import Dialect
-from kestrel.standin.faults import set_fault
+from kestrel.standin.faults import set_fault, unanswered
 from kestrel.standin.log import read_log
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
@@ -104,6 +104,21 @@ async def test_a_burst_of_reads_from_a_hung_store_opens_few_connections(impatien
         assert process.num_fds() - before < 100
         await asyncio.sleep(0.02)
     assert set(await stuck) == {(Failure.TIMEOUT, a.store.id)}
+
+
+@pytest.mark.parametrize(("max_inbound", "at_once"), [(200, 64), (400, 100)])
+async def test_a_store_that_takes_more_copies_is_sent_more_calls_at_once(driver, sites, path, max_inbound, at_once):
+    a = sites["a"]
+    set_fault(a.state, "hang")
+    store, before = replace(a.store, max_inbound=max_inbound), unanswered(a.state)
+    calls = asyncio.gather(*(driver.stat(store, path) for _ in range(500)))
+    async with asyncio.timeout(9):
+        while unanswered(a.state) - before < at_once:
+            await asyncio.sleep(0.02)
+    await asyncio.sleep(0.5)
+    assert unanswered(a.state) - before == at_once
+    calls.cancel()
+    await asyncio.wait([calls])
 
 
 async def test_a_copy_from_a_hung_source_stalls_and_blames_nobody(impatient, sites, path):

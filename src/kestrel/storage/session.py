@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import NamedTuple
@@ -17,6 +16,7 @@ TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300
 _SHARED_LENGTH = 1200  # Of the paths in one token, which keeps its header far under what servers take.
 _CALLS_AT_ONCE = 64  # For each store, and as many downloads. Copies are bounded by their callers, and take no slot.
+_COPIES_A_CALL = 4
 _LONGEST_ANSWER = 256 << 20
 
 
@@ -27,8 +27,9 @@ class Answer(NamedTuple):
 
 
 class _Lane:
-    def __init__(self) -> None:
-        self.slots = asyncio.Semaphore(_CALLS_AT_ONCE)
+    def __init__(self, size: int) -> None:
+        self.size = size
+        self.slots = asyncio.Semaphore(size)
         self.answered_at = 0.0
         self.silent_at = 0.0
 
@@ -49,6 +50,14 @@ class _Lane:
             self.answered_at = time.monotonic()
 
 
+def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
+    """Each copy ends with a call, so a store that takes more copies gets more calls. Else their checks would queue."""
+    size = max(_CALLS_AT_ONCE, store.max_inbound // _COPIES_A_CALL)
+    if store.id not in lanes or lanes[store.id].size != size:
+        lanes[store.id] = _Lane(size)
+    return lanes[store.id]
+
+
 class _SharedToken:
     def __init__(self) -> None:
         self.paths: list[str] = []
@@ -60,8 +69,8 @@ class Session:
         self.signer = signer
         self.http = Http(ca_file)
         self.timeout = timeout
-        self._calls: defaultdict[int, _Lane] = defaultdict(_Lane)
-        self._downloads: defaultdict[int, _Lane] = defaultdict(_Lane)  # Apart, so that long ones hold up no call.
+        self._calls: dict[int, _Lane] = {}
+        self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
         self._tokens: dict[tuple[str, Operation], tuple[str, str, float]] = {}
         self._sharing: dict[tuple[str, Operation, int, str], _SharedToken] = {}
 
@@ -97,12 +106,12 @@ class Session:
         self, store: Store, method: str, url: str, headers: Mapping[str, str], body: Body = None, patience: float = 0
     ) -> Answer:
         """One request and its whole answer."""
-        async with self._calls[store.id].turn(store, method, url):
+        async with _lane_to(store, self._calls).turn(store, method, url):
             with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
                 return Answer(reply.status, reply.header, await reply.read(_LONGEST_ANSWER))
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
-        async with self._downloads[store.id].turn(store, "GET", url):
+        async with _lane_to(store, self._downloads).turn(store, "GET", url):
             headers = {"Authorization": self.store_wide(store, "read")}
             with await self.http.send("GET", url, headers, timeout) as reply:
                 if reply.status != 200:
