@@ -95,8 +95,10 @@ def test_merged_look_ups_each_get_their_own_answer(root):
 def test_rules_are_listed_in_full_and_filtered(root):
     rules = root.ok("GET", "/accounts/root/rules")
     assert [rule["name"] for rule in rules] == [dataset.name for dataset in LOADED]
-    for state in ("OK", "REPLICATING", "STUCK"):
-        assert root.ok("GET", f"/rules/?state={state[0]}") == [rule for rule in rules if rule["state"] == state]
+    (unmet,) = root.ok("POST", "/v1/rules", {"rules": [{"did": "s:exact", "where": "FAR"}]})
+    assert root.ok("GET", "/rules/?state=O") == rules
+    assert [rule["id"] for rule in root.ok("GET", "/rules/?state=R")] == [unmet["id"]]
+    assert root.ok("GET", "/rules/?state=S") == []
     (rule,) = root.ok("GET", "/dids/s/big/rules")
     assert len(root.ok("GET", f"/rules/{rule['id']}/locks")) == rule["locks_ok_cnt"] == BIG.files
 

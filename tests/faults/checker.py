@@ -11,6 +11,8 @@ from tests.faults.history import file_of
 from tests.faults.record import NEVER
 from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA
 
+LONGEST_STEP = 30  # Seconds from a decision to its commit: a transaction's 20, and a failover.
+
 
 @dataclass
 class Verdict:
@@ -40,9 +42,9 @@ def _sound_at_the_end(file):
     return [c for c in file.copies if c.on_disk and (c.on_disk.bytes, c.on_disk.adler32) == file.facts]
 
 
-def _under_fault(history, store, kinds, start, end):
+def _spells(history, store, kinds, start, end):
     faults = (fault for fault in history.faults if fault.kind in kinds and fault.detail == store)
-    return any(fault.began <= end and start <= fault.began + fault.seconds + 1 for fault in faults)
+    return [fault for fault in faults if fault.began <= end and start <= fault.began + fault.seconds + 1]
 
 
 def listed_replicas_are_good(h):
@@ -60,7 +62,7 @@ def reads_give_the_right_bytes(h):
     for call in h.calls["get"]:
         store, copy = call.about["store"], h.copies.get((call.about["store"], call.about["path"]))
         spoilt = copy and min(copy.damaged, copy.deleted) <= call.answered + h.slack
-        lying = _under_fault(h, store, ("corrupt", "unmounted"), call.sent, call.answered)
+        lying = _spells(h, store, ("corrupt", "unmounted"), call.sent, call.answered)
         if call.status in (200, 404) and not spoilt and not lying:
             wrong = tuple(call.answer) != h.files[call.about["file"]].facts
             yield "P1 a read gives the file's bytes", wrong and f"{call}"
@@ -116,7 +118,7 @@ def rules_come_true(h):
             rule = h.rules[id_]
             if rule.lifetime:
                 continue
-            if rule.did not in h.postponed:
+            if not (rule.did in h.postponed and h.awaits_an_upload(rule.did)):
                 yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
             for file in (h.files[name] for name in h.files_under(rule.did, call.sent, call.answered)):
                 stores = {copy.store for copy in _sound_at_the_end(file)} & set(rule.stores)
@@ -137,7 +139,6 @@ def _deletions(h):
 
 
 def locked_replicas_stay(h):
-    """Until a rule's pending work is done, a deletion that was decided just before it may still land."""
     reports, listed = defaultdict(list), defaultdict(list)
     for call in h.calls["progress"]:
         for id_, progress in call.answer.items() if call.done else []:
@@ -145,18 +146,21 @@ def locked_replicas_stay(h):
     for call, _, _, store, path in h.listings():
         listed[store, path].append(call)
 
-    def was_locked(copy, rule, since):
-        """The rule was OK with it, or must use its store and had made its locks when a look-up showed it."""
-        told = [(call, progress) for call, progress in reports[rule.id] if since <= call.sent]
+    def was_locked(file, copy, rule, covered):
+        """The rule was OK with it, or must use its store and a look-up showed it when it was no longer in doubt.
+
+        A deletion that was decided just before the rule came to cover the file may still land. That cannot be so for
+        a copy that was written afterwards, nor once the rule's pending work or any transaction of that time is over.
+        """
+        told = [(call, progress) for call, progress in reports[rule.id] if max(covered, file.verified) <= call.sent]
         proofs = [call for call, progress in told if progress["state"] == "OK"]
         if len(rule.stores) == rule.copies:
-            locked = min((call.answered for call, progress in told if not progress["pending"]), default=NEVER)
-            proofs += [call for call in listed[copy.store, copy.path] if locked <= call.sent]
+            evaluated = [call.answered for call, progress in told if not progress["pending"]]
+            safe = covered if covered + h.slack < copy.written else min([covered + LONGEST_STEP, *evaluated])
+            proofs += [call for call in listed[copy.store, copy.path] if safe <= call.sent]
         return any(copy.written <= call.answered < copy.deleted - h.slack for call in proofs)
 
     for file, copy in _deletions(h):
-        if _under_fault(h, copy.store, ("corrupt",), copy.written, copy.deleted) and _replaced(h, file, copy):
-            continue
         # Copies that the test spoilt count as present: Kestrel cannot be blamed for their absence.
         left = {c.store for c in file.copies if c is not copy and c.there(copy.deleted, copy.deleted + h.slack)}
         broken = [
@@ -165,16 +169,25 @@ def locked_replicas_stay(h):
             for rule in h.rules_on[did]
             if copy.store in rule.stores and copy.deleted + h.slack < min(until, rule.until)
             if len(left & set(rule.stores)) < rule.copies
-            if was_locked(copy, rule, max(since, rule.accepted, file.verified))
+            if was_locked(file, copy, rule, max(since, rule.accepted))
         ]
-        yield "P4 a locked replica stays", broken and f"{copy} was locked by {broken[0]}"
+        excused = broken and _condemned(h, file, copy, max(rule.until for rule in broken))
+        yield "P4 a locked replica stays", broken and not excused and f"{copy} was locked by {broken[0]}"
 
 
-def _replaced(h, file, copy):
-    """A store that sent wrong bytes gave good reason to condemn the copy. A report or a new copy there shows it."""
-    return any(other.store == copy.store and copy.last_write < other.last_write for other in file.copies) or any(
-        call.about["file"] == file.name and call.about["store"] == copy.store for call in h.calls["suspect"]
-    )
+def _condemned(h, file, copy, wanted_until):
+    """Its store sent wrong bytes, and the copy was given up soon after.
+
+    A report or a new copy there must follow, unless its rules end too soon for that.
+    """
+    signs = [other.last_write for other in file.copies if other.store == copy.store and other is not copy]
+    signs += [c.sent for c in h.calls["suspect"] if (c.about["file"], c.about["store"]) == (file.name, copy.store)]
+    signs += [wanted_until] if wanted_until <= copy.deleted + LONGEST_STEP else []
+    for spell in _spells(h, copy.store, ("corrupt",), copy.written, copy.deleted):
+        later = [sign for sign in signs if sign >= max(spell.began, copy.written)]
+        if later and min(copy.deleted, *later) <= spell.began + spell.seconds + LONGEST_STEP:
+            return True
+    return False
 
 
 def _protected(h, file, moment):

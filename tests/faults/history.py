@@ -76,7 +76,7 @@ class History:
         for call in sorted((line for line in lines if isinstance(line, Call)), key=lambda call: call.sent):
             self.calls[call.op].append(call)
         self.faults = [line for line in lines if isinstance(line, Fault)]
-        self.skews = [fault for fault in self.faults if fault.kind == "skew"]
+        self.skews = [fault for fault in self.faults if (fault.kind, fault.part) == ("skew", "catalogue machine")]
         self.damage = [line for line in lines if isinstance(line, Damage)]
         self.events = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
         self.files = {
@@ -123,8 +123,14 @@ class History:
             for ancestor, since, until in self.above(parent):
                 yield ancestor, max(since, link.since), min(until, link.until)
 
+    def awaits_an_upload(self, did):
+        """Whether a file beneath it was begun, and never heard to be available."""
+        if did in self.files:
+            return self.files[did].verified == NEVER
+        return any(map(self.awaits_an_upload, self.children[did]))
+
     def soonest(self, start, seconds):
-        """When a wait of Kestrel's may end at the earliest, given the clocks that were wrong meanwhile."""
+        """When a wait of Kestrel's may end at the earliest, given the catalogue's clocks that were wrong meanwhile."""
         end = start + seconds
         wrong = [f for f in self.skews if f.began <= end and f.began + f.seconds + SKEW_LINGERS >= start]
         return max(start, end - sum(abs(fault.detail) for fault in wrong)) - self.slack
@@ -138,7 +144,7 @@ class History:
 
         A lifetime, window or retry that began then rightly ends long after the run, so their end cannot be judged.
         """
-        jumps = [f for f in self.skews if f.part == "catalogue machine" and f.detail > LONGEST_WAIT]
+        jumps = [f for f in self.skews if f.detail > LONGEST_WAIT]
         used = defaultdict(list)
         for op in ("create", "upload", "add rule", "extend", "remove rule", "erase") if jumps else ():
             for call in self.calls[op]:
@@ -207,7 +213,7 @@ class History:
         for call in self.calls["attach"]:
             for child in call.about["children"]:
                 self._link(call.about["did"], child).since = call.answered if call.done else NEVER
-            if call.failed_tries or not call.status:
+            if not call.done and (call.failed_tries or not call.status):
                 late.add(call.about["did"])
         for call in self.calls["detach"]:
             for child in call.about["children"]:
@@ -237,7 +243,7 @@ class History:
                 rule.until = self.soonest(call.sent, rule.lifetime)
         for call in self.calls["extend"]:
             rule, extended = self.rules[call.about["rule"]], self.soonest(call.sent, call.about["lifetime"])
-            rule.until = extended if call.done and not call.failed_tries else min(rule.until, extended)
+            rule.until = extended if call.done else min(rule.until, extended)
         for call in self.calls["remove rule"]:
             rule = self.rules[call.about["rule"]]
             rule.until = min(rule.until, call.sent)

@@ -5,6 +5,7 @@ import configparser
 import itertools
 import json
 import random
+import secrets
 import ssl
 import time
 import zlib
@@ -18,6 +19,7 @@ from tests.faults.record import Call
 TRY_SECONDS = 4
 PATIENCE_SECONDS = 60
 REPEATED = (429, 502, 503, 504)
+UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 
 
 def path_of(url):
@@ -79,7 +81,10 @@ class Session:
     async def _repeat(self, call, method, path, body, account):
         headers = {"X-Rucio-Auth-Token": self._tokens[account]} if account in self._tokens else {}
         payload = {"data" if isinstance(body, bytes) else "json": body}
+        name = secrets.token_hex(16)
         for tries, server in enumerate(itertools.cycle(random.sample(self._servers, len(self._servers)))):
+            if call.op not in UNNUMBERED:
+                headers["X-Kestrel-Try"] = f"{name}/{tries}"
             try:
                 async with self._http.request(method, server + path, headers=headers, **payload) as response:
                     content = await response.read()

@@ -58,6 +58,16 @@ def late_deletion(pending):
     return [REMOVAL, rule(10, "s", "B"), report, listing(12, "B"), at_store(13, "delete", "B")]
 
 
+def listed_and_deleted(moment):
+    """At B, under a rule that came later than the copy and never reported."""
+    return [REMOVAL, rule(10, "s", "B"), listing(moment, "B"), at_store(moment + 1, "delete", "B")]
+
+
+def condemned(moment):
+    wrong_bytes = Fault("corrupt", "store", "host", 8, 2, "B")
+    return [wrong_bytes, at_store(moment, "delete", "B"), at_store(moment + 1, "copy", "B", "run/0/f.1-c")]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -70,6 +80,8 @@ def breaches(extra):
         [ok(9, "r", final=True)],
         [REMOVAL, at_store(9, "delete", "B")],
         late_deletion(pending=True),
+        listed_and_deleted(11),
+        condemned(11),
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
@@ -94,6 +106,11 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", [at_store(8, "delete", "B")]),
         ("P4", SHORT_RULE),
         ("P4", late_deletion(pending=False)),
+        ("P4", listed_and_deleted(50)),
+        ("P4", [rule(0, "s", "A"), at_store(8, "delete", "A")]),
+        ("P4", condemned(50)),
+        ("P4", condemned(11)[:-1]),
+        ("P4", [*SHORT_RULE, Fault("skew", "service machine", "host", 14, 2, 90)]),
         ("P4", [REMOVAL, at_store(9, "delete", "A"), at_store(10, "delete", "B")]),
         ("P4", [Damage(8, "A", PATHS["A"], "lost"), REMOVAL, at_store(9, "delete", "B")]),
         ("P4", [*ERASURE, at_store(10, "delete", "B")]),

@@ -106,10 +106,11 @@ def test_collections(cluster, mei, new_file, dataset):
 
 def test_a_file_can_be_registered_after_it_is_written(cluster, mei, new_file, dataset):
     path = new_file()
-    for rse, into in (("GENEVA_DISK", dataset), ("LYON_DISK", None)):
+    for rse, into in (("GENEVA_DISK", dataset), ("LYON_DISK", None)):  # As in Rucio, a second attachment is refused.
         mei.upload([item(path, into, rse, register_after_upload=True)])
         assert stored(cluster, rse, path) == [path.read_bytes()]
     assert replicas(mei, path)["states"] == {"GENEVA_DISK": "AVAILABLE", "LYON_DISK": "AVAILABLE"}
+    assert [file["name"] for file in mei.list_files("mei", dataset)] == [path.name]
 
 
 @pytest.mark.parametrize("got_to", ["registration", "half the bytes", "write", "state change"])

@@ -66,6 +66,9 @@ async def test_failure_6_a_reaper_that_outlives_its_claim_hits_no_newer_copy(sta
             # The late DELETE finds nothing, and so is sent again after a look at the marker.
             await rig.until_true(lambda: len(rig.events("B", "delete", None)) == 3)
             await rig.until_idle()
+    old = rig.events("B")[0].path
+    deletes = [(event.path, event.outcome) for event in rig.events("B", "delete", None)]
+    assert deletes == [(old, "ok"), (old, "missing"), (old, "missing")]
     assert [path.read_bytes() for path in rig.files_at("B")] == [b"physics"]
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.deleted'") == 1
 

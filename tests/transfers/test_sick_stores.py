@@ -34,6 +34,8 @@ async def test_a_dead_destination_gets_only_probes_and_its_work_resumes(start, f
         await asyncio.sleep(2)
         assert await rig.value(VERSIONS, rig.store("B").id) == versions  # Waiting work is not rewritten.
         assert unanswered(rig.sites["B"].state) - before <= 20
+        await rig.place("set", "C")  # Their copies to B do not hold up the same files. A new source queues them anew.
+        assert (await rig.progress(rule)).stuck == 600
         rig.fault("B", "ok")
         await rig.until_state(rule)
     assert len({event.path.rpartition(".")[0] for event in rig.events("B")}) == 600
