@@ -50,6 +50,21 @@ landed before its writer read the catalogue or the daemons. Figures are in `docs
 - **Seventy-five seconds reach every promise on any machine.** On two starved cores they reached neither P6 nor P7. Users
   now take the stories in turn, and go on for 25 s after the last fault.
 
+## A second reading of the checker
+Its changes after failed runs were read by someone who wrote neither it nor the product, and tried on the saved records.
+- **Asking for `pending: false` went too far.** The old check was wrong, but nobody asks an upload's own rule for its
+  progress, so most locks were never proven. We added 6,198 deletions of locked replicas to one record, and the checker
+  found 1,450. Now a look-up also proves a lock if the copy is younger than the rule, or 30 s have passed. It finds 6,160.
+- **The excuse for wrong bytes covered any copy that had ever lived through such a spell**, since a locked replica is
+  replaced whatever the reason for its deletion. It now lasts 30 s. Kestrel does delete such replicas, good on disk, before
+  their replacements arrive: 8 to 22 in each of six long runs.
+- **Any machine's wrong clock excused an early deadline**, though only the catalogue's is used. Narrowing that showed five
+  condemned copies whose rule ended 1.6 s later, too soon for a replacement; the checker allows that case.
+- **A jump of two hours excused every rule of those datasets from ending OK.** Now only one that awaits an upload is.
+- **Merged writes ignored the number of a try**, so a late start of an upload put a detached file back in its dataset.
+  This was found by reading, and `tests/scenarios/test_late_tries.py` forces it. A first try writes no row: its batch
+  looks for repeats once, after its work. The test's users now number their tries, and are excused less.
+
 ## Not done
 No run on separate machines: none could be had. So no power loss, and a destroyed node is only a killed one with an empty
 disk. The steps for separate machines are those that the local run uses, but `--system-clock` has never run.

@@ -5,16 +5,19 @@ import secrets
 import urllib3
 
 
+def send(cluster, method, path, body, call, number):
+    headers = {"X-Rucio-Auth-Token": cluster.client.token(), "X-Kestrel-Try": f"{call}/{number}"}
+    return urllib3.PoolManager(ca_certs=cluster.ca_file).request(method, cluster.url + path, json=body, headers=headers)
+
+
 def test_a_late_try_does_not_undo_later_calls(cluster, tmp_path):
     (tmp_path / "f").write_bytes(b"physics")
     cluster.cli("upload", tmp_path / "f", "--to", "GENEVA_DISK", "--dataset", "demo:source")
     cluster.client.create_dataset("demo:set")
     [rule] = cluster.client.rules("demo:source")
-    http = urllib3.PoolManager(ca_certs=cluster.ca_file)
 
-    def status(method, path, body, call, number):
-        headers = {"X-Rucio-Auth-Token": cluster.client.token(), "X-Kestrel-Try": f"{call}/{number}"}
-        return http.request(method, cluster.url + path, json=body, headers=headers).status
+    def status(*request):
+        return send(cluster, *request).status
 
     attach = "POST", "/dids/demo/set/dids", {"dids": [{"scope": "demo", "name": "f"}]}, secrets.token_hex(16)
     shorten = "PUT", f"/rules/{rule.id}", {"options": {"lifetime": 3600}}, secrets.token_hex(16)
@@ -25,3 +28,20 @@ def test_a_late_try_does_not_undo_later_calls(cluster, tmp_path):
     assert [status(*attach, 0), status(*shorten, 0)] == [409, 409]
     assert list(cluster.client.files("demo:set")) == []
     assert cluster.client.get(f"/rules/{rule.id}")["expires_at"] is None
+
+
+def test_a_late_start_of_an_upload_does_not_undo_a_detachment(cluster, tmp_path):
+    (tmp_path / "g").write_bytes(b"a")
+    cluster.cli("upload", tmp_path / "g", "--to", "GENEVA_DISK", "--dataset", "demo:first")
+    cluster.client.create_dataset("demo:second")
+    file = {"did": "demo:g", "bytes": 1, "adler32": "00620062"}
+    body, call = {"store": "GENEVA_DISK", "dataset": "demo:second", "files": [file]}, secrets.token_hex(16)
+
+    def error(number):
+        return send(cluster, "POST", "/v1/uploads", body, call, number).json()[0]["error"]
+
+    assert error(2) is None
+    cluster.client.detach("demo:second", ["demo:g"])
+    late = [error(0), error(1)]
+    assert list(cluster.client.files("demo:second")) == []
+    assert all("A later try" in str(each) for each in late)

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from kestrel.api.call import Call
-from kestrel.catalogue import dids, files, listings
+from kestrel.catalogue import dids, files, listings, tries
 from kestrel.catalogue.transaction import Tx
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.files import File
@@ -32,15 +32,22 @@ class Merged(Generic[Item, Result]):
     ) -> None:
         self._work, self._writes, self._weigh = work, writes, weigh
 
-    def _batcher(self, context: Context) -> Batcher[Item, Result]:
-        if self._writes:
-            return batched_writes(context.db, self._work, pace=WRITE_PACE, eager=True)
+    def _reader(self, context: Context) -> Batcher[Item, Result]:
         return batched_reads(context.db, self._work, pace=READ_PACE, eager=True)
+
+    def _writer(self, context: Context) -> Batcher[tuple[Item, tries.Try | None], Result]:
+        async def work(tx: Tx, tried: list[tuple[Item, tries.Try | None]]) -> Sequence[Result | Exception]:
+            async with tries.merged(tx, {this for _, this in tried if this}):
+                return await self._work(tx, [item for item, _ in tried])
+
+        return batched_writes(context.db, work, pace=WRITE_PACE, eager=True)
 
     def one(self, call: Call, item: Item) -> Awaitable[Result]:
         if self._weigh and self._weigh(item) > MOST_MERGED:
             return self._apart(call, item)
-        return call.shared(self._batcher)(item)
+        if self._writes:
+            return call.shared(self._writer)((item, call.numbered_try))
+        return call.shared(self._reader)(item)
 
     async def _apart(self, call: Call, item: Item) -> Result:
         return without_refusals(await self._run(call, [item]))[0]
