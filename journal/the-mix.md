@@ -55,3 +55,21 @@ the session's niceness has to be set too.
   copy needs is spared.
 - **The interpreter matters.** The first runs used a CPython 3.11 built without optimisation. On it, one load process
   could not send K = 20; on conda-forge's 3.14 it needed half a core.
+
+## What is left
+The full-length runs are in [the performance page](../docs/performance.md).
+
+- **CPU.** At K = 100 the catalogue and the API take 7.3 cores each, and the stand-ins 6.6. About a fifth less would
+  leave look-ups room. Not tried: a look-up and its fence in one statement, and a leaner HTTP server for the API.
+- **Holds form convoys.** A batch waits for one file while it holds the lower ids. At K = 90, transactions waited for
+  holds for 5.6 s in each second, and across machines that is where the cluster collapsed. The reaper could skip held
+  files instead of waiting. Not tried.
+- **A stand-in stalled** in the second run at K = 80. A rule of 800 files had just been sent to one of its stores, and it
+  then accepted no connection for most of a minute. We suspect the handshakes of up to 1,000 copies and 250 calls at once, on a
+  process with a low priority. All three runs at K = 80 and 100 had a slow spell between 180 and 240 s, which the seeded traffic or the
+  catalogue's upkeep could also explain.
+- **Six reports of P4** came from that rule and store. Each copy landed, and was deleted 6.2 to 6.5 s later; the rule
+  never turned OK. The leftover of a failed attempt is deleted after 6 s, so these look like copies whose check timed
+  out and which were never listed. The benchmark cannot tell those from locked replicas when no later copy arrives. The
+  catalogue's history showed no deletion of an unwanted replica under a live rule in those two minutes, but it was
+  gone before the six files' own events were read. So this is likely, and not proven.
