@@ -61,6 +61,9 @@ The full-length runs are in [the performance page](../docs/performance.md).
 
 - **CPU.** At K = 100 the catalogue and the API take 7.3 cores each, and the stand-ins 6.6. About a fifth less would
   leave look-ups room. Not tried: a look-up and its fence in one statement, and a leaner HTTP server for the API.
+- **Look-ups miss their limit even at K = 60,** with a third of the machine idle, so CPU is not the only cause. We had
+  expected that run to hold easily. Its slow spells have not been traced; every look-up waits for a commit, so the
+  catalogue's disk is the first suspect.
 - **Holds form convoys.** A batch waits for one file while it holds the lower ids. At K = 90, transactions waited for
   holds for 5.6 s in each second, and across machines that is where the cluster collapsed. The reaper could skip held
   files instead of waiting. Not tried.
