@@ -23,7 +23,7 @@ import asyncpg
 import click
 import psycopg
 
-from kestrel.catalogue import transaction
+from kestrel.catalogue.db import transaction
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.model.counts import Counter, LockStatus, Occupancy

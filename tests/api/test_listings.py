@@ -9,7 +9,7 @@ import pytest
 import requests
 
 from benchmarks import background
-from kestrel.catalogue.lookups import PAGE
+from kestrel.catalogue.copies.lookups import PAGE
 from tests.support.api import running_api
 
 PLACES = {"NEAR": "bern", "FAR": "lima", "NEIGHBOUR": "lyon", "TAPE": "bern", "SICK": "bern", "DOWN": "bern"}
@@ -107,7 +107,7 @@ def test_rules_are_listed_in_full_and_filtered(root):
 
 def test_a_listing_that_fails_part_way_is_not_mistaken_for_a_whole_one(catalogue_url, tmp_path):
     failing = f"""
-from kestrel.catalogue import lookups
+from kestrel.catalogue.copies import lookups
 read = lookups._Walk.next_page
 lookups._Walk.next_page = lambda self, db: read(self, None if len(self.remaining) < {len(LOADED) - 1} else db)
 """

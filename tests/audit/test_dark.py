@@ -6,8 +6,10 @@ import time
 
 import pytest
 
-from kestrel.catalogue import adoption, dark, dark_verdicts, early_paths, restore
-from kestrel.catalogue.dark_verdicts import Sighting
+from kestrel.catalogue.audit import dark, dark_verdicts
+from kestrel.catalogue.audit.dark_verdicts import Sighting
+from kestrel.catalogue.copies import adoption, early_paths
+from kestrel.catalogue.erasure import restore
 from kestrel.daemons import verifier
 from kestrel.daemons.auditor import comparing
 from kestrel.model.audit import DarkState

@@ -8,7 +8,7 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue import findings, lost_files, scrubbing
+from kestrel.catalogue.audit import findings, lost_files, scrubbing
 from kestrel.daemons import verifier
 from kestrel.daemons.auditor import judging
 from kestrel.model.names import replica_path

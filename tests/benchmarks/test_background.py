@@ -2,7 +2,7 @@
 
 from benchmarks import background
 from benchmarks.background import Dataset
-from kestrel.catalogue import check
+from kestrel.catalogue.audit import check
 
 CLUSTER = {"settings": {"standin.synthetic": "true"}}
 

@@ -8,8 +8,8 @@ from functools import partial
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from kestrel.catalogue import evaluation, revision, rules
-from kestrel.catalogue.dids import Author
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import evaluation, revision, rules
 from kestrel.model.errors import Conflict, InvalidRSEExpression, NotFound
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping

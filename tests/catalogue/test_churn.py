@@ -12,7 +12,7 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue import rules
+from kestrel.catalogue.policy import rules
 from kestrel.model.errors import Conflict, NotFound
 from kestrel.model.files import DidKind
 from kestrel.model.names import incarnation_of
@@ -25,7 +25,7 @@ ROLES = ["evaluator", "evaluator", "mover", "mover", "verifier", "expirer", "rea
 LIMIT = 2500
 DAEMON = """
 import importlib, os, sys
-from kestrel.catalogue import files
+from kestrel.catalogue.copies import files
 from kestrel.model.node import NodeConfig
 from kestrel.runner.process import run
 if os.environ.get("WITHOUT_HOLD"):

@@ -1,9 +1,9 @@
 from collections import Counter
 from contextlib import closing
 
-from kestrel.catalogue import tasks
-from kestrel.catalogue.database import Database
-from kestrel.catalogue.migrate import migrate
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.queues import tasks
 from kestrel.model.tasks import Job, Queue
 
 STORES = range(1, 11)

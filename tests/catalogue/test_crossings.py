@@ -7,8 +7,11 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue import adoption, erasures, lost_files, reports, rules, shortfalls
-from kestrel.catalogue.dids import Author
+from kestrel.catalogue.audit import lost_files
+from kestrel.catalogue.copies import adoption, reports
+from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import rules, shortfalls
 from kestrel.daemons import evaluator, reaper
 from kestrel.model.errors import AccessDenied, InvalidObject, KestrelError
 from kestrel.model.files import DidKind

@@ -3,9 +3,9 @@ import asyncio
 import asyncpg
 import pytest
 
-from kestrel.catalogue import settings
-from kestrel.catalogue.database import Database
-from kestrel.catalogue.migrate import UnknownSchema, migrate
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.migrate import UnknownSchema, migrate
+from kestrel.catalogue.grid import settings
 from kestrel.model.counts import Counter
 from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import DELETION_PAUSED

@@ -6,8 +6,10 @@ from uuid import uuid4
 
 import pytest
 
-from kestrel.catalogue import collections, dids, erasing, erasures, rules
-from kestrel.catalogue.dids import Author
+from kestrel.catalogue.erasure import erasing, erasures
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import rules
 from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
 from kestrel.model.errors import DataIdentifierAlreadyExists, DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import DidKind

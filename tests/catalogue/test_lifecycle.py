@@ -2,7 +2,8 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue import pending, replicas, rules
+from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.policy import pending, rules
 from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch, InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping

@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from kestrel.catalogue import planning
+from kestrel.catalogue.policy import planning
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping

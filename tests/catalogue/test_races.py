@@ -8,9 +8,11 @@ from functools import partial
 import aiohttp
 import pytest
 
-from kestrel.catalogue import database, deletion, evaluation, files, quotas, rules
-from kestrel.catalogue.deletion import Intent, Warrant
-from kestrel.catalogue.transaction import Retry
+from kestrel.catalogue.copies import deletion, files
+from kestrel.catalogue.copies.deletion import Intent, Warrant
+from kestrel.catalogue.db import database
+from kestrel.catalogue.db.transaction import Retry
+from kestrel.catalogue.policy import evaluation, quotas, rules
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind

@@ -4,7 +4,9 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue import completeness, evaluation, replicas, revision, rules
+from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.names import completeness
+from kestrel.catalogue.policy import evaluation, revision, rules
 from kestrel.daemons import evaluator
 from kestrel.model.errors import DuplicateRule, InsufficientAccountLimit
 from kestrel.model.files import DidKind

@@ -8,7 +8,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue import erasures
+from kestrel.catalogue.erasure import erasures
 from kestrel.model.errors import Conflict, InvalidRSEExpression, NotFound
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping

@@ -2,7 +2,9 @@
 
 from functools import partial
 
-from kestrel.catalogue import dids, held, metadata, search, subscriptions
+from kestrel.catalogue.erasure import held
+from kestrel.catalogue.names import dids, metadata, search
+from kestrel.catalogue.policy import subscriptions
 from kestrel.daemons.evaluator import apply_subscriptions
 from kestrel.model.metadata import condition
 from kestrel.model.subscriptions import Template

@@ -1,4 +1,4 @@
-from kestrel.catalogue import tasks
+from kestrel.catalogue.queues import tasks
 from kestrel.model.tasks import Job, Queue
 
 

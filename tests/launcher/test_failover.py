@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, suppress
 import psycopg
 import pytest
 
-from kestrel.catalogue.database import Database
+from kestrel.catalogue.db.database import Database
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from tests.support.nodes import Nodes

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from kestrel.catalogue import migrate
+from kestrel.catalogue.db import migrate
 from tests.support.traffic import GRID, Traffic
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]

@@ -8,7 +8,7 @@ from functools import partial
 import asyncpg
 import pytest
 
-from kestrel.catalogue import feed, history
+from kestrel.catalogue.views import feed, history
 from kestrel.model.errors import CursorExpired
 from kestrel.model.events import Event
 from tests.support.rig import eventually

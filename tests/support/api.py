@@ -11,9 +11,9 @@ from dataclasses import astuple
 
 import requests
 
-from kestrel.catalogue.bootstrap import bootstrap
-from kestrel.catalogue.database import Database
-from kestrel.catalogue.migrate import migrate
+from kestrel.catalogue.db.bootstrap import bootstrap
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.migrate import migrate
 from kestrel.launcher.certificates import Authority
 from kestrel.launcher.ports import free_ports
 from kestrel.storage.tokens import new_signing_key

@@ -6,7 +6,7 @@ import threading
 import time
 from contextlib import closing, suppress
 
-from kestrel.catalogue.database import Database
+from kestrel.catalogue.db.database import Database
 from kestrel.model.errors import ServiceUnavailable
 from tests.support.cluster import wait_until
 

@@ -7,9 +7,13 @@ from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue import check, collections, dids, evaluation, files, limits, progress, rules, settings, uploads
-from kestrel.catalogue.dids import Author
-from kestrel.catalogue.migrate import migrate
+from kestrel.catalogue.audit import check
+from kestrel.catalogue.copies import files, uploads
+from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.grid import settings
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did

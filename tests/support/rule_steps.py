@@ -3,8 +3,10 @@
 from dataclasses import replace
 from functools import partial
 
-from kestrel.catalogue import accounts, limits, revision, rules, stores
-from kestrel.catalogue.dids import Author
+from kestrel.catalogue.grid import stores
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import limits, revision, rules
 from kestrel.daemons import evaluator, expirer
 from kestrel.model.rules import Clause
 from tests.support.rig import only

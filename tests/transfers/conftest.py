@@ -3,7 +3,7 @@ from contextlib import AsyncExitStack
 
 import pytest
 
-from kestrel.catalogue import stores
+from kestrel.catalogue.grid import stores
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from tests.support.rig import STORES, Rig, eventually, running_rig

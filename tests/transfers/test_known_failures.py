@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue import files, replicas, tasks
+from kestrel.catalogue.copies import files, replicas
+from kestrel.catalogue.queues import tasks
 from kestrel.daemons import evaluator, expirer, mover, reaper
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner import worker
@@ -166,7 +167,7 @@ async def test_failure_18_a_giant_rule_is_worked_in_bounded_pieces_and_holds_up_
     rig = await start()
     await rig.fill("large", "A", 600)
     await rig.fill("small", "A", 1)
-    monkeypatch.setattr("kestrel.catalogue.pending.MOST_HELD", 20)
+    monkeypatch.setattr("kestrel.catalogue.policy.pending.MOST_HELD", 20)
     hold, sizes = files.hold, []
 
     def measured(tx, ids, *rest):

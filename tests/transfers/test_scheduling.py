@@ -1,7 +1,7 @@
 import asyncio
 from collections import Counter
 
-from kestrel.catalogue import restore
+from kestrel.catalogue.erasure import restore
 from kestrel.daemons import evaluator, mover
 from kestrel.storage.driver import Driver
 

@@ -7,7 +7,7 @@ from uuid import UUID
 from aiohttp import web
 
 from kestrel.api.oidc import Issuer
-from kestrel.catalogue import access
+from kestrel.catalogue.people import access
 from kestrel.model.accounts import Caller
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
 from kestrel.runner.batcher import Batcher

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 from functools import partial
 
-from kestrel.catalogue import space
-from kestrel.catalogue.files import MOST_HELD
+from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.queues import space
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
 

@@ -7,10 +7,10 @@ from uuid import UUID
 
 from aiohttp import web
 
-from kestrel.catalogue import tries
-from kestrel.catalogue.database import Work
-from kestrel.catalogue.dids import Author
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.database import Work
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names.dids import Author
 from kestrel.model.accounts import Caller
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid import Grid

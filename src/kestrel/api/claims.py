@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from kestrel.api.call import Call
-from kestrel.catalogue import dids
+from kestrel.catalogue.names import dids
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import File, Replica
 from kestrel.runner.context import Context

@@ -8,8 +8,8 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 import kestrel
-from kestrel.catalogue.measures import Audited, Inflow, Measures
-from kestrel.catalogue.status import Queue
+from kestrel.catalogue.views.measures import Audited, Inflow, Measures
+from kestrel.catalogue.views.status import Queue
 from kestrel.model.counts import Occupancy
 from kestrel.model.node import ROLES
 from kestrel.model.settings import DELETION_PAUSED

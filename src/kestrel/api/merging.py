@@ -5,8 +5,10 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
 from kestrel.api.call import Call
-from kestrel.catalogue import dids, files, listings, tries
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids, listings
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.files import File
 from kestrel.model.names import Did

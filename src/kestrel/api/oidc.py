@@ -5,7 +5,7 @@ from typing import Any
 
 import jwt
 
-from kestrel.catalogue import access
+from kestrel.catalogue.people import access
 from kestrel.model.accounts import oidc_identity
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
 from kestrel.model.settings import OIDC_AUDIENCE, OIDC_ISSUER

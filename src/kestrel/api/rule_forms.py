@@ -6,7 +6,7 @@ from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import lifetime_of
 from kestrel.api.table import Input
-from kestrel.catalogue import accounts
+from kestrel.catalogue.people import accounts
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.names import Did
 from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, Terms

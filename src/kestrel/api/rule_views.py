@@ -5,8 +5,9 @@ from collections.abc import Sequence
 import msgspec
 
 from kestrel.api.rucio_forms import rucio_date
-from kestrel.catalogue import accounts, progress, rule_listings
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import progress, rule_listings
 from kestrel.model.names import Did
 from kestrel.model.rules import Progress, Rule
 

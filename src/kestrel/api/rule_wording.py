@@ -3,8 +3,9 @@
 from datetime import UTC, datetime
 from uuid import UUID
 
-from kestrel.catalogue import dids, erasures
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.names import dids
 from kestrel.model.erasure import WHAT_GOES
 from kestrel.model.rules import RuleRequest
 from kestrel.model.settings import ERASURE_WINDOW

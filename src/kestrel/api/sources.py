@@ -13,8 +13,8 @@ from msgspec import Struct
 from kestrel.api.cache_uses import CacheUses
 from kestrel.api.call import Call
 from kestrel.api.merging import Merged
-from kestrel.catalogue import lookups
-from kestrel.catalogue.lookups import Listed
+from kestrel.catalogue.copies import lookups
+from kestrel.catalogue.copies.lookups import Listed
 from kestrel.decisions.reading import Viewpoints
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.grid import Grid

@@ -79,6 +79,6 @@ def route(method: str, path: str, who: Who, *, status: int = 200, reply: Any = N
 
 @cache
 def all_routes() -> list[Route]:
-    for module in pkgutil.iter_modules(routes.__path__):
-        importlib.import_module(f"{routes.__name__}.{module.name}")
+    for module in pkgutil.walk_packages(routes.__path__, f"{routes.__name__}."):
+        importlib.import_module(module.name)
     return list(_ROUTES.values())

@@ -5,8 +5,8 @@ from urllib.parse import unquote, urlsplit
 
 from kestrel.api.call import Call
 from kestrel.api.merging import Merged
-from kestrel.catalogue import paths
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.copies import paths
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import ReplicaNotFound
 from kestrel.model.files import File, Replica
 from kestrel.model.grid import Grid

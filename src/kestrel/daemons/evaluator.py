@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Iterable
 from functools import partial
 
-from kestrel.catalogue import drift, evaluation, pending, progress, revision, shortfalls, subscriptions
-from kestrel.catalogue.database import Database
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.policy import drift, evaluation, pending, progress, revision, shortfalls, subscriptions
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 

@@ -5,9 +5,13 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
-from kestrel.catalogue import draining, erasing, feed, history, rules, tries
-from kestrel.catalogue.database import Database, Work
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.database import Database, Work
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasing
+from kestrel.catalogue.grid import draining
+from kestrel.catalogue.policy import rules
+from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import together

@@ -1,8 +1,9 @@
 """The reaper: deletes spare replicas and leftovers, each after another copy has just passed its check."""
 
-from kestrel.catalogue import deletion, replicas, space
-from kestrel.catalogue.deletion import Intent
-from kestrel.catalogue.replicas import Observation, Verdict
+from kestrel.catalogue.copies import deletion, replicas
+from kestrel.catalogue.copies.deletion import Intent
+from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.catalogue.queues import space
 from kestrel.decisions import sparing
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import DELETION_PAUSED, READ_DIRECTLY, WITNESS_FRESHNESS

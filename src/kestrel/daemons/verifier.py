@@ -3,8 +3,9 @@
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue import probes, replicas, scrubbing
-from kestrel.catalogue.replicas import Observation, Verdict
+from kestrel.catalogue.audit import probes, scrubbing
+from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.copies.replicas import Observation, Verdict
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import Job, Later, Task

@@ -11,12 +11,14 @@ from urllib.parse import quote, unquote, urlsplit
 
 import asyncpg
 
-from kestrel.catalogue import access, feed, passwords, settings, stores
-from kestrel.catalogue.database import Database
-from kestrel.catalogue.migrate import migrate
-from kestrel.catalogue.primary import CONNECT_TIMEOUT, Lookout, servers_in
-from kestrel.catalogue.restore import pause_deletion
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.migrate import migrate
+from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Lookout, servers_in
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure.restore import pause_deletion
+from kestrel.catalogue.grid import settings, stores
+from kestrel.catalogue.people import access, passwords
+from kestrel.catalogue.views import feed
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries
 from kestrel.launcher.directory import Directory

@@ -4,7 +4,7 @@ import copy
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from kestrel.catalogue.primary import servers_in
+from kestrel.catalogue.db.primary import servers_in
 from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.credentials import new_password
 from kestrel.launcher.errors import LaunchError

@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import psutil
 
-from kestrel.catalogue.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher import founding, programs, roster
 from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory

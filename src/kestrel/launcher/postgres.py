@@ -10,8 +10,8 @@ from pathlib import Path
 
 import asyncpg
 
-from kestrel.catalogue.connections import CONNECTION_ERRORS
-from kestrel.catalogue.primary import connect_to_primary
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.primary import connect_to_primary
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.errors import LaunchError

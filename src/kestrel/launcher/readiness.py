@@ -8,7 +8,7 @@ from contextlib import suppress
 import asyncpg
 import psutil
 
-from kestrel.catalogue.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan

@@ -6,8 +6,8 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
 
-from kestrel.catalogue.database import Database
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import ServiceUnavailable
 
 Item = TypeVar("Item")

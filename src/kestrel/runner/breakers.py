@@ -8,9 +8,9 @@ from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from kestrel.catalogue import health
-from kestrel.catalogue.health import Direction
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import health
+from kestrel.catalogue.queues.health import Direction
 from kestrel.decisions.breakers import LONGEST_PROBATION, probation
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store

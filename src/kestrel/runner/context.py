@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable
 
-from kestrel.catalogue.database import Database
+from kestrel.catalogue.db.database import Database
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.model.settings import TOKEN_ISSUER

@@ -12,7 +12,7 @@ from collections.abc import Callable, Coroutine
 
 import uvloop
 
-from kestrel.catalogue import workers
+from kestrel.catalogue.queues import workers
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context

@@ -10,8 +10,8 @@ from collections import defaultdict
 
 import asyncpg
 
-from kestrel.catalogue.connections import CONNECTION_ERRORS
-from kestrel.catalogue.database import Database
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.database import Database
 
 log = logging.getLogger(__name__)
 

@@ -7,9 +7,10 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 
-from kestrel.catalogue import files, tasks, workers
-from kestrel.catalogue.tasks import Remainder
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import tasks, workers
+from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.files import File
 from kestrel.model.tasks import STUCK_AFTER, Job, Later, Obstructed, Task

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from kestrel.catalogue import adoption
-from kestrel.catalogue.adoption import Existing
+from kestrel.catalogue.copies import adoption
+from kestrel.catalogue.copies.adoption import Existing
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
     FileConsistencyMismatch,

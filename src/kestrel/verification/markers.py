@@ -4,8 +4,8 @@ import asyncio
 import logging
 import secrets
 
-from kestrel.catalogue import stores
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica
 from kestrel.model.stores import Store

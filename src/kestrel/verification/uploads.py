@@ -1,7 +1,7 @@
 """Verifies open uploads, when their client says that it is done or when it has said nothing for a while."""
 
-from kestrel.catalogue import uploads
-from kestrel.catalogue.uploads import Finding
+from kestrel.catalogue.copies import uploads
+from kestrel.catalogue.copies.uploads import Finding
 from kestrel.model.errors import FileConsistencyMismatch, ReplicaNotFound
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import UPLOAD_WINDOW

@@ -6,14 +6,14 @@ import sys
 
 def no_fence():
     """Answers are given without waiting for the standby."""
-    from kestrel.catalogue import database
+    from kestrel.catalogue.db import database
 
     database.FENCE = "SELECT set_config('synchronous_commit', 'local', true)"
 
 
 def unfenced_reads():
     """Writes still wait for the standby, but reads and refusals do not."""
-    from kestrel.catalogue import database
+    from kestrel.catalogue.db import database
 
     database.FENCE = "SELECT"
 
@@ -45,7 +45,7 @@ def no_witness():
 
 def ok_too_early():
     """Work that the evaluator has not yet done does not count."""
-    from kestrel.catalogue import progress
+    from kestrel.catalogue.policy import progress
 
     from_row = progress._progress
     progress._progress = lambda row, *rest: from_row(dict(row.items()) | {"pending": False}, *rest)

@@ -4,7 +4,7 @@ import asyncio
 import time
 from functools import partial
 
-from kestrel.catalogue import dark, dumps, losses
+from kestrel.catalogue.audit import dark, dumps, losses
 from kestrel.daemons.auditor.chores import Chore
 from kestrel.daemons.auditor.cleaning import clean
 from kestrel.daemons.auditor.collecting import collect

@@ -5,9 +5,10 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
-from kestrel.catalogue import chores, dumps, workers
-from kestrel.catalogue.database import Work
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.audit import chores, dumps
+from kestrel.catalogue.db.database import Work
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import workers
 from kestrel.model.errors import KestrelError
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context

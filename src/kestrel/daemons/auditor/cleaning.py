@@ -5,10 +5,10 @@ from collections.abc import Awaitable
 from functools import partial
 from uuid import UUID
 
-from kestrel.catalogue import dark, dark_verdicts
-from kestrel.catalogue.dark import Change, DarkFile
-from kestrel.catalogue.dark_verdicts import Sighting
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.audit import dark, dark_verdicts
+from kestrel.catalogue.audit.dark import Change, DarkFile
+from kestrel.catalogue.audit.dark_verdicts import Sighting
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.audit import DarkState
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.settings import DELETION_PAUSED

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator
 from functools import partial
 
-from kestrel.catalogue import dumps
+from kestrel.catalogue.audit import dumps
 from kestrel.decisions.dump_times import time_in_name
 from kestrel.model.audit import DUMPS_FOLDER
 from kestrel.model.stores import Store

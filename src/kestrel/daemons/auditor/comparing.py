@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import duckdb
 
-from kestrel.catalogue.export import COLUMNS
+from kestrel.catalogue.audit.export import COLUMNS
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.model.errors import InvalidObject
 

@@ -6,9 +6,9 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
-from kestrel.catalogue import dumps, export
-from kestrel.catalogue.database import Database
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.audit import dumps, export
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.daemons.auditor.comparing import CHUNK, Comparison
 from kestrel.model.audit import Dump
 

@@ -7,7 +7,8 @@ from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from kestrel.catalogue import dumps, paths
+from kestrel.catalogue.audit import dumps
+from kestrel.catalogue.copies import paths
 from kestrel.daemons.auditor.comparing import Comparison
 from kestrel.daemons.auditor.fetching import fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader

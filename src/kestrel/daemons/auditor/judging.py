@@ -11,9 +11,10 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from kestrel.catalogue import dark, dumps, files, probes
-from kestrel.catalogue.dumps import Tally
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.audit import dark, dumps, probes
+from kestrel.catalogue.audit.dumps import Tally
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.daemons.auditor.comparing import Comparison, Counts
 from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader

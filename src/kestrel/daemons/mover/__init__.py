@@ -1,6 +1,6 @@
 """The mover: schedules and drives third-party copies to the stores that it has leased, and checks each one."""
 
-from kestrel.catalogue import leases
+from kestrel.catalogue.queues import leases
 from kestrel.daemons.mover.copier import Copier
 from kestrel.daemons.mover.flows import Backlog
 from kestrel.daemons.mover.intake import Intake

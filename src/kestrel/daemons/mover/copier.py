@@ -4,9 +4,10 @@ import asyncio
 import time
 from functools import partial
 
-from kestrel.catalogue import replicas, space, transfers
-from kestrel.catalogue.replicas import Observation, Verdict
-from kestrel.catalogue.transfers import NoRoom, Request, Transfer
+from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.catalogue.queues import space, transfers
+from kestrel.catalogue.queues.transfers import NoRoom, Request, Transfer
 from kestrel.daemons.mover.flows import Backlog, Opened
 from kestrel.daemons.mover.lanes import Copy, Lane
 from kestrel.daemons.mover.ledger import Ledger, Mishap, Side

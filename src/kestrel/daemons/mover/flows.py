@@ -10,9 +10,9 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue import tasks, transfers
-from kestrel.catalogue.tasks import Remainder
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import tasks, transfers
+from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions.fairness import Path, path_of
 from kestrel.decisions.routing import Obstacle, Route, route
 from kestrel.model.errors import ServiceUnavailable

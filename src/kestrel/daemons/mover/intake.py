@@ -5,8 +5,8 @@ import time
 from functools import partial
 from itertools import islice
 
-from kestrel.catalogue import backlog
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import backlog
 from kestrel.daemons.mover.flows import Backlog
 from kestrel.model.transfers import Ticket
 from kestrel.runner.context import Context

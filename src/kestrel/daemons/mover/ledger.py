@@ -9,9 +9,9 @@ from enum import Enum, auto
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue import health, traffic
-from kestrel.catalogue.health import Direction
-from kestrel.catalogue.traffic import Totals
+from kestrel.catalogue.queues import health, traffic
+from kestrel.catalogue.queues.health import Direction
+from kestrel.catalogue.queues.traffic import Totals
 from kestrel.daemons.mover.lanes import Lane
 from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
 from kestrel.runner.breakers import Breakers

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 
-from kestrel.catalogue import replicas, transfers
+from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.queues import transfers
 from kestrel.daemons.mover.flows import Backlog, Flow, Opened
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of

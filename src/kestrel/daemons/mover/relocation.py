@@ -5,7 +5,7 @@ import time
 from datetime import UTC, datetime
 from functools import partial
 
-from kestrel.catalogue import revision
+from kestrel.catalogue.policy import revision
 from kestrel.daemons.mover.flows import FIRST_REVIEW, Backlog
 from kestrel.model.errors import KestrelError
 from kestrel.model.settings import RELOCATE_AFTER

@@ -4,8 +4,8 @@ import asyncio
 import logging
 import time
 
-from kestrel.catalogue import leases
-from kestrel.catalogue.leases import Roll, Wish
+from kestrel.catalogue.queues import leases
+from kestrel.catalogue.queues.leases import Roll, Wish
 from kestrel.daemons.mover.flows import Backlog
 from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.ledger import Ledger

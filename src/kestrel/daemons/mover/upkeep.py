@@ -3,9 +3,9 @@
 import time
 from datetime import UTC, datetime
 
-from kestrel.catalogue import tasks, transfers
-from kestrel.catalogue.tasks import Remainder
-from kestrel.catalogue.transaction import Tx
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import tasks, transfers
+from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.daemons.mover.flows import Backlog, Flow
 from kestrel.daemons.mover.lanes import Copy
 from kestrel.daemons.mover.scheduler import Scheduler

@@ -49,9 +49,9 @@ def certificates(directory: Directory, authority: bool) -> None:
 )
 def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
     """Add a key for storage tokens, and retire those that no token needs any more."""
-    from kestrel.catalogue import signing_keys
-    from kestrel.catalogue.database import Database
-    from kestrel.catalogue.transaction import Tx
+    from kestrel.catalogue.db.database import Database
+    from kestrel.catalogue.db.transaction import Tx
+    from kestrel.catalogue.grid import signing_keys
     from kestrel.storage.tokens import new_signing_key
 
     key = new_signing_key()

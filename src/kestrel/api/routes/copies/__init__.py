@@ -1,0 +1,1 @@
+"""Uploads, look-ups and reports on replicas."""

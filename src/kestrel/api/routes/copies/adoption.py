@@ -1,0 +1,151 @@
+"""Registering files that already lie at a store, and what else an import needs."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from typing import Annotated, Literal
+from uuid import UUID
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.merging import attempt
+from kestrel.api.replies import Failure
+from kestrel.api.routes.copies.uploads import Md5, Size
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.audit import findings
+from kestrel.catalogue.copies.adoption import Existing
+from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.copies.uploads import Upload
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.grid import settings
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.people import accounts
+from kestrel.model.audit import DarkState, did_in_path
+from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError, ServiceUnavailable
+from kestrel.model.files import DidKind
+from kestrel.model.names import parse_adler32, parse_did
+from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT
+from kestrel.model.stores import Store
+from kestrel.storage.errors import StorageError
+from kestrel.verification.adoption import adopt
+
+
+class ExistingFile(Input):
+    did: str
+    path: str  # Under the store's root.
+    bytes: Size
+    adler32: str
+    md5: Md5 | None = None
+    guid: UUID | None = None
+    dataset: str | None = None
+
+
+class Adoption(Input):
+    store: str
+    files: Annotated[list[ExistingFile], msgspec.Meta(max_length=MOST_HELD)]
+    account: str | None = None  # The owner of the files that are new.
+
+
+class Adopted(msgspec.Struct):
+    did: str
+    new: bool
+    error: Failure | None
+
+
+class ImportedCollection(Input):
+    did: str
+    kind: Literal["dataset", "container"]
+    account: str
+    monotonic: bool = False
+
+
+class Pause(Input):
+    finished: bool = False
+
+
+class Unlisted(msgspec.Struct):
+    did: str | None  # If Kestrel wrote the path.
+    path: str
+    bytes: int
+    adler32: str
+
+
+@route("POST", "/v1/registrations", Who.ADMIN)
+async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
+    """Checks each file's size and checksum at the store, and lists it only then. A repeat does no harm."""
+    store, author = await call.store(body.store), call.author
+    if name := body.account:
+        author = author._replace(account=(await call.read(lambda tx: accounts.named(tx, name))).id)
+
+    def existing(file: ExistingFile) -> Existing:
+        did, dataset = parse_did(file.did), parse_did(file.dataset) if file.dataset else None
+        md5 = bytes.fromhex(file.md5) if file.md5 else None
+        upload = Upload(did, file.bytes, parse_adler32(file.adler32), store.name, author, dataset, md5, file.guid)
+        return Existing(upload, file.path)
+
+    given = [attempt(existing, file) for file in body.files]
+    made = iter(await adopt(call.context, store, [one for one in given if isinstance(one, Existing)]))
+    outcomes = [one if isinstance(one, KestrelError) else next(made) for one in given]
+    return [
+        Adopted(file.did, outcome is True, Failure.of(outcome) if isinstance(outcome, KestrelError) else None)
+        for file, outcome in zip(body.files, outcomes, strict=True)
+    ]
+
+
+@route("GET", "/v1/audit/{store}/manifest", Who.ADMIN)
+async def describe_dark_files(call: Call, store: str) -> AsyncIterator[list[Unlisted]]:
+    """The dark files that could be registered, with the size and checksum that their store gives now."""
+    where = await call.store(store)
+    for state in (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED):
+        async for page in findings.pages(call.context.db, findings.dark_page, UUID(int=0), where.id, state):
+            found = await asyncio.gather(*(_unlisted(call, where, file.path) for file in page))
+            yield [one for one in found if one]
+
+
+async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
+    try:
+        facts = await call.context.driver.stat(store, path)
+    except StorageError as error:
+        raise ServiceUnavailable(str(error)) from None
+    did = did_in_path(path)
+    return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}") if facts else None
+
+
+@route("POST", "/v1/import/pause", Who.ADMIN)
+async def pause_for_import(call: Call, body: Pause) -> None:
+    """Stops all expiry, erasure and deletion. Once the import has finished, as after a restore."""
+
+    async def pause(tx: Tx) -> None:
+        now = await tx.now()
+        await settings.change(tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat()})
+
+    await call.write(restore.pause_deletion if body.finished else pause)
+
+
+@route("POST", "/v1/import/collections", Who.ADMIN)
+async def import_collections(
+    call: Call, body: Annotated[list[ImportedCollection], msgspec.Meta(max_length=MOST_HELD)]
+) -> list[Adopted]:
+    """Makes empty collections for their owners. One that exists is no error."""
+
+    async def create(tx: Tx, one: ImportedCollection) -> bool:
+        did, kind = parse_did(one.did), DidKind(one.kind)
+        if entry := (await dids.find(tx, [did])).get(did):
+            if entry.kind is not kind:
+                raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {entry.kind}.")
+            return False
+        author = call.author._replace(account=(await accounts.named(tx, one.account)).id)
+        await collections.create(tx, did, kind, author, monotonic=one.monotonic)
+        return True
+
+    async def work(tx: Tx) -> list[Adopted]:
+        outcomes = []
+        for one in body:
+            try:
+                outcomes.append(Adopted(one.did, await create(tx, one), None))
+            except KestrelError as refusal:
+                outcomes.append(Adopted(one.did, False, Failure.of(refusal)))
+        return outcomes
+
+    return await call.write(work)

@@ -1,0 +1,189 @@
+"""Replica look-ups: Rucio's list, its metalink form, and signed download URLs."""
+
+import heapq
+import math
+import random
+from collections.abc import AsyncIterator
+from typing import Annotated, Literal
+from xml.sax.saxutils import escape, quoteattr
+
+import msgspec
+from aiohttp import web
+
+from kestrel.api import replies, sources
+from kestrel.api.call import Call
+from kestrel.api.inputs import MANY, MOST_ITEMS, refuse_options
+from kestrel.api.rucio_forms import Names
+from kestrel.api.sources import Chooser, Source
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.copies import lookups
+from kestrel.catalogue.copies.lookups import Listed
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.names import parse_did
+
+METALINK = "application/metalink4+xml"
+_STATES = {
+    "available": "AVAILABLE",
+    lookups.HIDDEN: "TEMPORARY_UNAVAILABLE",
+    "archiving": "COPYING",
+    "copying": "COPYING",
+    "uploading": "COPYING",
+    "bad": "BAD",
+    "leftover": "UNAVAILABLE",
+    "deleting": "BEING_DELETED",
+}
+_TELLING = {state: order for order, state in enumerate(_STATES)}  # Which of several at one store is shown.
+
+
+class Location(msgspec.Struct):
+    site: str | None = None
+
+
+class ReplicaQuery(Names):
+    all_states: bool | None = None
+    rse_expression: str | None = None
+    ignore_availability: bool | None = None  # Also lists stores whose reading is switched off.
+    client_location: Location | None = None
+    sort: Literal["geoip", "closeness", "random"] | None = None
+    nrandom: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    signature_lifetime: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    schemes: list[str] | str | None = None
+    domain: Literal["wan", "lan", "all"] | None = None  # One URL serves both.
+    resolve_archives: bool | None = None  # There are none.
+    resolve_parents: bool | None = None
+    updated_after: str | None = None
+
+
+class Pfn(msgspec.Struct, gc=False):
+    rse: str
+    type: str
+    priority: int
+    domain: str = "wan"
+
+
+class FileReplicas(msgspec.Struct, gc=False):
+    scope: str
+    name: str
+    bytes: int
+    adler32: str
+    md5: str | None
+    rses: dict[str, list[str]]
+    pfns: dict[str, Pfn]
+    states: dict[str, str]
+    parents: list[str] | msgspec.UnsetType = msgspec.UNSET  # Those of the collections asked for that hold it.
+
+
+class Downloading(Input):
+    dids: Annotated[list[str], MANY]
+    where: str | None = None
+    site: str | None = None  # The reader's.
+
+
+class DownloadSource(msgspec.Struct):
+    store: str
+    tape: bool
+    url: str
+
+
+class Download(msgspec.Struct):
+    did: str
+    bytes: int
+    adler32: str
+    sources: list[DownloadSource]
+
+
+@route("POST", "/replicas/list", Who.USER, reply=AsyncIterator[list[FileReplicas]])
+async def list_replicas(call: Call, body: ReplicaQuery) -> web.StreamResponse:
+    """Stores are listed best first. URLs are signed if `signature_lifetime` is given or metalink is asked for."""
+    _refuse_unsupported(body)
+    metalink = METALINK in call.request.headers.get("Accept", "")
+    found = await sources.find(call, (one.did for one in body.dids))
+    chooser = Chooser(
+        call,
+        body.rse_expression,
+        body.client_location.site if body.client_location and body.sort != "random" else None,
+        all_states=bool(body.all_states) and not metalink,
+        switched_off_too=bool(body.ignore_availability),
+        signed_for=body.signature_lifetime or (math.inf if metalink else None),
+    )
+    if len(found.files) == 1 and not (found.collections or metalink):  # Most calls: nothing to page through.
+        return replies.lines_reply([_line(chooser, body, *chooser.choose(found.grid, found.files)[0])])
+    if body.nrandom:
+        found = await _sample(call, found, body.nrandom)
+    if metalink:
+        return await replies.stream(call.request, METALINK, _metalink(chooser, found))
+    pages = ([_line(chooser, body, *chosen) for chosen in page] async for page in chooser.pages(found))
+    return await replies.stream_lines(call.request, pages)
+
+
+@route("POST", "/v1/downloads", Who.USER)
+async def list_downloads(call: Call, body: Downloading) -> AsyncIterator[list[Download]]:
+    """Signed URLs of the files, and of those beneath the collections, best first."""
+    chooser = Chooser(call, body.where, body.site, signed_for=math.inf)
+    async for page in chooser.pages(await sources.find(call, map(parse_did, body.dids))):
+        yield [
+            Download(
+                f"{file.scope}:{file.name}",
+                file.bytes,
+                f"{file.adler32:08x}",
+                [DownloadSource(one.store.name, one.store.tape, chooser.url(one)) for one in chosen],
+            )
+            for file, chosen in page
+        ]
+
+
+def _refuse_unsupported(body: ReplicaQuery) -> None:
+    refuse_options(body, "updated_after")
+    schemes = body.schemes.split(",") if isinstance(body.schemes, str) else body.schemes
+    if schemes and "https" not in schemes and "davs" not in schemes:
+        raise UnsupportedOperation(f"Kestrel does not support the schemes {','.join(schemes)[:100]}, only https.")
+
+
+async def _sample(call: Call, found: lookups.Found, size: int) -> lookups.Found:
+    chosen: list[Listed] = []
+    keys: dict[int, float] = {}
+    async for _, page in lookups.pages(call.context.db, found, with_replicas=True):
+        keys = {file.id: keys.get(file.id) or random.random() for file in chosen + page}
+        chosen = heapq.nsmallest(min(size, MOST_ITEMS), chosen + page, key=lambda file: keys[file.id])
+    return lookups.Found(call.grid, chosen, {})
+
+
+def _line(chooser: Chooser, body: ReplicaQuery, file: Listed, chosen: list[Source]) -> FileReplicas:
+    md5 = file.md5.hex() if file.md5 else None
+    line = FileReplicas(file.scope, file.name, file.bytes, f"{file.adler32:08x}", md5, {}, {}, {})
+    if body.resolve_parents:
+        line.parents = [str(parent) for parent in file.parents]
+    for source in sorted(chosen, key=lambda source: _TELLING[source.state]) if body.all_states else chosen:
+        store = source.store
+        if store.name in line.states:
+            continue
+        line.states[store.name] = _STATES[source.state]
+        # An unfinished upload gets no URL, so that `rucio upload` starts it afresh when it is run again.
+        if source.state not in ("uploading", "leftover"):
+            url = chooser.url(source)
+            line.rses[store.name] = [url]
+            line.pfns[url] = Pfn(store.name, "TAPE" if store.tape else "DISK", len(line.rses))
+    return line
+
+
+async def _metalink(chooser: Chooser, found: lookups.Found) -> AsyncIterator[bytes]:
+    opening = '<?xml version="1.0" encoding="UTF-8"?>\n<metalink xmlns="urn:ietf:params:xml:ns:metalink">\n'
+    async for page in chooser.pages(found):
+        yield (opening + "".join(_metalink_file(chooser, *chosen) for chosen in page)).encode()
+        opening = ""
+    yield f"{opening}</metalink>\n".encode()
+
+
+def _metalink_file(chooser: Chooser, file: Listed, chosen: list[Source]) -> str:
+    parents = "".join(f"<did>{escape(str(parent))}</did>" for parent in file.parents)
+    md5 = f'<hash type="md5">{file.md5.hex()}</hash>' if file.md5 else ""
+    urls = "".join(
+        f'<url location={quoteattr(source.store.name)} domain="wan" priority="{priority}" client_extract="false">'
+        f"{escape(chooser.url(source))}</url>"
+        for priority, source in enumerate(chosen, start=1)
+    )
+    return (
+        f"<file name={quoteattr(file.name)}><identity>{escape(f'{file.scope}:{file.name}')}</identity>"
+        f'<parents>{parents}</parents><hash type="adler32">{file.adler32:08x}</hash>{md5}'
+        f"<size>{file.bytes}</size>{urls}</file>\n"
+    )

@@ -1,0 +1,229 @@
+"""Uploads as Rucio's client makes them. It never says which path it wrote, so Kestrel checks each that is open."""
+
+import asyncio
+import time
+from datetime import UTC, datetime
+from typing import Annotated, Literal
+from uuid import UUID
+
+import msgspec
+from aiohttp import web
+
+from kestrel.api.call import Call
+from kestrel.api.claims import Claims, require_writer
+from kestrel.api.inputs import MANY
+from kestrel.api.merging import ENTRIES, FILES, without_refusals
+from kestrel.api.routes.copies.uploads import STARTS, Md5, Size, signed_for_writing
+from kestrel.api.rucio_forms import Named
+from kestrel.api.sources import signed_for_reading
+from kestrel.api.table import Input, Who, route
+from kestrel.api.urls import replica_at, store_and_path
+from kestrel.catalogue.copies import early_paths, uploads
+from kestrel.catalogue.copies.adoption import Existing
+from kestrel.catalogue.copies.uploads import Upload
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.errors import (
+    AccessDenied,
+    DataIdentifierNotFound,
+    KestrelError,
+    ReplicaNotFound,
+    UnsupportedOperation,
+)
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.names import Did, checked_did, parse_adler32, parse_did
+from kestrel.model.settings import UPLOAD_WINDOW
+from kestrel.model.stores import Store
+from kestrel.storage.tokens import url_of
+from kestrel.verification.adoption import adopt
+
+
+class FileMeta(Input):
+    guid: UUID | None = None
+
+
+class RucioFile(Input):
+    scope: str
+    name: str
+    bytes: Size
+    adler32: str
+    md5: Md5 | None = None
+    meta: FileMeta | None = None
+    state: Literal["A", "C"] = "A"
+    pfn: str | None = None
+
+
+class Registration(Input):
+    rse: str
+    files: Annotated[list[RucioFile], MANY]
+    ignore_availability: bool = True  # The client's default. A store that is closed refuses uploads regardless.
+
+
+class FileState(Named):
+    state: str
+
+
+class StateChange(Input):
+    rse: str
+    files: Annotated[list[FileState], MANY]
+
+
+class PathQuery(Input):
+    lfn: list[str]
+    scheme: Literal["https", "davs"] | None = None
+    domain: str | None = None  # One URL serves both.
+    operation: str | None = None
+
+
+class Signing(Input):
+    rse: str
+    url: str
+    op: Literal["read", "write", "delete"] = "read"
+    svc: str | None = None
+    lifetime: Annotated[int, msgspec.Meta(ge=1)] = 3600
+
+
+def _open_uploads(file: File, store: Store) -> list[Replica]:
+    """The latest first."""
+    return sorted(file.at(store.id, ReplicaState.UPLOADING), key=lambda one: one.keep_until or file.seen_at)[::-1]
+
+
+def _verified(file: File, store: Store) -> list[Replica]:
+    return file.at(store.id, ReplicaState.AVAILABLE) or file.at(store.id, ReplicaState.ARCHIVING)
+
+
+async def _file_named(call: Call, did: Did) -> File:
+    if file := await FILES.one(call, (await ENTRIES.one(call, did)).id):
+        return file
+    raise UnsupportedOperation(f"{did} is not a file.")
+
+
+@route("POST", "/replicas", Who.OWNER, status=201)
+async def add_replicas(call: Call, body: Registration) -> None:
+    """State C opens an upload. State A, the default, claims one that was written already, and Kestrel checks it.
+
+    With a `pfn`, an administrator registers a file that lies at that URL.
+    """
+    store = await call.store(body.rse)
+    wanted = [(_upload(call, store, file), file.state) for file in body.files if not file.pfn]
+    if lying := [_existing(call, store, file, file.pfn) for file in body.files if file.pfn]:
+        without_refusals(await adopt(call.context, store, lying))
+    if opening := [upload for upload, state in wanted if state == "C"]:
+        await STARTS.together(call, opening)
+    for upload in (upload for upload, state in wanted if state == "A"):
+        await _register_written(call, store, upload)
+
+
+def _upload(call: Call, store: Store, file: RucioFile) -> Upload:
+    did, md5 = checked_did(file.scope, file.name), bytes.fromhex(file.md5) if file.md5 else None
+    guid = file.meta.guid if file.meta else None
+    return Upload(did, file.bytes, parse_adler32(file.adler32), store.name, call.author, md5=md5, guid=guid)
+
+
+def _existing(call: Call, store: Store, file: RucioFile, url: str) -> Existing:
+    call.caller.require_admin()
+    there, path = store_and_path(call.grid, url)
+    if there.id != store.id or file.state != "A":
+        raise UnsupportedOperation(f"A file with a 'pfn' must be at {store.name} already, and have the state A.")
+    return Existing(_upload(call, store, file), path)
+
+
+async def _register_written(call: Call, store: Store, upload: Upload) -> None:
+    async def work(tx: Tx) -> None:
+        without_refusals(await early_paths.start(tx, upload))
+
+    await require_writer(call, upload.did.scope)
+    await call.write(work)
+    try:
+        file = await _file_named(call, upload.did)
+    except DataIdentifierNotFound:
+        raise _not_written(upload.did, store) from None
+    uploads.check_same(file, upload)
+    await _claim(call, store, file)
+
+
+def _not_written(did: Did, store: Store) -> KestrelError:
+    return ReplicaNotFound(f"No upload of {did} to {store.name} is open. Kestrel lists only bytes that it has checked.")
+
+
+@route("PUT", "/replicas", Who.OWNER)
+async def claim_replicas(call: Call, body: StateChange) -> None:
+    """Checks the uploads at the store. If the store is slow the answer is 200, and the verifier carries on."""
+    if others := {file.state for file in body.files} - {"A"}:
+        raise UnsupportedOperation(f"Kestrel does not support setting the state {min(others)!r}, only A.")
+    store = await call.store(body.rse)
+
+    async def claim(did: Did) -> None:
+        file = await _file_named(call, did)
+        await require_writer(call, did.scope, file)
+        await _claim(call, store, file)
+
+    await asyncio.gather(*(claim(file.did) for file in body.files))
+
+
+async def _claim(call: Call, store: Store, file: File) -> None:
+    refusals = []
+    for replica in _open_uploads(file, store):
+        outcome = await call.shared(Claims).check(file, replica, call.caller.person)
+        if not isinstance(outcome, KestrelError):
+            return
+        refusals.append(outcome)
+    if not _verified(file, store):
+        raise refusals[0] if refusals else _not_written(file.did, store)
+
+
+@route("GET", "/rses/{rse}/lfns2pfns", Who.OWNER)
+async def find_urls(call: Call, rse: str, query: PathQuery) -> dict[str, str]:
+    """Where each file is at the store. If it is not there, and `operation` is not read: where to write it."""
+    store = await call.store(rse)
+    writing = query.operation in (None, "write")
+    return {lfn: url_of(store, await _path(call, store, parse_did(lfn), writing)) for lfn in query.lfn}
+
+
+async def _path(call: Call, store: Store, did: Did, writing: bool) -> str:
+    writing = writing and store.writable(datetime.now(UTC))
+    try:
+        file = await _file_named(call, did)
+    except DataIdentifierNotFound:
+        if not writing:
+            raise
+        return await call.write(lambda tx: early_paths.reserve(tx, did, store, call.author))
+    verified = _verified(file, store)
+    # The client skips a file that is at its URL, and then never attaches it. So an upload that stopped between
+    # the write and the attach must be written once more.
+    unfinished = writing and file.owner == call.caller.id and not (file.datasets or file.locks)
+    if verified and not (unfinished and verified[0].keep_until):
+        return file.path(verified[0])
+    if not writing:
+        raise ReplicaNotFound(f"{store.name} has no replica of {did}.")
+    await require_writer(call, did.scope, file)
+    for replica in _open_uploads(file, store)[:1]:
+        if replica.keep_until and replica.keep_until > file.seen_at + call.grid[UPLOAD_WINDOW] / 2:
+            return file.path(replica)
+    if verified:
+        return file.path((await call.write(lambda tx: uploads.redo(tx, file.id, store.id))).replica)
+    return file.path((await STARTS.one(call, Upload(did, file.bytes, file.adler32, store.name, call.author))).replica)
+
+
+@route("GET", "/credentials/signurl", Who.OWNER)
+async def sign_url(call: Call, query: Signing) -> web.Response:
+    """Anyone may read an available replica. Only its writer may read or write an open upload. Nobody may delete."""
+    if query.op == "delete":
+        raise AccessDenied("Kestrel never signs a URL for deleting.")
+    try:
+        store, file, replica = await replica_at(call, query.url)
+    except ReplicaNotFound:
+        return web.Response(text=await _sign_early_path(call, query))
+    if replica.state is ReplicaState.UPLOADING:
+        await require_writer(call, file.scope, file)
+        if query.op == "write":
+            return web.Response(text=signed_for_writing(call, file, replica))
+    elif query.op == "write" or replica.state is not ReplicaState.AVAILABLE:
+        raise AccessDenied(f"This replica of {file.did} is {replica.state}, so no URL is signed to {query.op} it.")
+    return web.Response(text=signed_for_reading(call, store, file.path(replica), query.lifetime))
+
+
+async def _sign_early_path(call: Call, query: Signing) -> str:
+    store, path = store_and_path(call.grid, query.url)
+    await call.write(lambda tx: early_paths.vouch(tx, store, path, call.author, writing=query.op == "write"))
+    expires = time.time() + call.grid[UPLOAD_WINDOW].total_seconds()
+    return call.context.signer().signed_url(store, "create" if query.op == "write" else "read", path, expires)

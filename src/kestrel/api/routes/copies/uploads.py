@@ -1,0 +1,119 @@
+"""Uploads in two calls: start, then finish."""
+
+import asyncio
+from typing import Annotated, Literal
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.claims import Claims, require_writer
+from kestrel.api.inputs import MANY
+from kestrel.api.merging import FILES, Merged, attempt, refusal_or_result
+from kestrel.api.replies import Failure
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.copies import uploads
+from kestrel.catalogue.copies.uploads import Attempt, Upload
+from kestrel.model.errors import KestrelError, ReplicaNotFound
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.names import parse_adler32, parse_did
+from kestrel.runner.worker import looker
+
+Md5 = Annotated[str, msgspec.Meta(pattern="^[0-9a-fA-F]{32}$")]
+AttemptId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,15}-[0-9a-f]{16}$")]
+Size = Annotated[int, msgspec.Meta(ge=0, le=uploads.LARGEST_FILE)]
+STARTS: Merged[Upload, Attempt] = Merged(uploads.start, writes=True)
+
+
+class NewFile(Input):
+    did: str
+    bytes: Size
+    adler32: str
+    md5: Md5 | None = None
+
+
+class Starting(Input):
+    store: str
+    files: Annotated[list[NewFile], MANY]
+    dataset: str | None = None
+
+
+class Ticket(msgspec.Struct):
+    did: str
+    attempt: str | None = None
+    url: str | None = None  # None, with no error, if the store has the file already.
+    error: Failure | None = None
+    pending: bool = False  # It has it, but not yet on tape.
+
+
+class Finishing(Input):
+    attempts: Annotated[list[AttemptId], MANY]
+
+
+class Finished(msgspec.Struct):
+    attempt: str
+    state: Literal["available", "pending", "failed"]
+    error: Failure | None = None
+
+
+def signed_for_writing(call: Call, file: File, replica: Replica) -> str:
+    assert replica.keep_until
+    store = call.grid.stores[replica.store]
+    return call.context.signer().signed_url(store, "create", file.path(replica), replica.keep_until.timestamp())
+
+
+@route("POST", "/v1/uploads", Who.OWNER)
+async def start_uploads(call: Call, body: Starting) -> list[Ticket]:
+    """Registers the files, puts them in the dataset, and gives a URL to PUT each to."""
+    dataset, author = parse_did(body.dataset) if body.dataset else None, call.author
+
+    def upload(file: NewFile) -> Upload:
+        md5 = bytes.fromhex(file.md5) if file.md5 else None
+        return Upload(parse_did(file.did), file.bytes, parse_adler32(file.adler32), body.store, author, dataset, md5)
+
+    outcomes = await STARTS.each(call, (attempt(upload, file) for file in body.files))
+    return [_ticket(call, file.did, outcome) for file, outcome in zip(body.files, outcomes, strict=True)]
+
+
+def _ticket(call: Call, did: str, outcome: Attempt | KestrelError) -> Ticket:
+    if isinstance(outcome, KestrelError):
+        return Ticket(did, error=Failure.of(outcome))
+    file, replica = outcome
+    url = signed_for_writing(call, file, replica) if replica.state is ReplicaState.UPLOADING else None
+    return Ticket(did, f"{file.id:x}-{replica.incarnation:016x}", url, None, replica.state is ReplicaState.ARCHIVING)
+
+
+@route("POST", "/v1/uploads/finish", Who.OWNER)
+async def finish_uploads(call: Call, body: Finishing) -> list[Finished]:
+    """Checks each file at its store. Repeat the call to follow a file that is pending."""
+    if len(body.attempts) == 1:
+        return [await _finish(call, body.attempts[0])]
+    return await asyncio.gather(*(_finish(call, id_) for id_ in body.attempts))
+
+
+async def _finish(call: Call, id_: str) -> Finished:
+    try:
+        available = await _is_available(call, *(int(part, 16) for part in id_.split("-")))
+    except KestrelError as error:
+        return Finished(id_, "failed", Failure.of(refusal_or_result(error)))
+    return Finished(id_, "available" if available else "pending")
+
+
+async def _is_available(call: Call, file_id: int, incarnation: int) -> bool:
+    # Usually the upload is open, and the answer will come from a later, fenced, transaction.
+    file = await call.shared(looker)(file_id)
+    if not (file and any(r.incarnation == incarnation and r.state is ReplicaState.UPLOADING for r in file.replicas)):
+        file = await FILES.one(call, file_id)
+    if file:
+        await require_writer(call, file.scope, file)
+    replica = next((one for one in file.replicas if one.incarnation == incarnation), None) if file else None
+    if file and replica:
+        if replica.state is ReplicaState.UPLOADING:
+            after = await call.shared(Claims).check(file, replica, call.caller.person)
+            if isinstance(after, KestrelError):
+                raise after
+            if after is None:
+                return False
+            file = after
+        if file.at(replica.store, ReplicaState.AVAILABLE) or file.at(replica.store, ReplicaState.ARCHIVING):
+            return bool(file.at(replica.store, ReplicaState.AVAILABLE))
+    raise ReplicaNotFound("This upload failed its check or ran out of time. Start it again.")

@@ -1,0 +1,62 @@
+"""The grid file, the settings and the catalogue's check."""
+
+import asyncio
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.audit import check
+from kestrel.catalogue.grid import apply, settings
+from kestrel.model.grid_file import parse_grid_file
+from kestrel.model.settings import SETTINGS
+
+
+class Applying(Input):
+    grid: str  # The file's text.
+    dry_run: bool = False
+
+
+class Difference(msgspec.Struct):
+    kind: str
+    detail: str
+
+
+class SettingInfo(msgspec.Struct):
+    key: str
+    value: str
+    default: str
+    meaning: str
+
+
+@route("POST", "/v1/apply", Who.ADMIN)
+async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
+    grid = await asyncio.to_thread(parse_grid_file, body.grid.encode())
+    found = await call.write(lambda tx: apply.apply(tx, grid, dry_run=body.dry_run), long=True)
+    return [Difference(*difference) for difference in found]
+
+
+@route("GET", "/v1/settings", Who.USER)
+async def list_settings(call: Call) -> list[SettingInfo]:
+    values = (await call.current_grid()).settings
+    return [SettingInfo(key, values[key], one.default, one.meaning) for key, one in sorted(SETTINGS.items())]
+
+
+@route("PUT", "/v1/settings", Who.ADMIN)
+async def change_settings(call: Call, body: dict[str, str]) -> None:
+    await call.write(lambda tx: settings.change(tx, body))
+
+
+class Checked(msgspec.Struct):
+    invariants: int
+    breaches: list[str]
+
+
+@route("POST", "/v1/check", Who.ADMIN)
+async def check_catalogue(call: Call) -> Checked:
+    """Recounts the catalogue and tests every invariant. It reads whole tables."""
+    outcomes = await check.check(call.context.db)
+    breaches = [
+        f"{one.invariant}: {one.breaches:,}, such as {'; '.join(one.samples)}" for one in outcomes if one.breaches
+    ]
+    return Checked(len(outcomes), breaches)

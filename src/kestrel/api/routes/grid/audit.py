@@ -1,0 +1,142 @@
+"""What the audit has found, and what people decide about it."""
+
+from collections.abc import AsyncIterator
+from datetime import datetime
+from typing import Annotated
+from uuid import UUID
+
+import msgspec
+from msgspec import Meta
+
+from kestrel.api.call import Call
+from kestrel.api.replies import Failure
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.audit import dark, findings, lost_files
+from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts
+from kestrel.model.audit import DarkState, LossOutcome
+from kestrel.model.errors import Conflict, InvalidObject
+from kestrel.model.findings import DarkFinding, Declaration, Loss, SoleCopy, StoreAudit
+from kestrel.model.names import parse_did
+
+Names = Annotated[list[Annotated[str, Meta(max_length=5000)]], Meta(max_length=MOST_HELD)]
+Number = Annotated[int, Meta(ge=0, le=2**62)]
+
+
+class OneStore(Input):
+    store: str | None = None
+
+
+class LostFilter(OneStore):
+    account: str | None = None
+
+
+class DarkFilter(Input):
+    state: list[DarkState] = msgspec.field(default_factory=list)  # By default all but those merely sighted.
+
+
+class LossFilter(Input):
+    outcome: list[LossOutcome] = msgspec.field(default_factory=list)
+
+
+class Approval(Input):
+    files: Number  # How many the operator saw held.
+
+
+class Declaring(Input):
+    reason: Annotated[str, Meta(max_length=1000)]
+    names: Names | None = None  # DIDs or paths.
+    after: Number | None = None  # For the whole store: 0, and then each answer's `next`.
+    before: Annotated[datetime, Meta(tz=True)] | None = None  # The first answer's, so that new copies are spared.
+    dry_run: bool = False
+
+
+class WritingOff(Input):
+    dids: Names
+
+
+class WrittenOff(msgspec.Struct):
+    did: str
+    error: Failure | None
+
+
+@route("GET", "/v1/audit", Who.USER)
+async def show_audit(call: Call, query: OneStore) -> list[StoreAudit]:
+    grid = await call.current_grid()
+    stores = [grid.store_named(query.store)] if query.store else grid.stores.values()
+    return await call.read(lambda tx: findings.overview(tx, stores))
+
+
+@route("GET", "/v1/audit/{store}/dark", Who.USER)
+async def list_dark_files(call: Call, store: str, query: DarkFilter) -> AsyncIterator[list[DarkFinding]]:
+    id_ = (await call.store(store)).id
+    for state in query.state or list(DarkState)[1:]:
+        async for page in findings.pages(call.context.db, findings.dark_page, UUID(int=0), id_, state):
+            yield page
+
+
+@route("GET", "/v1/audit/{store}/losses", Who.USER)
+async def list_losses(call: Call, store: str, query: LossFilter) -> AsyncIterator[list[Loss]]:
+    id_ = (await call.store(store)).id
+    for outcome in query.outcome or LossOutcome:
+        async for page in findings.pages(call.context.db, findings.losses_page, 0, id_, outcome):
+            yield page
+
+
+@route("GET", "/v1/lost", Who.USER)
+async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[Loss]]:
+    """Registered files that have no copy left."""
+    store = (await call.store(query.store)).id if query.store else None
+    if name := query.account:
+        await call.read(lambda tx: accounts.named(tx, name))
+    async for page in findings.pages(call.context.db, findings.lost_page, 0, query.account, store):
+        yield page
+
+
+@route("POST", "/v1/lost/write-off", Who.OWNER)
+async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
+    """Takes lost files out of their datasets for good, so that their rules can be satisfied."""
+    names = [parse_did(did) for did in body.dids]
+    outcomes = await call.write(lambda tx: lost_files.write_off(tx, names, call.author))
+    return [
+        WrittenOff(did, Failure.of(error) if error else None) for did, error in zip(body.dids, outcomes, strict=True)
+    ]
+
+
+@route("POST", "/v1/audit/{store}/approve", Who.ADMIN)
+async def approve_dark_files(call: Call, store: str, body: Approval) -> None:
+    """Lets the held dark files be deleted."""
+    held = await call.write(lambda tx: dark.approve(tx, tx.grid.store_named(store).id, body.files), long=True)
+    if held not in (0, body.files):
+        raise Conflict(f"{store} now holds {held:,} dark files, not {body.files:,}. Nothing was approved.", held=held)
+
+
+@route("POST", "/v1/audit/{store}/accept", Who.ADMIN)
+async def accept_store(call: Call, store: str) -> None:
+    """For a store that has lost its marker folder with everything else: believes again what it says is missing."""
+    await call.write(lambda tx: lost_files.accept_as_it_is(tx, tx.grid.store_named(store)))
+
+
+@route("POST", "/v1/audit/{store}/declare-lost", Who.ADMIN)
+async def declare_lost(call: Call, store: str, body: Declaring) -> Declaration:
+    """Unlists replicas without asking their store: those named, or the next page of all."""
+    if (body.names is None) == (body.after is None):
+        raise InvalidObject("Give either names, or after for the whole store.")
+
+    async def work(tx: Tx) -> Declaration:
+        where, before = tx.grid.store_named(store), body.before or await tx.now()
+        unknown: list[str] = []
+        following = None
+        if body.after is None:
+            gone, unknown = await lost_files.named_at(tx, where, body.names or [])
+        else:
+            gone, following = await lost_files.page_at(tx, where, body.after, before)
+        if not body.dry_run:
+            await lost_files.declare(tx, where, gone, body.reason)
+        sole = [file for file in gone if len(file.available) == 1]
+        owners = await accounts.names_of(tx, {file.owner for file in sole})
+        copies = [SoleCopy(str(file.did), owners[file.owner], file.bytes) for file in sole]
+        return Declaration(len(gone), sum(file.bytes for file in gone), copies, unknown, following, before)
+
+    return await call.write(work)

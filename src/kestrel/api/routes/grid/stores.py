@@ -1,0 +1,216 @@
+"""Stores, as Rucio's RSEs: their settings and their address."""
+
+from collections.abc import AsyncIterator
+from datetime import UTC, datetime
+from typing import Any, Literal
+from urllib.parse import urlsplit
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import refuse_options
+from kestrel.api.rucio_forms import rucio_date
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import store_removal, stores
+from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
+from kestrel.model.stores import Store
+
+# With this profile the client asks us for each path and for a signed URL, and writes straight to the final name.
+IMPLEMENTATION = "rucio.rse.protocols.webdav.NoRename"
+SWITCHED_OFF = {"can_read": False, "can_write": False, "can_delete": False}
+_EVERY_OPERATION = {"read": 1, "write": 1, "delete": 1}
+
+
+class Protocol(Input, kw_only=True):
+    scheme: str
+    hostname: str
+    port: int | None = None
+    prefix: str
+    impl: str | None = None
+    domains: dict[str, dict[str, int | None]] | None = None
+    extended_attributes: dict[str, Any] | None = None
+
+
+class RseInfo(msgspec.Struct):
+    id: str
+    rse: str
+    rse_type: str
+    availability_read: bool
+    availability_write: bool
+    availability_delete: bool
+    protocols: list[Protocol]
+    deterministic: bool = True
+    volatile: bool = False
+    staging_area: bool = False
+    verify_checksum: bool = True
+    lfn2pfn_algorithm: str = "kestrel"
+    sign_url: str = "kestrel"
+    domain: tuple[str, ...] = ("lan", "wan")
+
+
+class RseSettings(Input):
+    rse_type: Literal["DISK", "TAPE", "disk", "tape"] | None = None
+    availability_read: bool | None = None
+    availability_write: bool | None = None
+    availability_delete: bool | None = None
+    deterministic: bool = True
+    volatile: bool = False
+    staging_area: bool = False
+
+    def changes(self) -> dict[str, bool]:
+        refuse_options(self, "volatile", "staging_area")
+        if not self.deterministic:
+            raise UnsupportedOperation("Kestrel chooses every path, so it does not support deterministic=False.")
+        fields = {
+            "tape": None if self.rse_type is None else self.rse_type.upper() == "TAPE",
+            "can_read": self.availability_read,
+            "can_write": self.availability_write,
+            "can_delete": self.availability_delete,
+        }
+        return {name: value for name, value in fields.items() if value is not None}
+
+
+class RseFilter(Input):
+    expression: str | None = None
+
+
+class ExportQuery(Input):
+    distance: bool = False
+
+
+class Export(msgspec.Struct):
+    rses: dict[str, RseInfo]
+
+
+class ProtocolFilter(Input):
+    """The one protocol serves every domain and operation."""
+
+    protocol_domain: str | None = None
+    operation: str | None = None
+    default: bool = False
+
+
+class UsageFilter(Input):
+    source: str = "rucio"
+
+
+class RseUsage(msgspec.Struct):
+    rse: str
+    source: str
+    files: int
+    used: int
+    free: int | None
+    total: int
+    updated_at: str | None
+
+
+def _protocols(store: Store) -> list[Protocol]:
+    url = urlsplit(store.url)
+    if not url.hostname:
+        return []
+    domains: dict[str, dict[str, int | None]] = {domain: {**_EVERY_OPERATION} for domain in ("lan", "wan")}
+    port = url.port or 443
+    return [
+        Protocol(
+            scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=IMPLEMENTATION, domains=domains
+        )
+    ]
+
+
+def _info(store: Store) -> RseInfo:
+    now = datetime.now(UTC)
+    switches = store.readable(now), store.writable(now), store.can_delete
+    return RseInfo(f"{store.id:032x}", store.name, "TAPE" if store.tape else "DISK", *switches, _protocols(store))
+
+
+@route("GET", "/rses", Who.USER)
+async def list_rses(call: Call, query: RseFilter) -> AsyncIterator[list[RseInfo]]:
+    grid = await call.current_grid()
+    ids = grid.index.checked(query.expression) if query.expression else grid.stores
+    yield sorted((_info(grid.stores[id_]) for id_ in ids), key=lambda info: info.rse)
+
+
+@route("GET", "/export", Who.USER)
+async def export_rses(call: Call, query: ExportQuery) -> Export:
+    """Rucio's client reads this before it declares a hundred replicas bad."""
+    refuse_options(query, "distance")
+    return Export({store.name: _info(store) for store in (await call.current_grid()).stores.values()})
+
+
+@route("GET", "/rses/{rse}", Who.USER)
+async def show_rse(call: Call, rse: str) -> RseInfo:
+    return _info(await call.store(rse))
+
+
+@route("POST", "/rses/{rse}", Who.ADMIN, status=201)
+async def add_rse(call: Call, rse: str, body: RseSettings) -> None:
+    """The store is switched off until a protocol gives it an address."""
+
+    async def work(tx: Tx) -> None:
+        if rse in await stores.hold(tx):
+            raise Duplicate(f"The store {rse} exists already.")
+        await stores.save(tx, {rse: body.changes() | SWITCHED_OFF})
+
+    refuse_options(body, "availability_read", "availability_write", "availability_delete")
+    await call.write(work)
+
+
+@route("PUT", "/rses/{rse}", Who.ADMIN, status=201)
+async def change_rse(call: Call, rse: str, body: RseSettings) -> None:
+    await call.write(lambda tx: stores.change(tx, rse, **body.changes()))
+
+
+@route("DELETE", "/rses/{rse}", Who.ADMIN)
+async def remove_rse(call: Call, rse: str) -> None:
+    """Refused while it has replicas, or a rule has chosen it."""
+    await store_removal.remove(call.context.db, rse, call.caller.person)
+
+
+@route("GET", "/rses/{rse}/protocols", Who.USER)
+async def list_protocols(call: Call, rse: str, query: ProtocolFilter) -> list[Protocol]:
+    return _protocols(await call.store(rse))
+
+
+@route("POST", "/rses/{rse}/protocols/{scheme}", Who.ADMIN, status=201)
+async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> None:
+    """Gives the store its address, and switches it on. Clients are always told to use WebDAV, whatever `impl` says."""
+    refuse_options(body, "extended_attributes")
+    if scheme not in ("https", "davs"):
+        raise UnsupportedOperation(f"Kestrel does not support the scheme {scheme!r}, only https and davs.")
+    if body.domains and not all(body.domains.get("wan", {}).get(operation) for operation in _EVERY_OPERATION):
+        raise UnsupportedOperation("A store's one protocol must allow read, write and delete in the domain wan.")
+    url = f"https://{body.hostname}:{body.port or 443}/{body.prefix.strip('/')}"
+
+    async def work(tx: Tx) -> None:
+        if (known := (await stores.hold(tx)).get(rse)) and known.url:
+            raise Duplicate(f"{rse} has the address {known.url}, and a store has only one. Remove that first.")
+        await stores.change(tx, rse, url=url, **dict.fromkeys(SWITCHED_OFF, True))
+
+    await call.write(work)
+
+
+@route("DELETE", "/rses/{rse}/protocols/{scheme}", Who.ADMIN)
+@route("DELETE", "/rses/{rse}/protocols/{scheme}/{hostname}", Who.ADMIN)
+@route("DELETE", "/rses/{rse}/protocols/{scheme}/{hostname}/{port}", Who.ADMIN)
+async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "", port: int = 0) -> None:
+    """Switches the store off. Its replicas stay in the catalogue."""
+
+    async def work(tx: Tx) -> None:
+        if scheme not in ("https", "davs") or not any(
+            hostname.lower() in ("", one.hostname) and port in (0, one.port)
+            for one in _protocols(tx.grid.store_named(rse))
+        ):
+            raise NotFound(f"{rse} has no such protocol.")
+        await stores.change(tx, rse, url="", **SWITCHED_OFF)
+
+    await call.write(work)
+
+
+@route("GET", "/rses/{rse}/usage", Who.USER)
+async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncIterator[list[RseUsage]]:
+    store = await call.store(rse)
+    files, used = (await call.read(lambda tx: stores.contents(tx, [store.id])))[store.id]
+    free = None if store.capacity is None else store.capacity - used
+    usage = RseUsage(rse, "rucio", files, used, free, store.capacity or used, rucio_date(datetime.now(UTC)))
+    yield [usage] if query.source == usage.source else []

@@ -1,0 +1,1 @@
+"""Datasets, containers and metadata."""

@@ -1,0 +1,36 @@
+"""Samples of collections, and the stores that hold them whole."""
+
+from kestrel.api.call import Call
+from kestrel.api.merging import ENTRIES
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.names import collections, completeness
+from kestrel.catalogue.names.completeness import Holding
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did, checked_did
+from kestrel.model.settings import parse_positive
+
+
+class Sample(Input):
+    input_scope: str
+    input_name: str
+    output_scope: str
+    output_name: str
+    nbfiles: int | str
+
+
+@route("POST", "/dids/sample", Who.OWNER, status=201)
+async def make_sample(call: Call, body: Sample) -> None:
+    """A new dataset of that many random files, or of all if there are fewer."""
+    source, target = Did(body.input_scope, body.input_name), checked_did(body.output_scope, body.output_name)
+    count = parse_positive(str(body.nbfiles))
+    await call.write(lambda tx: collections.sample(tx, source, target, count, call.author))
+
+
+@route("GET", "/v1/collections/{scope}/{name}/stores", Who.USER)
+async def list_holdings(call: Call, scope: str, name: str) -> list[Holding]:
+    """The stores that have some of a dataset or container, those that have all of it first."""
+    entry = await ENTRIES.one(call, Did(scope, name))
+    if entry.kind is DidKind.FILE:
+        raise UnsupportedOperation(f"{entry.did} is a file. To see its stores: kestrel replica list {entry.did}")
+    return await call.read(lambda tx: completeness.of(tx, entry.id))

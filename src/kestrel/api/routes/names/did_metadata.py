@@ -1,0 +1,147 @@
+"""Shows and changes the metadata of DIDs."""
+
+from collections.abc import AsyncIterator
+from datetime import datetime
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import refuse_options
+from kestrel.api.merging import DESCRIPTIONS, Merged
+from kestrel.api.rucio_forms import Names, lifetime_of, rucio_adler32, rucio_date
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.names import dids, listings, metadata
+from kestrel.catalogue.names.dids import Author
+from kestrel.model.errors import InvalidObject
+from kestrel.model.names import Did
+
+Plugin = Literal["DID_COLUMN", "JSON", "ALL"]
+Metadata = dict[str, Any]
+
+
+class PluginChoice(Input):
+    plugin: Plugin = "DID_COLUMN"
+
+
+class ManyNames(Names):
+    plugin: Plugin = "DID_COLUMN"
+    inherit: bool = False
+
+
+class Key(Input):
+    key: str
+
+
+class Value(Input):
+    value: Any
+    recursive: bool = False
+
+
+class Values(Input):
+    meta: Metadata
+    recursive: bool = False
+
+
+class NamedValues(Input):
+    scope: str
+    name: str
+    meta: Metadata
+
+
+class ManyValues(Input):
+    dids: Annotated[list[NamedValues], msgspec.Meta(max_length=1000)]
+    recursive: bool = False
+
+
+def _columns(one: listings.Description) -> Metadata:
+    return {
+        "scope": one.scope,
+        "name": one.name,
+        "did_type": one.type,
+        "account": one.account,
+        "is_open": one.open,
+        "monotonic": one.monotonic,
+        "length": one.length,
+        "bytes": one.bytes,
+        "adler32": rucio_adler32(one.adler32),
+        "md5": one.md5.hex() if one.md5 else None,
+        "guid": one.guid.hex if one.guid else None,
+        "created_at": rucio_date(one.created_at),
+    }
+
+
+async def _own(tx: Tx, ids: list[int]) -> list[tuple[Metadata, datetime | None]]:
+    values, expiry = await metadata.of(tx, ids), await erasures.expiry_of(tx, ids)
+    return [(values[id_], expiry.get(id_)) for id_ in ids]
+
+
+_OWN: Merged[int, tuple[Metadata, datetime | None]] = Merged(_own, writes=False)
+
+
+async def _shown(call: Call, names: list[Did], plugin: Plugin) -> list[Metadata]:
+    """Rucio keeps some free keys, such as `project`, in columns, so only the plugin JSON leaves anything out."""
+    described = await DESCRIPTIONS.together(call, names)
+    own = await _OWN.together(call, [one.id for one in described])
+    return [
+        values if plugin == "JSON" else values | _columns(one) | {"expired_at": rucio_date(expiry)}
+        for one, (values, expiry) in zip(described, own, strict=True)
+    ]
+
+
+@route("GET", "/dids/{scope}/{name}/meta", Who.USER)
+async def show_metadata(call: Call, scope: str, name: str, query: PluginChoice) -> Metadata:
+    return (await _shown(call, [Did(scope, name)], query.plugin))[0]
+
+
+@route("POST", "/dids/bulkmeta", Who.USER)
+async def show_metadata_of_many(call: Call, body: ManyNames) -> AsyncIterator[list[Metadata]]:
+    refuse_options(body, "inherit")
+    shown = await _shown(call, [one.did for one in body.dids], body.plugin)
+    yield [values | one.did._asdict() for one, values in zip(body.dids, shown, strict=True)]
+
+
+async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) -> None:
+    """Two of Rucio's keys are orders: `lifetime` schedules an erasure, and `is_new` wakes the subscriptions."""
+    entry = (await dids.find(tx, [did]))[did]
+    await metadata.put(tx, entry, {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}, author)
+    if values.get("is_new"):
+        await metadata.offer_anew(tx, entry, author)
+    if "lifetime" in values:
+        try:
+            seconds = msgspec.convert(values["lifetime"], float | None, strict=False)
+        except msgspec.ValidationError:
+            raise InvalidObject("A lifetime is a number of seconds, or null.") from None
+        await erasures.set_lifetime(tx, entry, lifetime_of(seconds), author)
+
+
+@route("POST", "/dids/{scope}/{name}/meta/{key}", Who.OWNER, status=201)
+async def set_metadata_key(call: Call, scope: str, name: str, key: str, body: Value) -> None:
+    await set_metadata(call, scope, name, Values({key: body.value}, body.recursive))
+
+
+@route("POST", "/dids/{scope}/{name}/meta", Who.OWNER, status=201)
+async def set_metadata(call: Call, scope: str, name: str, body: Values) -> None:
+    await set_metadata_of_many(call, ManyValues([NamedValues(scope, name, body.meta)], body.recursive))
+
+
+@route("POST", "/dids/bulkdidsmeta", Who.OWNER, status=201)
+async def set_metadata_of_many(call: Call, body: ManyValues) -> None:
+    refuse_options(body, "recursive")
+
+    async def work(tx: Tx) -> None:
+        for one in sorted(body.dids, key=lambda one: (one.scope, one.name)):
+            await change_metadata(tx, Did(one.scope, one.name), one.meta, call.author)
+
+    await call.write(work)
+
+
+@route("DELETE", "/dids/{scope}/{name}/meta", Who.OWNER)
+async def remove_metadata_key(call: Call, scope: str, name: str, query: Key) -> None:
+    async def work(tx: Tx) -> None:
+        did = Did(scope, name)
+        await metadata.remove(tx, (await dids.find(tx, [did]))[did], query.key, call.author)
+
+    await call.write(work)

@@ -1,0 +1,136 @@
+"""Makes, fills and closes datasets and containers."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Annotated, Any, Literal
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import MANY, refuse_options
+from kestrel.api.merging import Merged, without_refusals
+from kestrel.api.routes.names.did_metadata import change_metadata
+from kestrel.api.rucio_forms import Named, Names
+from kestrel.api.rule_forms import RucioRule
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import collections
+from kestrel.catalogue.names.collections import Attachment
+from kestrel.catalogue.policy import rules
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did, checked_did
+from kestrel.model.rules import RuleRequest
+
+_ATTACHMENTS: Merged[Attachment, None] = Merged(collections.attach, writes=True)
+
+
+class Statuses(Input):
+    open: bool | None = None
+    monotonic: bool | None = None
+
+
+class Collection(Input, kw_only=True):
+    type: Literal["DATASET", "CONTAINER", "dataset", "container"]
+    statuses: Statuses | None = None
+    rules: list[RucioRule] | None = None
+    dids: Annotated[list[Named], MANY] | None = None
+    meta: dict[str, Any] | None = None
+    lifetime: float | None = None
+    rse: str | None = None
+
+
+class NamedCollection(Collection, kw_only=True):
+    scope: str
+    name: str
+    account: str | None = None
+
+
+class Members(Names):
+    rse: str | None = None
+
+
+class NamedMembers(Members, kw_only=True):
+    scope: str
+    name: str
+
+
+class Attachments(Input):
+    attachments: Annotated[list[NamedMembers], MANY]
+    ignore_duplicate: bool | None = None
+
+
+@route("POST", "/dids/{scope}/{name}", Who.OWNER, status=201)
+async def add_collection(call: Call, scope: str, name: str, body: Collection) -> None:
+    """Its members and its rules are added in the same transaction."""
+    await _add(call, [(checked_did(scope, name), body)])
+
+
+@route("POST", "/dids", Who.OWNER, status=201)
+async def add_collections(call: Call, body: Annotated[list[NamedCollection], MANY]) -> None:
+    if any(one.account not in (None, call.caller.account) for one in body):
+        raise UnsupportedOperation("Kestrel does not support the option 'account': a collection is its maker's.")
+    await _add(call, [(checked_did(one.scope, one.name), one) for one in body])
+
+
+async def _add(call: Call, wanted: Sequence[tuple[Did, Collection]]) -> None:
+    requests: list[RuleRequest] = []
+    for did, one in wanted:
+        refuse_options(one, "rse")
+        for rule in one.rules or ():
+            # Uploads make their dataset together with a one-copy rule at their store.
+            by_upload = rule.copies == 1 and any(s.name == rule.rse_expression for s in call.grid.stores.values())
+            requests += [replace(request, by_upload=by_upload) for request in await rule.requests(call, [did])]
+    attachments = [_attachment(call, did, one.dids) for did, one in wanted if one.dids]
+
+    async def work(tx: Tx) -> None:
+        for did, one in wanted:
+            await _create(tx, call, did, one)
+        if attachments:
+            without_refusals(await collections.attach(tx, attachments))
+        for did, one in wanted:
+            if one.statuses and one.statuses.open is False:
+                await collections.set_status(tx, did, call.author, open=False)
+        if requests:
+            await tx.flush()  # Rules are planned on the datasets' totals.
+            await rules.add_together(tx, requests)
+
+    await call.write(work)
+
+
+async def _create(tx: Tx, call: Call, did: Did, wanted: Collection) -> None:
+    monotonic = bool(wanted.statuses and wanted.statuses.monotonic)
+    await collections.create(tx, did, DidKind(wanted.type.lower()), call.author, monotonic=monotonic)
+    if wanted.meta or wanted.lifetime is not None:
+        lifetime = {} if wanted.lifetime is None else {"lifetime": wanted.lifetime}
+        await change_metadata(tx, did, (wanted.meta or {}) | lifetime, call.author)
+
+
+def _attachment(call: Call, parent: Did, members: list[Named], ignore_duplicates: bool = False) -> Attachment:
+    return Attachment(parent, [member.did for member in members], call.author, ignore_duplicates)
+
+
+@route("POST", "/dids/{scope}/{name}/dids", Who.OWNER, status=201)
+async def attach(call: Call, scope: str, name: str, body: Members) -> None:
+    refuse_options(body, "rse")
+    await _ATTACHMENTS.together(call, [_attachment(call, Did(scope, name), body.dids)])
+
+
+@route("POST", "/dids/attachments", Who.OWNER, status=201)
+async def attach_to_many(call: Call, body: Attachments) -> None:
+    for one in body.attachments:
+        refuse_options(one, "rse")
+    ignore = bool(body.ignore_duplicate)
+    wanted = [_attachment(call, Did(one.scope, one.name), one.dids, ignore) for one in body.attachments]
+    await _ATTACHMENTS.together(call, wanted)
+
+
+@route("DELETE", "/dids/{scope}/{name}/dids", Who.OWNER)
+async def detach(call: Call, scope: str, name: str, body: Names) -> None:
+    await call.write(lambda tx: collections.detach(tx, Did(scope, name), [one.did for one in body.dids], call.author))
+
+
+@route("PUT", "/dids/{scope}/{name}/status", Who.OWNER)
+async def set_status(call: Call, scope: str, name: str, body: Statuses) -> None:
+    if body.monotonic is False:
+        raise UnsupportedOperation("A collection that is monotonic stays so.")
+    did, monotonic = Did(scope, name), bool(body.monotonic)
+    await call.write(lambda tx: collections.set_status(tx, did, call.author, open=body.open, monotonic=monotonic))

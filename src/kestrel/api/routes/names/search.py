@@ -1,0 +1,48 @@
+"""Finds DIDs by name and metadata."""
+
+import ast
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.names import search
+from kestrel.catalogue.people import scopes
+from kestrel.model.errors import InvalidObject
+from kestrel.model.metadata import Condition, condition
+
+
+class SearchQuery(Input):
+    type: str = "collection"
+    filters: str = "[]"  # A Python literal, such as [{'name': 'run*', 'length.gt': '1'}].
+    long: bool = False
+    recursive: bool = False
+
+
+class Hit(msgspec.Struct):
+    scope: str
+    name: str
+    did_type: str
+    length: int
+    bytes: int
+
+
+@route("GET", "/dids/{scope}/dids/search", Who.USER)
+async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterator[list[Hit] | list[str]]:
+    """The items of `filters` are alternatives. Without `long`, only names are sent."""
+    wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
+    await call.read(lambda tx: scopes.owner(tx, scope))
+    async for page in search.pages(call.context.db, wanted):
+        if query.long:
+            yield [Hit(one.scope, one.name, one.type, one.length, one.bytes) for one in page]
+        else:
+            yield [one.name for one in page]
+
+
+def _alternatives(text: str) -> list[list[Condition]]:
+    try:
+        filters = msgspec.convert(ast.literal_eval(text), list[dict[str, object]])
+    except (ValueError, TypeError, SyntaxError, RecursionError, MemoryError, msgspec.ValidationError):
+        raise InvalidObject("`filters` must be a list of dictionaries, such as [{'name': 'run*'}].") from None
+    return [[condition(*pair) for pair in one.items()] for one in filters]

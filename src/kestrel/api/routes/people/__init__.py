@@ -1,0 +1,1 @@
+"""Accounts, signing in, scopes and quotas."""

@@ -1,0 +1,171 @@
+"""Accounts, their attributes and the identities that may act as them."""
+
+from collections.abc import AsyncIterator
+from typing import Literal
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.rucio_forms import rucio_date, rucio_value
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import access, accounts
+from kestrel.model.accounts import Account, Membership, is_oidc
+from kestrel.model.errors import Duplicate, InvalidObject, UnsupportedOperation
+from kestrel.model.grid_file import Scalar, as_text
+from kestrel.model.settings import parse_flag
+
+AccountType = Literal["USER", "GROUP", "SERVICE", "user", "group", "service"]
+
+
+class AccountInfo(msgspec.Struct):
+    account: str
+    account_type: str
+    type: str  # Rucio spells it so in lists.
+    status: str
+    admin: bool
+    email: str | None
+    created_at: str | None
+
+    @classmethod
+    def of(cls, one: Account) -> "AccountInfo":
+        kind = one.kind.upper()
+        return cls(one.name, kind, kind, one.status.upper(), one.admin, one.email, rucio_date(one.created_at))
+
+
+class AccountFilter(Input):
+    account_type: AccountType | None = None
+    identity: str | None = None
+    email: str | None = None
+    admin: bool | None = None
+
+
+class NewAccount(Input):
+    type: AccountType = "USER"
+    email: str | None = None
+
+
+class AccountChange(Input):
+    status: Literal["ACTIVE", "SUSPENDED"] | msgspec.UnsetType = msgspec.UNSET
+    email: str | msgspec.UnsetType | None = msgspec.UNSET
+
+
+class Attribute(Input, kw_only=True):
+    key: str | None = None
+    value: Scalar
+
+
+class Identity(Input):
+    identity: str
+    authtype: str = "USERPASS"
+    password: str | None = None
+    default: bool = False
+    email: str | None = None  # Rucio's client always sends one. Kestrel keeps only the account's.
+
+
+class IdentityInfo(msgspec.Struct):
+    identity: str
+    type: str
+
+
+@route("GET", "/accounts", Who.USER)
+async def list_accounts(call: Call, query: AccountFilter) -> AsyncIterator[list[AccountInfo]]:
+    identity = query.identity
+    joined = await call.read(lambda tx: access.accounts_of(tx, identity)) if identity else None
+    yield [
+        AccountInfo.of(one)
+        for one in await call.read(accounts.everyone)
+        if (query.account_type or one.kind).lower() == one.kind
+        and query.email in (None, one.email)
+        and query.admin in (None, one.admin)
+        and (joined is None or one.id in joined)
+    ]
+
+
+@route("GET", "/accounts/whoami", Who.USER)
+async def show_own_account(call: Call) -> AccountInfo:
+    return await show_account(call, call.caller.account)
+
+
+@route("GET", "/accounts/{account}", Who.USER)
+async def show_account(call: Call, account: str) -> AccountInfo:
+    return AccountInfo.of(await call.read(lambda tx: accounts.named(tx, account)))
+
+
+@route("POST", "/accounts/{account}", Who.ADMIN, status=201)
+async def add_account(call: Call, account: str, body: NewAccount) -> None:
+    async def work(tx: Tx) -> None:
+        await accounts.hold(tx)
+        if found := (await accounts.find(tx, [account])).get(account):
+            raise Duplicate(f"The account {account} exists already, and is {found.status}.")
+        await accounts.save(tx, {account: {"kind": body.type.lower(), "email": body.email}})
+
+    await call.write(work)
+
+
+@route("PUT", "/accounts/{account}", Who.ADMIN)
+async def change_account(call: Call, account: str, body: AccountChange) -> None:
+    fields = msgspec.to_builtins(body) | ({"status": body.status.lower()} if body.status else {})
+    await call.write(lambda tx: accounts.change(tx, account, **fields))
+
+
+@route("DELETE", "/accounts/{account}", Who.ADMIN)
+async def remove_account(call: Call, account: str) -> None:
+    """Nobody can act as it any more. Its rules and data stay."""
+    await call.write(lambda tx: accounts.change(tx, account, status="deleted"))
+
+
+@route("GET", "/accounts/{account}/attr", Who.USER)
+async def list_account_attributes(call: Call, account: str) -> list[Attribute]:
+    found = await call.read(lambda tx: accounts.named(tx, account))
+    labels = await call.read(lambda tx: accounts.labels(tx, found.id)) | ({"admin": "true"} if found.admin else {})
+    return [Attribute(key=key, value=rucio_value(text)) for key, text in sorted(labels.items())]
+
+
+@route("POST", "/accounts/{account}/attr/{key}", Who.ADMIN, status=201)
+async def set_account_attribute(call: Call, account: str, key: str, body: Attribute) -> None:
+    """The key `admin` makes an administrator. Others are only labels."""
+    await call.write(lambda tx: _set_attribute(tx, account, key, as_text(body.value)))
+
+
+@route("DELETE", "/accounts/{account}/attr/{key}", Who.ADMIN)
+async def remove_account_attribute(call: Call, account: str, key: str) -> None:
+    await call.write(lambda tx: _set_attribute(tx, account, key, None))
+
+
+async def _set_attribute(tx: Tx, account: str, key: str, text: str | None) -> None:
+    if key == "admin":
+        await accounts.change(tx, account, admin=text is not None and (text == "1" or parse_flag(text)))
+    else:
+        await accounts.set_label(tx, account, key, text)
+
+
+@route("GET", "/accounts/{account}/identities", Who.USER)
+async def list_identities(call: Call, account: str) -> AsyncIterator[list[IdentityInfo]]:
+    found = await call.read(lambda tx: accounts.named(tx, account))
+    yield [IdentityInfo(name, _type_of(name)) for name in await call.read(lambda tx: access.members(tx, found.id))]
+
+
+@route("POST", "/accounts/{account}/identities", Who.ADMIN, status=201)
+async def add_identity(call: Call, account: str, body: Identity) -> None:
+    """A person who has a password keeps it. PUT /v1/password changes it."""
+    if body.authtype.upper() not in ("USERPASS", "OIDC"):
+        raise UnsupportedOperation(f"Kestrel does not support {body.authtype} identities, only USERPASS and OIDC.")
+    if body.authtype.upper() != _type_of(body.identity) or (is_oidc(body.identity) and body.password):
+        raise InvalidObject("An OIDC identity, and no other, is written 'SUB=subject, ISS=issuer' and has no password.")
+    member = Membership(body.identity, account, body.password, body.default)
+
+    async def work(tx: Tx) -> None:
+        if not await access.add_members(tx, [member]):
+            raise Duplicate(f"{body.identity} is a member of {account} already.")
+
+    await call.write(work)
+
+
+@route("DELETE", "/accounts/{account}/identities", Who.ADMIN)
+async def remove_identity(call: Call, account: str, body: Identity) -> None:
+    await call.write(lambda tx: access.remove_member(tx, body.identity, account))
+
+
+def _type_of(identity: str) -> str:
+    return "OIDC" if is_oidc(identity) else "USERPASS"

@@ -1,0 +1,182 @@
+"""Limits and usage. Kestrel has one kind of limit; Rucio's "local" one is a limit whose expression names a store."""
+
+import math
+from collections.abc import AsyncIterator
+from typing import Annotated, Any
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import limits
+from kestrel.catalogue.policy.limits import Standing, total
+from kestrel.model.grid import Grid
+from kestrel.model.stores import Store
+
+Amount = Annotated[Any, msgspec.Meta(description="Bytes, or Infinity.")]
+
+
+class Limit(Input):
+    bytes: Annotated[int, msgspec.Meta(ge=-1)]  # -1 for unlimited.
+
+
+class QuotaFilter(Input):
+    account: str | None = None
+
+
+class Quota(msgspec.Struct):
+    account: str
+    expression: str
+    limit: int | None  # None if unlimited.
+    used: int  # Bytes locked by its rules or reserved for them.
+    held: int  # Bytes of last copies that no rule wants. They count against uploads.
+
+
+class Usage(msgspec.Struct, omit_defaults=True):
+    files: int
+    bytes: int
+    bytes_limit: Amount
+    bytes_remaining: Amount
+    rse: str | None = None
+    rse_id: str | None = None
+    rse_expression: str | None = None
+
+
+class GlobalLimit(msgspec.Struct):
+    resolved_rses: list[str]
+    limit: Amount
+
+
+def _amount(size: float | None) -> Amount:
+    """Rucio's client expects Python's spelling of infinity, which strict JSON lacks."""
+    return msgspec.Raw(b"Infinity") if size in (None, math.inf) else size
+
+
+async def _standing(call: Call, account: str) -> tuple[Standing, Grid]:
+    async def work(tx: Tx) -> tuple[Standing, Grid]:
+        id_ = (await accounts.named(tx, account)).id
+        return (await limits.standings(tx, [id_]))[id_], tx.grid
+
+    return await call.read(work)
+
+
+def _room(standing: Standing, grid: Grid) -> dict[str, float]:
+    return {
+        expression: math.inf if size is None else size - total(standing.bytes, grid.index.matching(expression))
+        for expression, size in standing.limits.items()
+    }
+
+
+def _local_usage(standing: Standing, grid: Grid, wanted: list[Store]) -> list[Usage]:
+    """Each store is shown with the limit that leaves it the least room. With none, it has no room."""
+    room = _room(standing, grid)
+    found = []
+    for store in wanted:
+        covering = [expression for expression in room if store.id in grid.index.matching(expression)]
+        tightest = min(covering, key=room.__getitem__, default=None)
+        limit, left = (standing.limits[tightest], room[tightest]) if tightest else (0, 0)
+        used = standing.files[store.id], standing.bytes[store.id]
+        found.append(Usage(*used, _amount(limit), _amount(left), store.name, f"{store.id:032x}"))
+    return found
+
+
+def _global_usage(standing: Standing, grid: Grid, expressions: list[str]) -> list[Usage]:
+    room = _room(standing, grid)
+    return [
+        Usage(
+            files=total(standing.files, grid.index.matching(expression)),
+            bytes=total(standing.bytes, grid.index.matching(expression)),
+            bytes_limit=_amount(standing.limits[expression]),
+            bytes_remaining=_amount(room[expression]),
+            rse_expression=expression,
+        )
+        for expression in expressions
+    ]
+
+
+def _global(standing: Standing, grid: Grid) -> list[str]:
+    names = {store.name for store in grid.stores.values()}
+    return [expression for expression in standing.limits if expression not in names]
+
+
+@route("GET", "/v1/quotas", Who.USER)
+async def list_quotas(call: Call, query: QuotaFilter) -> list[Quota]:
+    """Of one account, or of all."""
+
+    async def work(tx: Tx) -> list[Quota]:
+        owners = [await accounts.named(tx, query.account)] if query.account else await accounts.everyone(tx)
+        standings = await limits.standings(tx, [owner.id for owner in owners])
+        return [
+            Quota(owner.name, expression, size, total(standing.bytes, stores), total(standing.held, stores))
+            for owner in owners
+            for standing in [standings[owner.id]]
+            for expression, size in standing.limits.items()
+            for stores in [tx.grid.index.matching(expression)]
+        ]
+
+    return await call.read(work)
+
+
+@route("GET", "/accounts/{account}/usage/local", Who.USER)
+async def list_usage_by_store(call: Call, account: str) -> AsyncIterator[list[Usage]]:
+    standing, grid = await _standing(call, account)
+    stores = [store for store in grid.stores.values() if store.name in standing.limits or standing.files[store.id]]
+    yield _local_usage(standing, grid, stores)
+
+
+@route("GET", "/accounts/{account}/usage/local/{rse}", Who.USER)
+async def show_usage_at_store(call: Call, account: str, rse: str) -> AsyncIterator[list[Usage]]:
+    standing, grid = await _standing(call, account)
+    yield _local_usage(standing, grid, [grid.store_named(rse)])
+
+
+@route("GET", "/accounts/{account}/usage/global", Who.USER)
+async def list_usage_by_expression(call: Call, account: str) -> AsyncIterator[list[Usage]]:
+    standing, grid = await _standing(call, account)
+    yield _global_usage(standing, grid, _global(standing, grid))
+
+
+@route("GET", "/accounts/{account}/usage/global/{expression}", Who.USER)
+async def show_usage_of_expression(call: Call, account: str, expression: str) -> AsyncIterator[list[Usage]]:
+    standing, grid = await _standing(call, account)
+    yield _global_usage(standing, grid, [expression] if expression in standing.limits else [])
+
+
+@route("GET", "/accounts/{account}/limits/local", Who.USER)
+async def list_limits_by_store(call: Call, account: str) -> dict[str, Amount]:
+    standing, grid = await _standing(call, account)
+    wider = _global(standing, grid)
+    return {name: _amount(size) for name, size in standing.limits.items() if name not in wider}
+
+
+@route("GET", "/accounts/{account}/limits/global", Who.USER)
+async def list_limits_by_expression(call: Call, account: str) -> dict[str, GlobalLimit]:
+    standing, grid = await _standing(call, account)
+    return {
+        expression: GlobalLimit(
+            sorted(grid.stores[id_].name for id_ in grid.index.matching(expression)),
+            _amount(standing.limits[expression]),
+        )
+        for expression in _global(standing, grid)
+    }
+
+
+@route("GET", "/accounts/{account}/limits/local/{expression}", Who.USER)
+@route("GET", "/accounts/{account}/limits/global/{expression}", Who.USER)
+async def show_limit(call: Call, account: str, expression: str) -> dict[str, Amount]:
+    standing, _ = await _standing(call, account)
+    return {expression: _amount(standing.limits[expression]) if expression in standing.limits else None}
+
+
+@route("POST", "/accounts/{account}/limits/local/{expression}", Who.ADMIN, status=201)
+@route("POST", "/accounts/{account}/limits/global/{expression}", Who.ADMIN, status=201)
+async def set_limit(call: Call, account: str, expression: str, body: Limit) -> None:
+    await call.write(lambda tx: limits.set_limits(tx, {(account, expression): None if body.bytes < 0 else body.bytes}))
+
+
+@route("DELETE", "/accounts/{account}/limits/local/{expression}", Who.ADMIN)
+@route("DELETE", "/accounts/{account}/limits/global/{expression}", Who.ADMIN)
+async def remove_limit(call: Call, account: str, expression: str) -> None:
+    await call.write(lambda tx: limits.remove(tx, account, expression))

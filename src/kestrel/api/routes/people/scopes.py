@@ -1,0 +1,45 @@
+"""Scopes."""
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.table import Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts, scopes
+
+
+class ScopeInfo(msgspec.Struct):
+    scope: str
+    account: str
+
+
+@route("GET", "/scopes", Who.USER)
+async def list_scopes(call: Call) -> list[str]:
+    return list(await call.read(scopes.everything))
+
+
+@route("GET", "/scopes/owner", Who.USER)
+async def list_scopes_with_owners(call: Call) -> list[ScopeInfo]:
+    return [ScopeInfo(*pair) for pair in (await call.read(scopes.everything)).items()]
+
+
+@route("GET", "/accounts/{account}/scopes", Who.USER)
+async def list_scopes_of_account(call: Call, account: str) -> list[str]:
+    async def work(tx: Tx) -> list[str]:
+        return await scopes.of_account(tx, (await accounts.named(tx, account)).id)
+
+    return await call.read(work)
+
+
+@route("POST", "/accounts/{account}/scopes/{scope}", Who.ADMIN, status=201)
+async def add_scope(call: Call, account: str, scope: str) -> None:
+    await call.write(lambda tx: scopes.add(tx, scope, account))
+
+
+@route("PUT", "/scopes/{account}/{scope}", Who.OWNER, status=201)
+async def hand_over_scope(call: Call, account: str, scope: str) -> None:
+    async def work(tx: Tx) -> None:
+        call.caller.require_owner(await scopes.owner(tx, scope), f"the scope {scope}")
+        await scopes.assign(tx, {scope: account})
+
+    await call.write(work)

@@ -1,0 +1,119 @@
+"""Erases data, takes that back, and reports the last copies that no rule wants."""
+
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from uuid import UUID
+
+from kestrel.api.call import Call
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures, held
+from kestrel.catalogue.erasure.erasures import Erasure, Undone
+from kestrel.catalogue.erasure.held import HeldFile, HeldPage, HeldTotal, Selection
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.people import accounts
+from kestrel.model.names import Did, parse_did
+
+PAGE = 1000
+
+
+class Erasing(Input):
+    id: UUID | None = None  # The same in each repeat of the request.
+
+
+class ErasureFilter(Input):
+    account: str | None = None
+    did: str | None = None
+
+
+class Whose(Input):
+    account: str | None = None
+
+
+class HeldFilter(Input):
+    account: str
+    store: str | None = None
+    pattern: str = "*"
+
+
+@route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER)
+async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
+    """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
+    return await call.write(lambda tx: erasures.erase(tx, Did(scope, name), call.author, query.id))
+
+
+@route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER)
+async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
+    """The rules that the erasure ended are stated again, under their old ids."""
+    return await call.write(lambda tx: erasures.undo(tx, Did(scope, name), call.author))
+
+
+@route("GET", "/v1/erasures", Who.USER)
+async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[Erasure]]:
+    name = parse_did(query.did) if query.did else None
+
+    async def page(tx: Tx, after: int) -> tuple[list[Erasure], int]:
+        did = (await dids.find(tx, [name]))[name].id if name else None
+        rows = await erasures.page(tx, did=did, account=await _account(tx, query.account), after=after, size=PAGE)
+        return await erasures.describe(tx, rows), rows[-1]["id"] if len(rows) == PAGE else 0
+
+    after = None
+    while after != 0:
+        found, after = await call.read(partial(page, after=after or 0))
+        yield found
+
+
+async def _account(tx: Tx, name: str | None) -> int | None:
+    return None if name is None else (await accounts.named(tx, name)).id
+
+
+@route("GET", "/v1/held", Who.USER)
+async def total_held_copies(call: Call, query: Whose) -> list[HeldTotal]:
+    """By account and store, the largest first."""
+
+    async def work(tx: Tx) -> list[HeldTotal]:
+        return await held.totals(tx, await _account(tx, query.account))
+
+    return await call.read(work)
+
+
+@route("GET", "/v1/held/files", Who.USER)
+async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[HeldFile]]:
+    selection = await _selection(call, query)
+    async for found in _pages(lambda after: call.read(lambda tx: held.page(tx, selection, after))):
+        yield found
+
+
+@route("POST", "/v1/held/erase", Who.OWNER)
+async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
+    """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
+    async for found in _changed(call, body, held.erase):
+        yield found
+
+
+@route("POST", "/v1/held/undo", Who.OWNER)
+async def undo_erasure_of_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
+    async for found in _changed(call, body, held.undo):
+        yield found
+
+
+async def _changed(
+    call: Call, wanted: HeldFilter, change: Callable[[Tx, Selection, int, str], Awaitable[HeldPage]]
+) -> AsyncIterator[list[HeldFile]]:
+    selection = await _selection(call, wanted)
+    call.caller.require_owner(selection.account, f"the files of {wanted.account}")
+    async for found in _pages(lambda after: call.write(lambda tx: change(tx, selection, after, call.caller.person))):
+        yield found
+
+
+async def _selection(call: Call, wanted: HeldFilter) -> Selection:
+    account = await call.read(lambda tx: accounts.named(tx, wanted.account))
+    store = None if wanted.store is None else (await call.store(wanted.store)).id
+    return Selection(account.id, store, wanted.pattern)
+
+
+async def _pages(page: Callable[[int], Awaitable[HeldPage]]) -> AsyncIterator[list[HeldFile]]:
+    after: int | None = 0
+    while after is not None:
+        found, after = await page(after)
+        yield list(found.values())

@@ -1,0 +1,199 @@
+"""Changes rules in place. Unlike Rucio's, a rule keeps its id when it is moved or reduced."""
+
+from collections.abc import AsyncIterator
+from dataclasses import replace
+from datetime import timedelta
+from typing import Any
+from uuid import UUID
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import refuse_options
+from kestrel.api.plan_views import Placed, placed
+from kestrel.api.rucio_forms import lifetime_of, rucio_date
+from kestrel.api.rule_forms import payer
+from kestrel.api.rule_wording import understood
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.policy import revision, rule_listings, rules
+from kestrel.model.errors import InvalidObject, KestrelError, UnsupportedOperation
+from kestrel.model.names import Did
+from kestrel.model.rules import Clause, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.sentences import parse_sentence
+from kestrel.model.units import parse_duration
+
+Lifetime = timedelta | UnsetType | None
+
+
+class Change(Input):
+    """What is left out stays as it is."""
+
+    sentence: str | None = None
+    where: str | None = None
+    copies: int | None = None
+    without: str | None = None  # Stores to take out of the expression.
+    account: str | None = None
+    lifetime: str | UnsetType | None = UNSET
+    grouping: Grouping | UnsetType = UNSET
+    weight: str | UnsetType | None = UNSET
+    source_expression: str | UnsetType | None = msgspec.field(default=UNSET, name="source")
+    activity: str | UnsetType = UNSET
+    priority: int | UnsetType = UNSET
+    locked: bool | UnsetType = UNSET
+    purge: bool | UnsetType = UNSET
+    comment: str | UnsetType | None = UNSET
+    dry_run: bool = False
+
+
+class RucioOptions(Input):
+    lifetime: float | UnsetType | None = UNSET
+    account: str | None = None
+    source_replica_expression: str | UnsetType | None = UNSET
+    activity: str | UnsetType = UNSET
+    priority: int | UnsetType = UNSET
+    locked: bool | UnsetType = UNSET
+    purge_replicas: bool | UnsetType = UNSET
+    comment: str | UnsetType | None = UNSET
+    state: str | None = None
+    cancel_requests: bool | None = None
+    child_rule_id: str | None = None
+    boost_rule: bool | None = None
+    meta: Any = None
+
+    async def apply(self, call: Call, rule_id: UUID, where: str | None = None) -> None:
+        refuse_options(self, "state", "cancel_requests", "child_rule_id", "boost_rule", "meta")
+        same = {name: getattr(self, name) for name in ("account", "activity", "priority", "locked", "comment")}
+        change = Change(
+            where=where, source_expression=self.source_replica_expression, purge=self.purge_replicas, **same
+        )
+        await _change(call, rule_id, change, UNSET if self.lifetime is UNSET else lifetime_of(self.lifetime))
+
+
+class RucioUpdate(Input):
+    options: RucioOptions
+
+
+class RucioMove(Input):
+    rse_expression: str
+    rule_id: str | None = None
+    override: RucioOptions | None = None
+
+
+class RucioReduction(Input):
+    copies: int
+    exclude_expression: str | None = None
+
+
+class PastRule(msgspec.Struct):
+    rule_id: str
+    account: str
+    rse_expression: str
+    created_at: str | None
+    updated_at: str | None
+
+
+class _DryRun(KestrelError):
+    """Rolls the change back, and carries its answer out."""
+
+    def __init__(self, answer: Placed) -> None:
+        super().__init__("Nothing was changed.")
+        self.answer = answer
+
+
+@route("PUT", "/v1/rules/{rule_id}", Who.OWNER)
+async def change_rule(call: Call, rule_id: UUID, body: Change) -> Placed:
+    """New copies are made before old ones are released, and only the new ones need quota."""
+    lifetime = parse_duration(body.lifetime) if isinstance(body.lifetime, str) else body.lifetime
+    return await _change(call, rule_id, body, lifetime)
+
+
+@route("PUT", "/rules/{rule_id}", Who.OWNER)
+async def update_rucio_rule(call: Call, rule_id: UUID, body: RucioUpdate) -> None:
+    await body.options.apply(call, rule_id)
+
+
+@route("POST", "/rules/{rule_id}/move", Who.OWNER, status=201)
+async def move_rule(call: Call, rule_id: UUID, body: RucioMove) -> str:
+    await (body.override or RucioOptions()).apply(call, rule_id, body.rse_expression)
+    return rule_id.hex
+
+
+@route("POST", "/rules/{rule_id}/reduce", Who.OWNER)
+async def reduce_rule(call: Call, rule_id: UUID, body: RucioReduction) -> str:
+    await _change(call, rule_id, Change(copies=body.copies, without=body.exclude_expression), reducing=True)
+    return rule_id.hex
+
+
+async def _change(
+    call: Call, rule_id: UUID, change: Change, lifetime: Lifetime = UNSET, *, reducing: bool = False
+) -> Placed:
+    account = None if change.account is None else await payer(call, change.account)
+
+    async def work(tx: Tx) -> Placed:
+        rule = await rules.take(tx, rule_id, call.author)
+        sentence = None if change.sentence is None else parse_sentence(change.sentence, tx.grid.index)
+        if sentence and (change.where or change.copies or lifetime is not UNSET):
+            raise InvalidObject(
+                "A sentence says the copies, the stores and the lifetime, so give none of them beside it."
+            )
+        terms = _new_terms(rule, change, sentence.clauses if sentence else None)
+        if reducing and terms.copies > rule.terms.copies:
+            raise UnsupportedOperation(f"The rule has {rule.terms.copies} copies, so {terms.copies} is no reduction.")
+        answer = placed(tx.grid, rule_id, await revision.revise(tx, rule, terms, account=account))
+        if sentence:
+            await rules.set_lifetime(tx, rule_id, sentence.lifetime, call.author, erases=sentence.erases)
+            did, _ = (await rule_listings.subjects(tx, [rule.did]))[rule.did]
+            request = RuleRequest(
+                did, account or rule.account, terms, sentence.lifetime, rule_id, erases=sentence.erases
+            )
+            answer.understood = await understood(tx, request)
+        elif lifetime is not UNSET:
+            await rules.set_lifetime(tx, rule_id, lifetime, call.author)
+        if change.dry_run:
+            raise _DryRun(answer)
+        return answer
+
+    try:
+        return await call.write(work)
+    except _DryRun as tried:
+        return tried.answer
+
+
+def _new_terms(rule: Rule, change: Change, clauses: tuple[Clause, ...] | None) -> Terms:
+    clauses = clauses or _new_clauses(rule.terms.clauses, change)
+    if change.without:
+        exclusion = f"\\({change.without})"
+        clauses = tuple(replace(one, expression=one.expression.removesuffix(exclusion) + exclusion) for one in clauses)
+    names = ("grouping", "weight", "source_expression", "activity", "priority", "locked", "purge", "comment")
+    given = {name: getattr(change, name) for name in names if getattr(change, name) is not UNSET}
+    terms = replace(rule.terms, clauses=clauses, **given)
+    if rule.terms.locked and terms.locked and clauses != rule.terms.clauses:
+        raise UnsupportedOperation(f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies or stores.")
+    return terms
+
+
+def _new_clauses(old: tuple[Clause, ...], change: Change) -> tuple[Clause, ...]:
+    if change.where is None and change.copies is None:
+        return old
+    if len(old) > 1 and (change.where is None or change.copies is None):
+        raise UnsupportedOperation("The rule has several clauses. Give it a new sentence, or both copies and stores.")
+    copies = old[0].copies if change.copies is None else change.copies
+    where = old[0].expression if change.where is None else change.where
+    return (Clause(copies, where, len(old) == 1 and old[0].distinct_sites),)
+
+
+@route("GET", "/rules/{scope}/{name}/history", Who.USER)
+async def list_past_rules(call: Call, scope: str, name: str) -> AsyncIterator[list[PastRule]]:
+    """Each rule as it was stated, and a second time if it has ended. It reaches as far back as the history is kept."""
+
+    async def work(tx: Tx) -> list[PastRule]:
+        found = await rules.history(tx, (await dids.find(tx, [Did(scope, name)]))[Did(scope, name)].id)
+        return [
+            PastRule(id_.hex, account, wish, rucio_date(added), rucio_date(at))
+            for id_, account, wish, added, at in found
+        ]
+
+    yield await call.read(work)

@@ -1,0 +1,147 @@
+"""Shows and lists rules and their locks."""
+
+from collections.abc import AsyncIterator
+from typing import Literal
+from uuid import UUID
+
+import msgspec
+
+from kestrel.api import sources
+from kestrel.api.call import Call
+from kestrel.api.merging import ENTRIES, Merged
+from kestrel.api.rule_views import RuleInfo, describe
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.copies import lookups
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import rule_listings, rules
+from kestrel.model.errors import InvalidObject, KestrelError, RuleNotFound
+from kestrel.model.names import Did
+from kestrel.model.rules import Rule
+
+
+class RuleFilter(Input):
+    account: str | None = None
+    scope: str | None = None
+    name: str | None = None
+    state: str | None = None  # In full, or its first letter.
+    did_type: str | None = None
+    rse_expression: str | None = None
+    activity: str | None = None
+    subscription_id: str | None = None
+
+    def admits(self, rule: RuleInfo) -> bool:
+        exact = ("account", "scope", "rse_expression", "activity", "subscription_id")
+        return all(getattr(self, field) in (None, getattr(rule, field)) for field in exact) and all(
+            wanted is None or wanted.upper() in (actual, actual[0])
+            for wanted, actual in ((self.state, rule.state), (self.did_type, rule.did_type))
+        )
+
+
+class LockKind(Input):
+    did_type: Literal["dataset"] = "dataset"
+
+
+class LockInfo(msgspec.Struct):
+    scope: str
+    name: str
+    rse: str
+    rule_id: str
+    account: str
+    state: str
+
+
+_STATES = ("OK", "REPLICATING", "STUCK", "SUSPENDED", "WAITING_APPROVAL", "INJECT", "O", "R", "S", "U", "W", "I")
+
+
+async def _shown(tx: Tx, ids: list[UUID]) -> list[tuple[Rule, RuleInfo] | KestrelError]:
+    found = await rules.get(tx, ids)
+    infos = {info.id: info for info in await describe(tx, list(found.values()))}
+    return [
+        (found[id_], infos[id_.hex]) if id_.hex in infos else RuleNotFound(f"There is no rule {id_.hex}.")
+        for id_ in ids
+    ]
+
+
+_SHOWN: Merged[UUID, tuple[Rule, RuleInfo]] = Merged(_shown, writes=False)
+
+
+async def _described(call: Call, page: list[Rule]) -> list[RuleInfo]:
+    return await call.read(lambda tx: describe(tx, page))
+
+
+@route("GET", "/rules/{rule_id}", Who.USER)
+async def show_rule(call: Call, rule_id: UUID) -> RuleInfo:
+    return (await _SHOWN.one(call, rule_id))[1]
+
+
+@route("GET", "/rules", Who.USER)
+async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleInfo]]:
+    state, account = (query.state or "").upper(), query.account
+    if state and state not in _STATES:
+        raise InvalidObject(f"A rule is OK, REPLICATING or STUCK, not {query.state!r}.")
+    if query.name and not query.scope:
+        raise InvalidObject("The filter 'name' needs the filter 'scope'.")
+    did = await ENTRIES.one(call, Did(query.scope, query.name)) if query.scope and query.name else None
+    owner = await call.read(lambda tx: accounts.named(tx, account)) if account else None
+    pages = rule_listings.matching(
+        call.context.db, did=did.id if did else None, account=owner.id if owner else None, stuck=state in ("S", "STUCK")
+    )
+    async for page in pages:
+        yield [rule for rule in await _described(call, page) if query.admits(rule)]
+
+
+@route("GET", "/accounts/{account}/rules", Who.USER)
+async def list_rules_of_account(call: Call, account: str) -> AsyncIterator[list[RuleInfo]]:
+    async for page in list_rules(call, RuleFilter(account=account)):
+        yield page
+
+
+@route("GET", "/dids/{scope}/{name}/rules", Who.USER)
+async def list_rules_on_did(call: Call, scope: str, name: str) -> AsyncIterator[list[RuleInfo]]:
+    async for page in list_rules(call, RuleFilter(scope=scope, name=name)):
+        yield page
+
+
+@route("GET", "/dids/{scope}/{name}/associated_rules", Who.USER)
+async def list_covering_rules(call: Call, scope: str, name: str) -> AsyncIterator[list[RuleInfo]]:
+    """The rules on the DID and on every collection above it."""
+    async for page in rule_listings.covering(call.context.db, (await ENTRIES.one(call, Did(scope, name))).id):
+        yield await _described(call, page)
+
+
+@route("GET", "/locks/{scope}/{name}", Who.USER)
+async def list_dataset_locks(call: Call, scope: str, name: str, query: LockKind) -> AsyncIterator[list[LockInfo]]:
+    """Which rules keep the whole dataset at which stores."""
+    dataset = await ENTRIES.one(call, Did(scope, name))
+    async for page in rule_listings.covering(call.context.db, dataset.id):
+        yield await _dataset_locks(call, page, dataset.id, dataset.did)
+
+
+async def _dataset_locks(call: Call, page: list[Rule], dataset: int, did: Did) -> list[LockInfo]:
+    async def work(tx: Tx) -> list[LockInfo]:
+        stores = await rule_listings.stores_for(tx, page, dataset)
+        ids = {rule.uuid.hex: rule.id for rule in page}
+        return [
+            LockInfo(*did, tx.grid.stores[store].name, info.id, info.account, info.state)
+            for info in await describe(tx, page)
+            for store in stores[ids[info.id]]
+        ]
+
+    return await call.read(work)
+
+
+@route("GET", "/rules/{rule_id}/locks", Who.USER)
+async def list_locks(call: Call, rule_id: UUID) -> AsyncIterator[list[LockInfo]]:
+    rule, info = await _SHOWN.one(call, rule_id)
+    found = await sources.find(call, [Did(info.scope, info.name)])
+    async for _, page in lookups.pages(call.context.db, found, with_replicas=False):
+        yield await _locks(call, rule, info, {file.id: Did(file.scope, file.name) for file in page})
+
+
+async def _locks(call: Call, rule: Rule, info: RuleInfo, names: dict[int, Did]) -> list[LockInfo]:
+    unmet = "REPLICATING" if info.locks_replicating_cnt or not info.locks_stuck_cnt else "STUCK"
+    return [
+        LockInfo(*names[file], call.grid.stores[store].name, info.id, info.account, "OK" if met else unmet)
+        for file, store, met in await call.read(lambda tx: rule_listings.locks(tx, rule.id, list(names)))
+    ]

@@ -1,0 +1,162 @@
+"""States, follows and removes rules."""
+
+from typing import Annotated
+from uuid import UUID, uuid4
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import MANY
+from kestrel.api.merging import Merged, attempt
+from kestrel.api.plan_views import Placed, placed
+from kestrel.api.replies import Failure
+from kestrel.api.rucio_forms import Named
+from kestrel.api.rule_forms import RucioRule, payer
+from kestrel.api.rule_wording import understood
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import progress, rules
+from kestrel.catalogue.policy.rules import Accepted
+from kestrel.model.errors import InvalidObject, KestrelError
+from kestrel.model.grid import Grid
+from kestrel.model.names import parse_did
+from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, RuleState, Terms
+from kestrel.model.sentences import Sentence, parse_sentence
+from kestrel.model.units import parse_duration
+
+_ADDITIONS: Merged[RuleRequest, Accepted] = Merged(rules.add, writes=True)
+
+
+class NewRule(Input):
+    did: str
+    sentence: str | None = None  # In place of where, copies and lifetime.
+    where: str | None = None
+    copies: int | None = None
+    id: UUID = msgspec.field(default_factory=uuid4)
+    lifetime: str | None = None
+    grouping: Grouping = Grouping.DATASET
+    account: str | None = None
+    weight: str | None = None
+    source: str | None = None
+    activity: str = DEFAULT_ACTIVITY
+    priority: int = 3
+    locked: bool = False
+    purge: bool = False
+    comment: str | None = None
+    by_upload: bool = False  # The owner's "delete after" ends this rule too.
+
+    def wish(self, grid: Grid) -> Sentence:
+        if self.sentence is None and self.where is not None:
+            clause = Clause(1 if self.copies is None else self.copies, self.where)
+            return Sentence((clause,), None if self.lifetime is None else parse_duration(self.lifetime))
+        if self.sentence is None or (self.where, self.copies, self.lifetime) != (None, None, None):
+            raise InvalidObject("A rule has a `sentence`, or else `where` with its copies and lifetime.")
+        return parse_sentence(self.sentence, grid.index)
+
+
+class NewRules(Input):
+    rules: Annotated[list[NewRule], MANY]
+    dry_run: bool = False
+
+
+class RucioRules(RucioRule, kw_only=True):
+    dids: Annotated[list[Named], MANY]
+
+
+class RuleIds(Input):
+    ids: Annotated[list[UUID], MANY]
+
+
+class RuleProgress(msgspec.Struct):
+    state: RuleState
+    ok: int
+    replicating: int
+    stuck: int
+    bytes: int
+    bytes_ok: int
+    pending: bool
+    error: str | None
+
+
+class Removal(Input):
+    purge_replicas: bool | None = None
+
+
+@route("POST", "/v1/rules", Who.OWNER)
+async def add_rules(call: Call, body: NewRules) -> list[Placed]:
+    """Each rule is accepted or refused by itself."""
+    payers = {account: await payer(call, account) for account in {rule.account for rule in body.rules}}
+
+    grid = await call.current_grid() if any(rule.sentence for rule in body.rules) else call.grid
+
+    def request(one: NewRule) -> RuleRequest:
+        clauses, lifetime, erases = one.wish(grid)
+        terms = Terms(
+            clauses,
+            one.grouping,
+            one.weight,
+            one.source,
+            one.activity,
+            one.priority,
+            one.locked,
+            one.purge,
+            one.comment,
+        )
+        marks = {"erases": erases, "by_upload": one.by_upload}
+        did, account = parse_did(one.did), payers[one.account]
+        return RuleRequest(did, account, terms, lifetime, one.id, None, call.caller.person, **marks)
+
+    requests = [attempt(request, rule) for rule in body.rules]
+    outcomes = await (_try_out(call, requests) if body.dry_run else _ADDITIONS.each(call, requests))
+    return [await _answer(call, *each) for each in zip(body.rules, requests, outcomes, strict=True)]
+
+
+async def _try_out(call: Call, requests: list[RuleRequest | KestrelError]) -> list[Accepted | KestrelError]:
+    sound = [request for request in requests if isinstance(request, RuleRequest)]
+    outcomes = iter(await call.write(lambda tx: rules.add(tx, sound, dry_run=True)))
+    return [request if isinstance(request, KestrelError) else next(outcomes) for request in requests]
+
+
+async def _answer(
+    call: Call, asked: NewRule, request: RuleRequest | KestrelError, outcome: Accepted | KestrelError
+) -> Placed:
+    if isinstance(outcome, KestrelError):
+        return Placed(error=Failure.of(outcome))
+    answer = placed(call.grid, *outcome)
+    if asked.sentence is not None and isinstance(request, RuleRequest):
+        answer.understood = await call.read(lambda tx: understood(tx, request))
+    return answer
+
+
+@route("POST", "/rules", Who.OWNER, status=201)
+async def add_rucio_rules(call: Call, body: RucioRules) -> list[str]:
+    """One rule for each DID, all or none."""
+    requests = await body.requests(call, [one.did for one in body.dids])
+    return [accepted.uuid.hex for accepted in await _ADDITIONS.together(call, requests)]
+
+
+async def _progress(tx: Tx, calls: list[list[UUID]]) -> list[dict[str, RuleProgress]]:
+    found = await rules.get(tx, {id_ for ids in calls for id_ in ids})
+    states = await progress.of(tx, [rule.id for rule in found.values()])
+    known = {id_: RuleProgress(*states[rule.id]) for id_, rule in found.items() if rule.id in states}
+    return [{id_.hex: known[id_] for id_ in ids if id_ in known} for ids in calls]
+
+
+_PROGRESS: Merged[list[UUID], dict[str, RuleProgress]] = Merged(_progress, writes=False)
+
+
+@route("POST", "/v1/rules/progress", Who.USER)
+async def show_progress(call: Call, body: RuleIds) -> dict[str, RuleProgress]:
+    return await _PROGRESS.one(call, body.ids)
+
+
+@route("DELETE", "/rules/{rule_id}", Who.OWNER)
+async def remove_rule(call: Call, rule_id: UUID, body: Removal) -> None:
+    """The rule ends at once. Its spare copies are deleted, and last copies stay."""
+
+    async def work(tx: Tx) -> None:
+        if body.purge_replicas is not None:
+            await tx.execute("UPDATE rules SET purge = $2 WHERE uuid = $1", rule_id, body.purge_replicas)
+        await rules.remove(tx, rule_id, call.author)
+
+    await call.write(work)

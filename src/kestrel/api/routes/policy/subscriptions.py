@@ -1,0 +1,163 @@
+"""Subscriptions. As in Rucio, only administrators make them, since a filter runs on everyone's new data."""
+
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import Any, Literal
+
+import msgspec
+from aiohttp import web
+
+from kestrel.api.call import Call
+from kestrel.api.inputs import refuse_options
+from kestrel.api.rucio_forms import lifetime_of, rucio_date
+from kestrel.api.rule_views import RuleInfo, describe
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import rule_listings, subscriptions
+from kestrel.catalogue.policy.subscriptions import Standing
+from kestrel.model.errors import InvalidObject, SubscriptionNotFound
+from kestrel.model.subscriptions import Template
+
+DAY = 86400
+
+
+class Options(Input):
+    filter: dict[str, Any] | None = None
+    replication_rules: list[dict[str, Any]] | None = None
+    comments: str | None = None
+    priority: int | None = None
+    state: Literal["A", "I", "ACTIVE", "INACTIVE"] | None = None
+    lifetime: float | bool | None = None  # In days, as in Rucio.
+    retroactive: bool | None = None
+    dry_run: bool | None = None
+
+    def fields(self) -> dict[str, Any]:
+        refuse_options(self, "dry_run")
+        try:  # Rucio's users write numbers as text here.
+            templates = msgspec.convert(self.replication_rules, list[Template] | None, strict=False)
+        except msgspec.ValidationError as error:
+            raise InvalidObject(f"Cannot accept replication_rules: {str(error)[:300]}. Nothing was changed.") from None
+        given = {
+            "filter": self.filter,
+            "rules": templates,
+            "comment": self.comments,
+            "priority": self.priority,
+            "active": self.state and self.state.startswith("A"),
+            "lifetime": lifetime_of(self.lifetime * DAY) if self.lifetime else None,
+            "retroactive": self.retroactive,
+        }
+        return {name: value for name, value in given.items() if value is not None}
+
+
+class Order(Input):
+    options: Options
+
+
+class SubscriptionInfo(msgspec.Struct, kw_only=True):
+    id: str
+    account: str
+    name: str
+    state: str
+    filter: str  # JSON, as are the rules.
+    replication_rules: str
+    policyid: int
+    comments: str | None
+    lifetime: str | None
+    created_at: str | None
+    updated_at: str | None
+    catching_up: bool  # It is still being applied to existing data.
+    waiting: int  # Collections whose rules are not all made.
+    error: str | None
+
+
+@route("POST", "/subscriptions/{account}/{name}", Who.ADMIN, status=201, reply=str)
+async def add_subscription(call: Call, account: str, name: str, body: Order) -> web.Response:
+    """With `retroactive`, it is also applied to the collections that exist. The answer is its id, as bare text."""
+    fields = body.options.fields()
+
+    async def work(tx: Tx) -> int:
+        return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
+
+    return web.Response(status=201, text=f"{await call.write(work):032x}")
+
+
+@route("PUT", "/subscriptions/{account}/{name}", Who.ADMIN, status=201)
+async def change_subscription(call: Call, account: str, name: str, body: Order) -> None:
+    fields = body.options.fields()
+
+    async def work(tx: Tx) -> None:
+        old = await subscriptions.take(tx, (await accounts.named(tx, account)).id, name)
+        await subscriptions.change(tx, old, **fields)
+
+    await call.write(work)
+
+
+@route("DELETE", "/subscriptions/{account}/{name}", Who.ADMIN)
+async def remove_subscription(call: Call, account: str, name: str) -> None:
+    """The rules that it made stay."""
+
+    async def work(tx: Tx) -> None:
+        await subscriptions.remove(tx, await subscriptions.take(tx, (await accounts.named(tx, account)).id, name))
+
+    await call.write(work)
+
+
+async def _find(call: Call, account: str | None, name: str | None) -> list[Standing]:
+    async def work(tx: Tx) -> list[Standing]:
+        return await subscriptions.listed(tx, (await accounts.named(tx, account)).id if account else None, name)
+
+    found = await call.read(work)
+    if name and not found:
+        raise SubscriptionNotFound(f"There is no subscription {name[:100]!r}.")
+    return found
+
+
+async def _listed(call: Call, account: str | None = None, name: str | None = None) -> list[SubscriptionInfo]:
+    return [
+        SubscriptionInfo(
+            id=f"{one.id:032x}",
+            account=owner,
+            name=one.name,
+            state="ACTIVE" if one.active else "INACTIVE",
+            filter=msgspec.json.encode(one.filter).decode(),
+            replication_rules=msgspec.json.encode(one.rules).decode(),
+            policyid=one.priority,
+            comments=one.comment,
+            lifetime=rucio_date(one.expires_at),
+            created_at=rucio_date(one.created_at),
+            updated_at=rucio_date(one.updated_at),
+            catching_up=one.next_did is not None,
+            waiting=waiting,
+            error=error,
+        )
+        for one, owner, waiting, error in await _find(call, account, name)
+    ]
+
+
+@route("GET", "/subscriptions", Who.USER)
+async def list_subscriptions(call: Call) -> AsyncIterator[list[SubscriptionInfo]]:
+    yield await _listed(call)
+
+
+@route("GET", "/subscriptions/{account}", Who.USER)
+async def list_subscriptions_of_account(call: Call, account: str) -> AsyncIterator[list[SubscriptionInfo]]:
+    yield await _listed(call, account)
+
+
+@route("GET", "/subscriptions/name/{name}", Who.USER)
+async def list_subscriptions_named(call: Call, name: str) -> AsyncIterator[list[SubscriptionInfo]]:
+    yield await _listed(call, None, name)
+
+
+@route("GET", "/subscriptions/{account}/{name}", Who.USER)
+async def show_subscription(call: Call, account: str, name: str) -> AsyncIterator[list[SubscriptionInfo]]:
+    yield await _listed(call, account, name)
+
+
+@route("GET", "/subscriptions/{account}/{name}/rules", Who.USER)
+async def list_rules_of_subscription(call: Call, account: str, name: str) -> AsyncIterator[list[RuleInfo]]:
+    [(subscription, *_)] = await _find(call, account, name)
+    async for page in rule_listings.matching(call.context.db, account=subscription.account):
+        made = [rule for rule in page if rule.subscription == subscription.id]
+        yield await call.read(partial(describe, rules=made))

@@ -1,0 +1,166 @@
+"""Why a rule is not done, and Rucio's view of queued copies."""
+
+import re
+from collections.abc import AsyncIterator
+from datetime import UTC, datetime
+from functools import partial
+from uuid import UUID
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.rucio_forms import rucio_adler32, rucio_date
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.policy import explanation, progress, rules
+from kestrel.catalogue.policy.explanation import Request
+from kestrel.decisions.closures import closures
+from kestrel.decisions.explaining import Explanation
+from kestrel.model.errors import InvalidObject, RequestNotFound, RuleNotFound
+from kestrel.model.grid import Grid
+from kestrel.model.names import Did
+from kestrel.model.rules import Rule
+
+MOST_EXAMINED = 100
+_STATES = {"Q": "QUEUED", "S": "SUBMITTED", "W": "WAITING"}
+_NEVER_HERE = set("GFDLNOAUMP")  # Rucio's other states: a finished or failed attempt is not kept as a request.
+
+
+class StuckTransfer(msgspec.Struct):
+    scope: str
+    name: str
+    rse: str
+    attempts: int
+    last_time: str | None
+    last_error: str | None
+    last_source: str | None
+    sources: list[tuple[str, bool]]  # Each store that has the file, and whether it can be read.
+
+
+class Analysis(msgspec.Struct):
+    rule_error: str
+    transfers: list[StuckTransfer]
+
+
+class RequestInfo(msgspec.Struct, kw_only=True):
+    id: str
+    scope: str
+    name: str
+    bytes: int
+    adler32: str | None
+    state: str
+    dest_rse: str
+    source_rse: str | None
+    rule_id: str
+    account: str
+    activity: str
+    priority: int
+    retry_count: int
+    err_msg: str | None
+    created_at: str | None
+    request_type: str = "TRANSFER"
+    did_type: str = "FILE"
+
+
+class Link(Input):
+    src_rse: str
+    dst_rse: str
+    request_states: str = "Q,S,W"
+
+
+async def _rule(tx: Tx, id_: UUID) -> Rule:
+    if rule := (await rules.get(tx, [id_])).get(id_):
+        return rule
+    raise RuleNotFound(f"There is no rule {id_.hex}.")
+
+
+@route("GET", "/v1/rules/{rule_id}/explanation", Who.USER)
+async def explain_rule(call: Call, rule_id: UUID) -> Explanation:
+    """The rule's unfinished copies by cause and store. The counts go by whole tasks, so they may be a little high."""
+
+    async def work(tx: Tx) -> Explanation:
+        return await explanation.of(tx, await _rule(tx, rule_id))
+
+    return await call.read(work)
+
+
+@route("GET", "/rules/{rule_id}/analysis", Who.USER)
+async def examine_rule(call: Call, rule_id: UUID) -> Analysis:
+    """Lists up to 100 of the files that are failing or waiting for a store."""
+
+    async def work(tx: Tx) -> Analysis:
+        rule = await _rule(tx, rule_id)
+        errors = [each.error for each in (await progress.of(tx, [rule.id])).values() if each.error]
+        stuck = (await explanation.stuck_requests(tx, rule.id))[:MOST_EXAMINED]
+        return Analysis(errors[0] if errors else "This rule is not stuck.", [_stuck(tx.grid, each) for each in stuck])
+
+    return await call.read(work)
+
+
+def _hindrance(grid: Grid, request: Request) -> str | None:
+    return closures(grid, datetime.now(UTC)).cause(request.store, request.file.holders)
+
+
+def _stuck(grid: Grid, request: Request) -> StuckTransfer:
+    file, unreadable = request.file, closures(grid, datetime.now(UTC)).unreadable
+    return StuckTransfer(
+        file.scope,
+        file.name,
+        grid.stores[request.store].name,
+        request.attempts,
+        None,  # Only the time of the next attempt is kept.
+        _hindrance(grid, request) or request.error,
+        grid.stores[request.blamed].name if request.blamed and request.blamed in file.holders else None,
+        [(grid.stores[id_].name, id_ not in unreadable) for id_ in file.holders],
+    )
+
+
+def _info(grid: Grid, request: Request) -> RequestInfo:
+    file, hindrance = request.file, _hindrance(grid, request)
+    return RequestInfo(
+        id=f"{request.task:016x}{file.id:016x}",
+        scope=file.scope,
+        name=file.name,
+        bytes=file.bytes,
+        adler32=rucio_adler32(file.adler32),
+        state=_STATES["S" if request.running else "W" if hindrance else "Q"],
+        dest_rse=grid.stores[request.store].name,
+        source_rse=grid.stores[file.holders[0]].name if len(file.holders) == 1 else None,
+        rule_id=request.rule,
+        account=request.account,
+        activity=request.activity,
+        priority=request.priority,
+        retry_count=request.attempts,
+        err_msg=hindrance or request.error,
+        created_at=rucio_date(request.since),
+    )
+
+
+@route("GET", "/requests/list", Who.USER)
+async def list_requests(call: Call, query: Link) -> AsyncIterator[list[RequestInfo]]:
+    """The copies to `dst_rse` that may come from `src_rse`. The states are Q, S (running) and W (waiting)."""
+    codes = set(re.findall(r"\w+", query.request_states))
+    if unknown := codes - _STATES.keys() - _NEVER_HERE:
+        raise InvalidObject(f"{min(unknown)!r} is not a request state: use Q, S or W.")
+    wanted = {_STATES[code] for code in codes & _STATES.keys()}
+    source, store = await call.store(query.src_rse), await call.store(query.dst_rse)
+
+    async def page(tasks: list[int], tx: Tx) -> list[RequestInfo]:
+        return [_info(tx.grid, request) for request in await explanation.requests_in(tx, tasks)]
+
+    for tasks in await call.read(lambda tx: explanation.tasks_on_link(tx, source.id, store.id)):
+        yield [info for info in await call.read(partial(page, tasks)) if info.state in wanted]
+
+
+@route("GET", "/requests/{scope}/{name}/{rse}", Who.USER)
+async def show_request(call: Call, scope: str, name: str, rse: str) -> RequestInfo:
+    did = Did(scope, name)
+
+    async def work(tx: Tx) -> RequestInfo:
+        file, store = (await dids.find(tx, [did]))[did], tx.grid.store_named(rse)
+        for request in await explanation.requests_for(tx, file.id, store.id):
+            return _info(tx.grid, request)
+        raise RequestNotFound(f"No copy of {did} is queued for {rse}.")
+
+    return await call.read(work)

@@ -1,0 +1,1 @@
+"""The service itself: status, events, metrics and the dashboard."""

@@ -1,0 +1,100 @@
+"""The summaries that the dashboard shows."""
+
+from typing import Annotated, Literal
+from uuid import UUID
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.views import overview, traffic_summary
+from kestrel.model.names import parse_did
+from kestrel.model.units import parse_duration
+
+Limit = Annotated[int, msgspec.Meta(ge=1, le=500)]
+
+
+class Problems(msgspec.Struct):
+    stuck: list[overview.Stuck]
+    lost: list[overview.Lost]
+
+
+class RuleChoice(Input):
+    state: Literal["active", "stuck", "all"] = "all"
+    account: str | None = None
+    did: str | None = None  # With state=all.
+    id: UUID | None = None
+    cause: overview.Cause | None = None  # With state=stuck.
+    store: str | None = None  # With cause=failing.
+    before: int = overview.NEWEST  # The last page's `next`.
+    limit: Limit = 50
+
+
+class RulePage(msgspec.Struct):
+    rules: list[overview.RuleSummary]
+    next: int | None
+
+
+class NameSearch(Input):
+    pattern: str = "*"
+    scope: str | None = None
+    limit: Limit = 100
+
+
+class TrafficChoice(Input):
+    span: str = "15min"
+    source: str | None = None  # store:NAME, site:NAME or continent:NAME.
+    destination: str | None = None
+    most: Annotated[int, msgspec.Meta(ge=1, le=100)] = 12  # Rows, and columns.
+
+
+@route("GET", "/v1/overview/problems", Who.USER)
+async def list_problems(call: Call) -> Problems:
+    """Stuck rules by cause, and lost files by owner."""
+
+    async def work(tx: Tx) -> Problems:
+        return Problems(await overview.stuck(tx), await overview.lost(tx))
+
+    return await call.read(work)
+
+
+@route("GET", "/v1/overview/rules", Who.USER)
+async def summarise_rules(call: Call, query: RuleChoice) -> RulePage:
+    """A page of rules with their progress: the busiest if `state` is active, and otherwise the newest."""
+
+    async def work(tx: Tx) -> RulePage:
+        ids = await _chosen(tx, query)
+        more = len(ids) == query.limit and query.state != "active"
+        return RulePage(await overview.summaries(tx, ids), ids[-1] if more else None)
+
+    return await call.read(work)
+
+
+async def _chosen(tx: Tx, query: RuleChoice) -> list[int]:
+    if query.id:
+        return await overview.rule_with(tx, query.id)
+    account = (await accounts.named(tx, query.account)).id if query.account else None
+    if query.state == "active":
+        return await overview.active_rules(tx, account, query.limit)
+    if query.state == "stuck":
+        store = tx.grid.store_named(query.store).id if query.store else None
+        return await overview.stuck_rules(tx, account, query.cause, store, query.before, query.limit)
+    did = parse_did(query.did) if query.did else None
+    did_id = (await dids.find(tx, [did]))[did].id if did else None
+    return await overview.newest_rules(tx, account, did_id, query.before, query.limit)
+
+
+@route("GET", "/v1/overview/datasets", Who.USER)
+async def find_collections(call: Call, query: NameSearch) -> list[overview.Collection]:
+    """The newest datasets and containers whose names match, in any scope or in one."""
+    return await call.read(lambda tx: overview.newest_collections(tx, query.scope, query.pattern, query.limit))
+
+
+@route("GET", "/v1/overview/traffic", Who.USER)
+async def summarise_traffic(call: Call, query: TrafficChoice) -> traffic_summary.Traffic:
+    """Recent copies over time, and between groups of stores."""
+    span = parse_duration(query.span)
+    return await call.read(lambda tx: traffic_summary.summary(tx, span, query.source, query.destination, query.most))

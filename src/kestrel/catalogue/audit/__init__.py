@@ -1,0 +1,1 @@
+"""Keeps the catalogue true to the stores, and to itself."""

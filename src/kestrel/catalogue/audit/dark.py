@@ -1,0 +1,97 @@
+"""Files that are at a store and not in the catalogue. `model.audit.DarkState` lists their steps."""
+
+from collections.abc import Collection
+from datetime import datetime
+from typing import NamedTuple
+from uuid import UUID
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.audit import DarkState, Dump
+from kestrel.model.events import Event
+from kestrel.model.settings import AUDIT_DARK_SHARE, AUDIT_GRACE, DELETION_PAUSED
+
+SQL = statements_beside(__file__)
+
+FEW = 20  # So many dark files are never too many, however small the store.
+PAGE = 250
+
+
+class DarkFile(NamedTuple):
+    key: UUID
+    path: str
+    state: DarkState
+    first_dump: int
+    second_dump: int | None
+    approved_at: datetime | None
+
+    @property
+    def evidence(self) -> str:
+        dumps = f"dumps {self.first_dump} and {self.second_dump}" if self.second_dump else f"dump {self.first_dump}"
+        return f"{self.path}, unlisted in {dumps}"
+
+
+class Change(NamedTuple):
+    file: DarkFile
+    state: DarkState | None  # None if it is not dark after all.
+    bytes: int | None = None
+    note: str | None = None
+
+
+async def sight(tx: Tx, dump: Dump, paths: list[str], *, newest: bool) -> None:
+    """Invariant: a file gets a second dump only if that one and its first were taken a grace period apart.
+
+    A dump that arrives out of order may confirm what the newest shows, and adds nothing.
+    """
+    if newest:
+        await tx.execute(SQL.sight, dump.store, paths, dump.id, dump.latest)
+    await tx.execute(SQL.confirm, dump.store, paths, dump.id, dump.earliest, dump.latest, tx.grid[AUDIT_GRACE])
+
+
+async def forget_unseen(tx: Tx, dump: Dump) -> None:
+    """What the newest dump does not show must be seen twice afresh."""
+    await tx.execute(SQL.forget_unseen, dump.store, dump.id)
+
+
+async def forget_registered(tx: Tx, store: int, paths: list[str]) -> None:
+    await tx.execute(SQL.forget_registered, store, paths)
+
+
+async def stores_to_clean(tx: Tx) -> list[int]:
+    """A store waits until its dump's missing replicas are probed, since a dark file may be one of them, moved."""
+    return await tx.column(SQL.stores_to_clean, tx.grid[DELETION_PAUSED])
+
+
+async def page(tx: Tx, store: int, state: DarkState, after: UUID) -> list[DarkFile]:
+    rows = await tx.rows(SQL.page, store, state, after, PAGE)
+    return [DarkFile(key, path, state, *rest) for key, path, *rest in rows]
+
+
+async def hold(tx: Tx, store: int, files: Collection[DarkFile]) -> set[DarkFile]:
+    """Those that are still as they were read. They stay so until the transaction ends."""
+    rows = await tx.rows(SQL.hold, store, [file.key for file in files])
+    return {DarkFile(key, path, DarkState(state), *rest) for key, path, state, *rest in rows} & set(files)
+
+
+async def change(tx: Tx, store: int, changes: list[Change]) -> None:
+    """The files must be held."""
+    await tx.for_all(SQL.forget, [(store, one.file.key) for one in changes if not one.state])
+    await tx.for_all(SQL.change, [(store, one.file.key, *one[1:]) for one in changes if one.state])
+    deleted = [one.file for one in changes if one.state is DarkState.DELETED]
+    tx.events += [Event("dark.deleted", store=store, detail=file.evidence) for file in deleted]
+
+
+async def review(tx: Tx, store: int) -> None:
+    """Condemns the confirmed files, or holds them for an operator if the store has more dark files than is sane."""
+    share = tx.grid[AUDIT_DARK_SHARE]
+    note = f"over {share * 100:g}% of the store is dark"
+    if held := await tx.value(SQL.review, store, share, FEW, note):
+        tx.events.append(Event("dark.held", store=store, detail=f"{held:,} files wait for an operator: {note}."))
+
+
+async def approve(tx: Tx, store: int, expected: int) -> int:
+    """Condemns the held files, if they are as many as the operator saw. Returns how many there are."""
+    count: int = await tx.value(SQL.approve, store, expected)
+    if count and count == expected:
+        tx.events.append(Event("dark.approved", store=store, detail=f"{count:,} dark files may be deleted."))
+    return count

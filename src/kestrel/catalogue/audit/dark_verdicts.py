@@ -1,0 +1,138 @@
+"""The last look at the catalogue before a dark file is suspected, adopted or handed to deletion."""
+
+from collections.abc import Iterable
+from datetime import datetime
+from typing import NamedTuple
+
+from kestrel.catalogue.audit import dark
+from kestrel.catalogue.audit.dark import Change, DarkFile
+from kestrel.catalogue.copies import files, paths
+from kestrel.catalogue.copies.paths import Claim, Standing
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import tasks
+from kestrel.decisions import transitions
+from kestrel.model.audit import DarkState
+from kestrel.model.events import Event
+from kestrel.model.files import File, ReplicaState
+from kestrel.model.grid import Grid
+from kestrel.model.names import incarnation_of
+from kestrel.model.settings import AUDIT_GRACE, DELETE_TOKEN_LIFE, DELETION_PAUSED, RESTORED_AT
+from kestrel.model.tasks import Job, Queue
+
+SQL = statements_beside(__file__)
+
+
+class Sighting(NamedTuple):
+    """What the store says of a dark file."""
+
+    file: DarkFile
+    bytes: int | None = None  # None if there is no file at that path.
+    modified: datetime | None = None
+    adler32: int | None = None  # Asked for only if it could be a registered file, as the store may have to read it.
+    error: str | None = None
+
+
+class Original(NamedTuple):
+    """A registered file of which a dark file may be a copy."""
+
+    id: int
+    name: str
+    lost: bool
+
+
+class Warrant(NamedTuple):
+    files: list[DarkFile]
+    expires: datetime  # The end of the delete tokens' life.
+
+
+async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original]:
+    """By path: a file with that size and checksum which the path names, or which is lost."""
+    rows = []
+    for one in sightings:
+        path = one.file.path
+        scope, _, name = path.partition("/")
+        id_, _ = incarnation_of(path) or (None, None)
+        rows.append((path, one.bytes, one.adler32, id_, scope, name, name.rpartition("/")[2]))
+    return {path: Original(*rest) for path, *rest in await tx.for_all(SQL.originals, rows)}
+
+
+async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
+    """Invariant: hands to deletion only a condemned path that no replica has and that can never be registered.
+
+    A copy of a registered file becomes a leftover of that file instead. The verifier then recovers it if the file is
+    lost, and the reaper deletes it only once a witness has passed.
+    """
+    now = await tx.now()
+    unchanged = await dark.hold(tx, store, [one.file for one in sightings])
+    sightings = [one for one in sightings if one.file in unchanged]
+    in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])
+    found = await originals(tx, (one for one in sightings if one.bytes is not None))
+    changes: list[Change] = []
+    claiming: list[Sighting] = []
+    for one in sightings:
+        if one.file.path in in_use:
+            changes.append(Change(one.file, None))
+        elif change := _short_of_a_claim(one, found.get(one.file.path), tx.grid, store, now):
+            changes.append(change)
+        else:
+            claiming.append(one)
+    doomed = await _claim(tx, store, claiming, found)
+    await dark.change(tx, store, changes + doomed)
+    deleting = [one.file._replace(state=one.state) for one in doomed if one.state is DarkState.DELETING]
+    return Warrant(deleting, now + tx.grid[DELETE_TOKEN_LIFE])
+
+
+def _short_of_a_claim(one: Sighting, original: Original | None, grid: Grid, store: int, now: datetime) -> Change | None:
+    file = one.file
+    if one.error:
+        return Change(file, file.state, note=one.error)
+    if one.bytes is None:
+        return Change(file, DarkState.DELETED if file.state is DarkState.DELETING else None)
+    if original and one.adler32 is None:
+        return Change(file, file.state)  # The original has only just appeared. The next pass asks for the checksum.
+    if file.state is DarkState.SIGHTED:
+        # On the content alone, a file that is about to be registered under its own name could be taken.
+        if original and original.lost and original.name[:200].rpartition("/")[2] in file.path:
+            return None
+        return Change(file, DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED, one.bytes)
+    if grid[DELETION_PAUSED] or not grid.stores[store].can_delete or grid.stores[store].in_downtime(now):
+        return Change(file, file.state)
+    if file.state is DarkState.CONDEMNED and _predates_restore(one, grid):
+        return Change(file, DarkState.HELD, note="it may have been there before the last restore or import")
+    return None
+
+
+def _predates_restore(one: Sighting, grid: Grid) -> bool:
+    """The grace period allows for the store's clock, and for uploads that were under way."""
+    restored, approved = grid[RESTORED_AT], one.file.approved_at
+    if restored is None or (approved and approved > restored):
+        return False
+    return one.modified is None or one.modified < restored + grid[AUDIT_GRACE]
+
+
+async def _claim(tx: Tx, store: int, sightings: list[Sighting], found: dict[str, Original]) -> list[Change]:
+    ids = {path: found[path].id for one in sightings if (path := one.file.path) in found}
+    changes = []
+    async with files.hold(tx, ids.values()) as held:
+        standings = await paths.claim(tx, store, [Claim(one.file.path, ids.get(one.file.path)) for one in sightings])
+        for one in sightings:
+            path = one.file.path
+            if standings[path] is Standing.IN_USE:
+                changes.append(Change(one.file, None))
+            elif path in ids:
+                changes.append(_adopt(tx, held[ids[path]], store, one, standings[path]))
+            else:
+                changes.append(Change(one.file, DarkState.DELETING, one.bytes))
+    await paths.reassign(tx, store, [Claim(*pair) for pair in ids.items() if standings[pair[0]] is Standing.SPENT])
+    # The task that the file already has may not be due for an hour.
+    if lost := {file.id: file.bytes for file in held.values() if file.lost}:
+        await tasks.enqueue(tx, {Queue(Job.RESCUE, store): lost})
+    return changes
+
+
+def _adopt(tx: Tx, file: File, store: int, one: Sighting, standing: Standing) -> Change:
+    state = ReplicaState.LEFTOVER if standing is Standing.WON else ReplicaState.DELETING
+    file.change(transitions.begin(file, store, state), path=one.file.path)
+    tx.events.append(Event("dark.adopted", file.id, store=store, detail=one.file.evidence))
+    return Change(one.file, DarkState.ADOPTED, one.bytes, f"a copy of {file.did}")

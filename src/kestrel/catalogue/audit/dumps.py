@@ -1,0 +1,137 @@
+"""A dump's way from its arrival to its verdicts. Each step applies only if the dump is still in the state before."""
+
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+import asyncpg
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.dump_times import Span
+from kestrel.model.audit import Dump, DumpState
+from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.settings import AUDIT_EVERY, AUDIT_GRACE
+
+SQL = statements_beside(__file__)
+
+QUEUE = "dumps"
+CLOCK_SKEW = timedelta(minutes=5)
+ABANDONED_AFTER = timedelta(days=1)
+
+
+class Tally(NamedTuple):
+    files: int
+    missing: int
+    differing: int
+    unlisted: int
+
+
+def from_row(row: asyncpg.Record) -> Dump:
+    return msgspec.convert(dict(row.items()), Dump)
+
+
+async def begin(tx: Tx, store: int, name: str, taken_at: datetime | None = None, prefix: str | None = None) -> int:
+    if taken_at and taken_at > await tx.now() + CLOCK_SKEW:
+        raise InvalidObject(f"A dump cannot have been taken at {taken_at.isoformat()}, which is in the future.")
+    await tx.execute(SQL.forget_abandoned, ABANDONED_AFTER)
+    return int(await tx.value(SQL.begin, store, name, tx.actor, taken_at, prefix))
+
+
+async def get(tx: Tx, id_: int) -> Dump:
+    if not (row := await tx.row(SQL.get, id_)):
+        raise NotFound(f"There is no dump {id_}.")
+    return from_row(row)
+
+
+async def is_still(tx: Tx, id_: int, state: DumpState) -> bool:
+    """If it is, it stays so until the transaction ends."""
+    return bool(await tx.value(SQL.hold_state, id_) == state)
+
+
+async def add_part(tx: Tx, id_: int, number: int, data: bytes) -> None:
+    if not await is_still(tx, id_, DumpState.RECEIVING):
+        raise UnsupportedOperation(f"Dump {id_} is {(await get(tx, id_)).state}, so it takes no more parts.")
+    await tx.execute(SQL.add_part, id_, number, data)
+
+
+async def finish(tx: Tx, id_: int, parts: int) -> Dump:
+    if await tx.value(SQL.finish, id_, parts):
+        if await tx.column(SQL.part_numbers, id_) != list(range(parts)):
+            raise InvalidObject(f"Dump {id_} does not have exactly the parts 0 to {parts - 1}.")
+        tx.wakes.add(QUEUE)
+    return await get(tx, id_)
+
+
+async def part(tx: Tx, id_: int, number: int) -> bytes:
+    if (data := await tx.value(SQL.part, id_, number)) is None:
+        raise NotFound(f"Dump {id_} has been dealt with by another auditor.")
+    return bytes(data)
+
+
+async def stores_to_inspect(tx: Tx) -> list[int]:
+    return await tx.column(SQL.stores_to_inspect)
+
+
+async def next_to_inspect(tx: Tx, store: int) -> Dump | None:
+    row = await tx.row(SQL.next_to_inspect, store)
+    return from_row(row) if row else None
+
+
+async def accept(tx: Tx, dump: Dump, taken: Span, prefix: str) -> None:
+    await tx.execute(SQL.accept, dump.id, *taken, prefix)
+    tx.wakes.add(QUEUE)
+
+
+async def refuse(tx: Tx, dump: Dump, reason: str) -> None:
+    if await tx.value(SQL.refuse, dump.id, reason.replace("\0", "")):
+        await tx.execute(SQL.drop_parts, dump.id)
+        tx.events.append(Event("dump.refused", store=dump.store, detail=f"Dump {dump.id}: {reason}"))
+
+
+async def stores_to_judge(tx: Tx) -> list[int]:
+    return await tx.column(SQL.stores_to_judge, tx.grid[AUDIT_GRACE])
+
+
+async def start_judging(tx: Tx, store: int) -> Dump | None:
+    """The earliest dump whose grace period is over, or the one that a dead auditor left."""
+    row = await tx.row(SQL.start_judging, store, tx.grid[AUDIT_GRACE])
+    return from_row(row) if row else None
+
+
+async def is_newest(tx: Tx, dump: Dump) -> bool:
+    return not await tx.value(SQL.has_newer, dump.store, dump.latest)
+
+
+async def twin_of(tx: Tx, dump: Dump, digest: str) -> Dump | None:
+    """The first judged dump of the store that has the same bytes."""
+    row = await tx.row(SQL.twin, dump.store, digest)
+    return from_row(row) if row else None
+
+
+async def conclude(tx: Tx, dump: Dump, digest: str, tally: Tally, notes: list[str]) -> None:
+    if await tx.value(SQL.conclude, dump.id, digest, *tally, " ".join(notes) or None):
+        await tx.execute(SQL.drop_parts, dump.id)
+        counts = ", ".join(f"{count:,} {what}" for what, count in tally._asdict().items())
+        tx.events.append(Event("dump.judged", store=dump.store, detail=f"Dump {dump.id}: {counts}."))
+        tx.wakes.add(QUEUE)
+
+
+async def stores_to_collect(tx: Tx) -> list[int]:
+    """A new store's first dump is collected one period after it was added."""
+    await tx.execute(SQL.schedule_new_stores)
+    return await tx.column(SQL.stores_to_collect, tx.grid[AUDIT_EVERY])
+
+
+async def want_collection(tx: Tx, store: int) -> None:
+    await tx.execute(SQL.want_collection, store)
+    tx.wakes.add(QUEUE)
+
+
+async def was_collected(tx: Tx, store: int, name: str) -> bool:
+    return bool(await tx.value(SQL.was_collected, store, name))
+
+
+async def note_collection(tx: Tx, store: int, problem: str | None, *, retry: bool = False) -> None:
+    await tx.execute(SQL.note_collection, store, problem, retry)

@@ -1,0 +1,100 @@
+"""What people do about losses: declare them, list the files that have no copy left, and write those off."""
+
+from collections.abc import Iterable, Sequence
+from datetime import datetime
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files, paths, replicas
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import rules
+from kestrel.decisions import transitions
+from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, KestrelError, UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.files import DidState, File, ReplicaState
+from kestrel.model.names import Did
+from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.stores import Store
+
+SQL = statements_beside(__file__)
+
+STRIDE = 200_000  # File ids that one call scans for a store's replicas.
+
+
+class Declared(NamedTuple):
+    files: list[File]  # Those that were available at the store, as they were before.
+    unknown: list[str]
+
+
+async def named_at(tx: Tx, store: Store, names: Iterable[str]) -> Declared:
+    """Each name is a DID, or a path at the store with anything in front of its root."""
+    found = await dids.find(tx, {name: did for name in names if (did := _as_did(name))}.values())
+    by_did = await files.look(tx, (entry.id for entry in found.values()))
+    known = {str(file.did): file for file in by_did.values() if file.at(store.id, ReplicaState.AVAILABLE)}
+    tails = {name: [name.split("/", depth)[-1] for depth in range(min(30, name.count("/") + 1))] for name in names}
+    listed = await paths.listed(tx, store.id, {tail for name in tails.keys() - known for tail in tails[name]})
+    for name in tails.keys() - known:
+        for file, replica in [listed[tail] for tail in tails[name] if tail in listed][:1]:
+            if replica.state is ReplicaState.AVAILABLE:
+                known[name] = file
+    return Declared(list({file.id: file for file in known.values()}.values()), [n for n in tails if n not in known])
+
+
+def _as_did(name: str) -> Did | None:
+    scope, colon, rest = name.partition(":")
+    return Did(scope, rest) if colon else None
+
+
+async def page_at(tx: Tx, store: Store, after: int, verified_before: datetime) -> tuple[list[File], int | None]:
+    """Some of the files that are available at the store, and where to go on from, or None at the end."""
+    if (first := await tx.value(SQL.next_file, after)) is None:
+        return [], None
+    ids = await tx.column(SQL.at_store, store.id, first, first + STRIDE, verified_before, files.MOST_HELD)
+    return list((await files.look(tx, ids)).values()), ids[-1] if len(ids) == files.MOST_HELD else first + STRIDE
+
+
+async def declare(tx: Tx, store: Store, gone: Iterable[File], reason: str) -> None:
+    await replicas.declare_bad(tx, [(file.id, store.id) for file in gone], reason, tx.actor)
+
+
+async def accept_as_it_is(tx: Tx, store: Store) -> None:
+    """Has the verifier make a new marker, after which "not found" is believed again."""
+    if not store.can_write:
+        raise UnsupportedOperation(f"{store.name} is closed for writing, so no new marker can be made there.")
+    await tx.execute(SQL.forget_marker, store.id)
+    tx.events.append(Event("store.accepted", store=store.id, detail="What it does not have now is lost."))
+
+
+async def write_off(tx: Tx, names: Sequence[Did], author: Author) -> list[KestrelError | None]:
+    """Invariant: ends only a file that has no available replica while it is held. A repeat succeeds."""
+    if tx.grid[DELETION_PAUSED]:
+        raise UnsupportedOperation("Deletion is paused, and writing off is a way of erasing. Nothing was changed.")
+    found = await dids.find(tx, names)
+    erased = {Did(*row) for row in await tx.for_all(SQL.erased, set(names) - found.keys())}
+    outcomes: dict[Did, KestrelError | None] = dict.fromkeys(erased)
+    async with files.hold(tx, (entry.id for entry in found.values())) as held:
+        # An owner may declare every replica bad, so "lost" alone gives no right over what others keep.
+        wanted = {} if author.admin else await erasures.rules_of_others(tx, held, author.account)
+        for name in set(names) - erased:
+            try:
+                found[name].check_author(author)
+                if rule := wanted.get(found[name].id):
+                    raise AccessDenied(f"Only an administrator may write {name} off, because {rule} covers it.")
+                _write_off(tx, name, held.get(found[name].id), author)
+                outcomes[name] = None
+            except KestrelError as refusal:
+                outcomes[name] = refusal
+    await rules.end_on(tx, [file.id for file in held.values() if file.state is DidState.ERASED], "rule.erased")
+    return [outcomes[name] for name in names]
+
+
+def _write_off(tx: Tx, name: Did, file: File | None, author: Author) -> None:
+    if file is None:
+        raise DataIdentifierNotFound(f"{name} is not a file.")
+    if not file.lost or any(replica.state is ReplicaState.ARCHIVING for replica in file.replicas):
+        raise UnsupportedOperation(f"{name} is not lost, so it cannot be written off.")
+    transitions.unregister(file, DidState.ERASED)
+    tx.events.append(Event("file.written_off", file.id, actor=author.person))

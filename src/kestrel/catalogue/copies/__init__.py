@@ -1,0 +1,1 @@
+"""Files and their replicas. Every change goes through `files.hold`."""

@@ -1,0 +1,130 @@
+"""Registers files that already lie at a store.
+
+They are checked there first, and nothing is written for one that fails: a replica that was recorded and then given up
+would be deleted, and these bytes are not Kestrel's to delete.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from kestrel.catalogue.audit import dark
+from kestrel.catalogue.copies import files, paths, uploads
+from kestrel.catalogue.copies.paths import Claim, Standing
+from kestrel.catalogue.copies.uploads import Upload
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Entries
+from kestrel.catalogue.policy import pending
+from kestrel.decisions import transitions
+from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.files import DidState, File, Replica, ReplicaState
+from kestrel.model.settings import UPLOAD_KEEP
+from kestrel.model.stores import Store
+
+
+class Existing(NamedTuple):
+    upload: Upload
+    path: str
+
+
+async def foresee(tx: Tx, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
+    """For each, whether it is registered at that path already. This must come before the check at the store.
+
+    Otherwise the reaper could delete a replica and forget it between that check and `register`.
+    """
+    listed = await paths.listed(tx, store.id, [one.path for one in wanted])
+    return [_as_listed(one, store, *listed[one.path]) if one.path in listed else False for one in wanted]
+
+
+def _as_listed(one: Existing, store: Store, file: File, replica: Replica) -> bool | KestrelError:
+    if file.did == one.upload.did and replica.state is ReplicaState.AVAILABLE:
+        return True
+    return Duplicate(f"{one.path} at {store.name} is a replica of {file.did}, in the state {replica.state}.")
+
+
+async def register(
+    tx: Tx, store: Store, checked: list[Existing], listed: Collection[str] = ()
+) -> list[bool | KestrelError]:
+    """Invariant: a path becomes available only by winning its claim, so never once it was handed to deletion.
+
+    Returns, for each, whether its replica is new. The paths in `listed` were replicas already, so were not checked.
+    """
+    datasets = await dids.find_steady(tx, {one.upload.dataset for one in checked if one.upload.dataset})
+    owners = await dids.scope_owners(tx, (one.upload.did.scope for one in checked))
+    known = await uploads.known_names(tx, (one.upload.did for one in checked))
+    created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
+    outcomes: dict[int, bool | KestrelError] = {}
+    async with files.hold(tx, (id_ for id_, _ in known.values())) as held:
+        for file in created.values():
+            held.add_new(file)
+        fit: dict[int, File] = {}
+        for index, (upload, path) in enumerate(checked):
+            try:
+                dids.check_scope(owners, upload.did.scope, upload.author)
+                file = created.get(upload.did) or uploads.existing(held, upload.did, *known[upload.did])
+                _check(tx, file, upload, datasets)
+                if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
+                    raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
+                fit[index] = file
+            except KestrelError as refusal:
+                outcomes[index] = refusal
+        outcomes |= await _admit(tx, store, checked, fit)
+        added: dict[int, list[int]] = defaultdict(list)
+        for index, file in fit.items():
+            name = checked[index].upload.dataset
+            if name and isinstance(outcomes[index], bool) and datasets[name].id not in file.datasets:
+                file.datasets |= {datasets[name].id}
+                added[datasets[name].id].append(file.id)
+        for file in created.values():
+            if not file.replicas:
+                transitions.unregister(file, DidState.ABANDONED)
+    await pending.add_files(tx, added)
+    return [outcomes[index] for index in range(len(checked))]
+
+
+def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:
+    uploads.check(tx, upload, datasets, is_new=False)
+    uploads.check_same(file, upload)
+    if upload.dataset and datasets[upload.dataset].id not in file.datasets:
+        collections.check_open(datasets[upload.dataset])
+
+
+async def _admit(
+    tx: Tx, store: Store, checked: list[Existing], fit: Mapping[int, File]
+) -> dict[int, bool | KestrelError]:
+    claims: dict[int, Claim] = {}  # By file, which may have one replica at the store.
+    claimed = set()
+    for index, file in fit.items():
+        path = checked[index].path
+        if file.id not in claims and path not in claimed and not file.at(store.id, ReplicaState.AVAILABLE):
+            claims[file.id] = Claim(path, file.id)
+            claimed.add(path)
+    if claims and (left := (await settings.old_tokens_left(tx)).total_seconds()):
+        raise ServiceUnavailable(
+            f"Deletions from before the last restore or import may land for another {left:.0f} s. Try again then."
+        )
+    standings = await paths.claim(tx, store.id, claims.values())
+    outcomes: dict[int, bool | KestrelError] = {}
+    for index, file in fit.items():
+        upload, path = checked[index]
+        if there := [file.path(replica) for replica in file.at(store.id, ReplicaState.AVAILABLE)]:
+            outcomes[index] = path not in there and Duplicate(f"{file.did} is at {store.name} already, as {there[0]}.")
+        elif claims.get(file.id) != (path, file.id) or standings[path] is Standing.IN_USE:
+            outcomes[index] = Duplicate(f"{path} at {store.name} is another replica's.")
+        elif standings[path] is Standing.SPENT:
+            outcomes[index] = UnsupportedOperation(
+                f"{path} at {store.name} was handed to deletion, so it can never be registered. Give it another path."
+            )
+        else:
+            replica = file.change(transitions.begin(file, store.id, ReplicaState.LEFTOVER), path=path)
+            replica = transitions.admit(
+                file, replica, store, on_tape=True, keep_until=file.seen_at + tx.grid[UPLOAD_KEEP]
+            )
+            file.change(replica, read_at=None)  # The store may have answered from its cache.
+            tx.events.append(Event("replica.registered", file.id, None, store.id, path, upload.author.person))
+            outcomes[index] = True
+    await dark.forget_registered(tx, store.id, [checked[index].path for index, new in outcomes.items() if new is True])
+    return outcomes

@@ -1,0 +1,51 @@
+"""Paths for `rucio upload --register-after-upload`, which writes a file before it gives its size or checksum.
+
+Each is recorded before any byte moves, and becomes an ordinary upload when the file is registered. Bytes that are
+never registered are dark data, and go as such.
+"""
+
+import secrets
+from dataclasses import replace
+from datetime import timedelta
+
+from kestrel.catalogue.copies import uploads
+from kestrel.catalogue.copies.uploads import Attempt, Upload
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import quotas
+from kestrel.model.errors import KestrelError, ReplicaNotFound
+from kestrel.model.names import Did, incarnation_of, replica_path
+from kestrel.model.stores import Store
+
+SQL = statements_beside(__file__)
+
+KEPT = timedelta(days=1)
+MOST_TAKEN = 10  # Earlier tries at one file.
+
+
+async def reserve(tx: Tx, did: Did, store: Store, author: Author) -> str:
+    """A new path each time, since the client cannot write where an earlier try has left bytes."""
+    dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
+    budget = (await quotas.budgets(tx, [author.account], with_held=True))[author.account]
+    if budget.room(store.id) <= 0:
+        raise budget.refusal(store, 1)
+    await tx.execute(SQL.forget_expired)
+    incarnation = secrets.randbits(63)
+    return replica_path(*did, await tx.value(SQL.reserve, *did, store.id, incarnation, KEPT), incarnation)
+
+
+async def vouch(tx: Tx, store: Store, path: str, author: Author, *, writing: bool) -> None:
+    """Raises unless this path was reserved and the author may use it."""
+    ids = incarnation_of(path)
+    row = await tx.row(SQL.find, *ids, store.id, writing) if ids else None
+    if not (ids and row and path == replica_path(row["scope"], row["name"], *ids)):
+        raise ReplicaNotFound(f"Kestrel signs only URLs that it gave out, and this is not one at {store.name}.")
+    dids.check_scope(await dids.scope_owners(tx, [row["scope"]]), row["scope"], author)
+
+
+async def start(tx: Tx, upload: Upload) -> list[Attempt | KestrelError]:
+    """Opens an upload at each path that was signed for this file, the latest first."""
+    taken = await tx.rows(SQL.take, *upload.did, tx.grid.store_named(upload.store).id, MOST_TAKEN)
+    return await uploads.start(tx, [replace(upload, early=(file, incarnation)) for file, incarnation in taken])

@@ -1,0 +1,140 @@
+"""The one entrance to a file's replicas, locks, membership and registration.
+
+    async with files.hold(tx, ids) as held:
+        ...  # Change the files in memory.
+
+On leaving, the differences are written, together with the counters and tasks that follow from them.
+"""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Collection, Hashable, Iterable
+from contextlib import asynccontextmanager
+from datetime import timedelta
+
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.queues import tasks
+from kestrel.decisions.consequences import Need, needs, pattern, tallies, tidy
+from kestrel.model.counts import Counter, CounterKey
+from kestrel.model.events import Event
+from kestrel.model.files import DidState, File, ReplicaState
+from kestrel.model.tasks import Job, Queue, Urgency
+
+SQL = statements_beside(__file__)
+
+MOST_HELD = 2000  # Files that one transaction should hold.
+# Most uploads are verified when their client says so, and a file that was just lost is not back a moment later.
+FIRST_LOOK = {Job.UPLOAD: timedelta(seconds=5), Job.RESCUE: timedelta(seconds=2)}
+
+Rows = list[tuple[object, ...]]
+
+
+async def look(tx: Tx, ids: Iterable[int]) -> dict[int, File]:
+    """The files as they are now, without holding them. Ids that name no file are left out."""
+    rows = await tx.rows(SQL.look, ids) if (ids := sorted(set(ids))) else []
+    return {file.id: file for file in msgspec.convert(list(map(tuple, rows)), list[File])}
+
+
+class Held(dict[int, File]):
+    def __init__(self, found: dict[int, File]) -> None:
+        super().__init__(found)
+        self.purging: Collection[int] = ()  # Rules whose released replicas no cache is to keep.
+        self.modest: Collection[int] = ()  # Rules whose copies are not bulk work, even if this transaction is.
+        self.before = {id_: msgspec.structs.replace(file) for id_, file in found.items()}
+
+    def add_new(self, file: File) -> None:
+        """A file that this transaction inserted needs no hold, since nobody else can see it."""
+        self[file.id], self.before[file.id] = file, msgspec.structs.replace(file)
+
+
+@asynccontextmanager
+async def hold(tx: Tx, ids: Iterable[int], urgency: Urgency = Urgency.ORDINARY) -> AsyncIterator[Held]:
+    """Hold, then look: one statement would see the world from before its wait. Call it once in a transaction."""
+    ids = sorted(set(ids))
+    if ids:
+        await tx.execute(SQL.hold, ids)
+    held = Held(await look(tx, ids))
+    if any(replica.store not in tx.grid.stores for file in held.values() for replica in file.replicas):
+        raise Retry("a store is newer than this transaction")
+    yield held
+    changes = _Changes(tx, urgency, held.modest)
+    for file in held.values():
+        if file != (before := held.before[file.id]):
+            tidy(before, file, tx.grid, held.purging)
+            changes.add(before, file)
+    await changes.write()
+
+
+class _Changes:
+    def __init__(self, tx: Tx, urgency: Urgency, modest: Collection[int]) -> None:
+        self._tx, self._urgency, self._modest = tx, urgency, modest
+        self._rows: dict[str, Rows] = defaultdict(list)  # By statement.
+        self._alike: dict[Hashable, list[tuple[File, File]]] = defaultdict(list)
+
+    def add(self, before: File, file: File) -> None:
+        self._add_own_rows(before, file)
+        self._alike[pattern(before, file)].append((before, file))
+
+    def _add_own_rows(self, before: File, file: File) -> None:
+        rows, id_ = self._rows, file.id
+        if file.state is DidState.ABANDONED and not file.replicas:
+            rows[SQL.drop_files].append((id_,))
+        elif file.state is not before.state:
+            rows[SQL.set_states].append((id_, file.state))
+        if file.replicas != before.replicas:
+            kept = {replica.incarnation for replica in file.replicas}
+            rows[SQL.drop_replicas] += [(id_, r.incarnation) for r in before.replicas if r.incarnation not in kept]
+            rows[SQL.put_replicas] += [
+                (id_, *msgspec.structs.astuple(r)) for r in file.replicas if r not in before.replicas
+            ]
+
+    def _add_shared_rows(self, before: File, file: File, ids: Collection[int]) -> None:
+        rows = self._rows
+        old = {(lock.rule, lock.store) for lock in before.locks - file.locks}
+        for lock in file.locks - before.locks:
+            statement = SQL.change_locks if (lock.rule, lock.store) in old else SQL.add_locks
+            rows[statement] += [(id_, lock.rule, lock.store, lock.account, lock.leaving) for id_ in ids]
+            old.discard((lock.rule, lock.store))
+        for rule, store in old:
+            rows[SQL.drop_locks] += [(id_, rule, store) for id_ in ids]
+        for dataset in before.datasets - file.datasets:
+            rows[SQL.drop_contents] += [(id_, dataset) for id_ in ids]
+        for dataset in file.datasets - before.datasets:
+            rows[SQL.add_contents] += [(id_, dataset) for id_ in ids]
+
+    def _queue_for(self, need: Need, before: File, file: File) -> Queue:
+        due = need.due
+        if need.job in FIRST_LOOK:
+            due = before.seen_at + FIRST_LOOK[need.job]
+        repair = need.job is Job.COPY and (before.lost or before.at(need.store, ReplicaState.AVAILABLE))
+        urgency = Urgency.REPAIR if repair else Urgency.ORDINARY if need.rule in self._modest else self._urgency
+        sources = file.holders if need.rule else ()
+        return Queue(need.job, need.store, urgency, need.rule, need.account, due, sources)
+
+    async def write(self) -> None:
+        tx = self._tx
+        queued: dict[Queue, dict[int, int]] = defaultdict(dict)
+        for alike in self._alike.values():
+            before, file = alike[0]
+            sizes = {file.id: file.bytes for _, file in alike}
+            self._add_shared_rows(before, file, sizes)
+            self._count(tallies(before), -len(sizes), -sum(sizes.values()))
+            self._count(tallies(file), len(sizes), sum(sizes.values()))
+            if wanted := needs(file):
+                for need in wanted - needs(before):
+                    queued[self._queue_for(need, before, file)] |= sizes
+            if before.state is file.state and file.lost != before.lost:
+                tx.events += [Event("file.lost" if file.lost else "file.recovered", id_) for id_ in sizes]
+        for statement, rows in sorted(self._rows.items()):  # In one order, so that few combinations need preparing.
+            tx.defer(statement, rows)
+        await tasks.enqueue(tx, queued)
+        tx.stirred.update(rule for (kind, rule, _), total in tx.counts.items() if kind is Counter.RULE and any(total))
+
+    def _count(self, keys: list[CounterKey], files: int, size: int) -> None:
+        counts = self._tx.counts
+        for key in keys:
+            total = counts[key]
+            total[0] += files
+            total[1] += size

@@ -1,0 +1,77 @@
+"""Whose a path at a store is.
+
+Kestrel records a path before it writes there, so the replica is found from the path's suffix. Any other path becomes a
+replica, or is handed to deletion, only by claiming its row in `claimed_paths`.
+"""
+
+from collections.abc import Collection, Iterable
+from enum import Enum, auto
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.files import File, Replica
+from kestrel.model.names import incarnation_of
+
+SQL = statements_beside(__file__)
+
+Listed = dict[str, tuple[File, Replica]]
+
+
+class Claim(NamedTuple):
+    """With no file, it is for deletion."""
+
+    path: str
+    file: int | None = None
+
+
+class Standing(Enum):
+    WON = auto()
+    IN_USE = auto()  # It is a replica's.
+    SPENT = auto()  # It has been handed to deletion, so a DELETE may land on it at any time.
+
+
+async def listed(tx: Tx, store: int, paths: Collection[str]) -> Listed:
+    """The replicas, in any state, that have these paths at the store."""
+    ids = await tx.column(SQL.claimants, store, list(paths))
+    ids += [suffix[0] for path in paths if (suffix := incarnation_of(path))]
+    wanted = set(paths)
+    return {
+        file.path(replica): (file, replica)
+        for file in (await files.look(tx, ids)).values()
+        for replica in file.replicas
+        if replica.store == store and file.path(replica) in wanted
+    }
+
+
+async def _reserved(tx: Tx, store: int, paths: Iterable[str]) -> set[str]:
+    """Those that were given to a client which may yet register them. Any other will never be registered that way."""
+    rows = [(store, path, *suffix) for path in paths if (suffix := incarnation_of(path))]
+    await tx.for_all(SQL.end_expired_reservations, rows)
+    return {row[0] for row in await tx.for_all(SQL.reserved, rows)}
+
+
+async def in_use(tx: Tx, store: int, paths: Collection[str]) -> set[str]:
+    """A reservation turns into a replica, so the reservations are read first."""
+    return await _reserved(tx, store, paths) | (await listed(tx, store, paths)).keys()
+
+
+async def writers(tx: Tx, paths: Iterable[str]) -> list[int]:
+    """For each path that Kestrel wrote and still lists, the store where it did."""
+    return [row[0] for row in await tx.for_all(SQL.writers, filter(None, map(incarnation_of, paths)))]
+
+
+async def claim(tx: Tx, store: int, claims: Collection[Claim]) -> dict[str, Standing]:
+    """Invariant: of all claims ever made on a path, one wins. Each path may be given once.
+
+    Whose a lost path is must be read in a later statement, since the insert may have waited for its winner.
+    """
+    won = {row[0] for row in await tx.for_all(SQL.claim, sorted((store, *claim) for claim in claims))}
+    standings = {claim.path: Standing.WON if claim.path in won else Standing.SPENT for claim in claims}
+    return standings | dict.fromkeys(await in_use(tx, store, standings), Standing.IN_USE)
+
+
+async def reassign(tx: Tx, store: int, claims: Iterable[Claim]) -> None:
+    """Notes that spent paths have a replica again, which is being deleted."""
+    await tx.for_all(SQL.reassign, [(store, *claim) for claim in claims])

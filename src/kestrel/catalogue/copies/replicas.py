@@ -1,0 +1,112 @@
+"""Records what was learnt about replicas. Each record applies only if the row is still that incarnation and state."""
+
+from collections.abc import Sequence
+from datetime import timedelta
+from enum import Enum, auto
+from typing import NamedTuple
+
+from kestrel.catalogue.audit import losses, probes
+from kestrel.catalogue.copies import files, uploads
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import rules
+from kestrel.decisions import transitions
+from kestrel.model.events import Event
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.tasks import Job, Urgency
+
+
+class Verdict(Enum):
+    GOOD = auto()  # Size and checksum are right.
+    ON_TAPE = auto()  # And the store says that it is on tape.
+    READ = auto()  # And its bytes were really read.
+    FAULTY = auto()  # Missing or wrong, or its attempt failed.
+    GONE = auto()  # A discarded replica is no longer at the store.
+
+
+class Observation(NamedTuple):
+    file: int
+    replica: Replica
+    verdict: Verdict
+    detail: str | None = None
+    person: str | None = None
+
+
+async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
+    """Returns, for each, whether it still applied."""
+    applied = []
+    condemned = []
+    async with files.hold(tx, (observation.file for observation in observations)) as held:
+        for observation in observations:
+            file = held.get(observation.file)
+            replica = file.still(observation.replica) if file else None
+            if file and replica and (kind := _apply(tx, file, replica, observation.verdict)):
+                tx.events.append(Event(kind, file.id, None, replica.store, observation.detail, observation.person))
+                if kind == "replica.bad":
+                    condemned.append((file, replica.store, observation.detail or "it failed its check"))
+            applied.append(replica is not None)
+        abandoned = [file.id for file in held.values() if uploads.abandon_if_hopeless(file)]
+    await losses.note(tx, condemned)
+    await rules.end_on(tx, abandoned, "rule.abandoned")
+    return applied
+
+
+def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None:
+    """Returns the kind of event, if it is one."""
+    if verdict is Verdict.GONE:
+        assert replica.state is ReplicaState.DELETING
+        file.forget(replica)
+        return "replica.deleted"
+    if replica.state is ReplicaState.AVAILABLE:
+        if verdict is Verdict.FAULTY:
+            transitions.condemn(file, replica)
+            return "replica.bad"
+        if verdict is Verdict.READ:
+            file.change(replica, read_at=file.seen_at)
+        return None
+    if verdict is Verdict.FAULTY:
+        transitions.discard(file, replica)
+        return None
+    keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
+    store = tx.grid.stores[replica.store]
+    transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
+    kinds = {ReplicaState.COPYING: "replica.copied", ReplicaState.ARCHIVING: "replica.archived"}
+    return kinds.get(replica.state, "replica.recovered")
+
+
+async def declare_bad(tx: Tx, pairs: list[tuple[int, int]], reason: str, person: str | None) -> list[bool]:
+    """Unlists each file at each store on a person's word. Returns, for each, whether it was available there.
+
+    Its bytes are deleted only once another copy has passed as a witness, so a wrong declaration loses nothing.
+    """
+    found = []
+    condemned = []
+    async with files.hold(tx, (file for file, _ in pairs)) as held:
+        for id_, store in pairs:
+            there = held[id_].at(store, ReplicaState.AVAILABLE) if id_ in held else []
+            for replica in there:
+                transitions.condemn(held[id_], replica)
+                tx.events.append(Event("replica.bad", id_, store=store, detail=reason, actor=person))
+                condemned.append((held[id_], store, f"declared by {person or tx.actor}: {reason}"))
+            found.append(bool(there))
+    await losses.note(tx, condemned)
+    return found
+
+
+async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]]) -> list[None]:
+    """Asks the verifier to read each file at each store. Nothing is believed until it has."""
+    await probes.add(tx, pairs, Job.PROBE, Urgency.REPAIR, "a read failed")
+    return [None] * len(pairs)
+
+
+async def begin_scratch(tx: Tx, id_: int, store: int, keep_for: timedelta) -> Replica | None:
+    """Records a path for a copy that no lock asks for. It is a leftover from birth, so a crash leaves nothing dark."""
+    async with files.hold(tx, [id_]) as held:
+        if not (file := held.get(id_)):
+            return None
+        return transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=file.seen_at + keep_for)
+
+
+async def release_scratch(tx: Tx, id_: int, leftover: Replica) -> None:
+    async with files.hold(tx, [id_]) as held:
+        if (file := held.get(id_)) and (replica := file.still(leftover)):
+            file.change(replica, keep_until=None)

@@ -1,0 +1,126 @@
+"""What people say of replicas: that one looks wrong, is out of reach for a while, or is no longer wanted."""
+
+from collections.abc import Collection, Sequence
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files, replicas
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.model.errors import DataIdentifierNotFound, KestrelError, ReplicaIsLocked, ReplicaNotFound
+from kestrel.model.events import Event
+from kestrel.model.files import DidKind, File, Replica, ReplicaState
+from kestrel.model.names import Did
+
+SQL = statements_beside(__file__)
+
+REMEMBERED = timedelta(days=30)
+MOST_SUSPICIONS = 100_000  # In one listing.
+
+
+class Report(NamedTuple):
+    did: Did
+    store: str
+    author: Author
+    reason: str | None = None
+    incarnation: int | None = None  # If the report named a URL: it then says nothing of a later copy.
+
+
+Located = tuple[File, Replica]
+
+
+def _locate(
+    tx: Tx, reports: Sequence[Report], found: dict[int, File], entries: dids.Entries, *, owners_only: bool
+) -> list[Located | KestrelError]:
+    outcomes: list[Located | KestrelError] = []
+    for report in reports:
+        if owners_only and report.did in entries:
+            entries[report.did].check_author(report.author)
+        try:
+            entry, store = entries[report.did], tx.grid.store_named(report.store)
+            if entry.kind is not DidKind.FILE or entry.id not in found:
+                raise DataIdentifierNotFound(f"{report.did} is not a file.")
+            there = found[entry.id].at(store.id, ReplicaState.AVAILABLE)
+            if not there or report.incarnation not in (None, there[0].incarnation):
+                raise ReplicaNotFound(f"{report.did} has no such available replica at {store.name}.")
+            outcomes.append((found[entry.id], there[0]))
+        except KestrelError as refusal:
+            outcomes.append(refusal)
+    return outcomes
+
+
+async def _look(tx: Tx, reports: Sequence[Report], *, owners_only: bool) -> list[Located | KestrelError]:
+    entries = await dids.find(tx, (report.did for report in reports))
+    found = await files.look(tx, (entry.id for entry in entries.values()))
+    return _locate(tx, reports, found, entries, owners_only=owners_only)
+
+
+def _refusals(outcomes: Sequence[Located | KestrelError]) -> list[KestrelError | None]:
+    return [outcome if isinstance(outcome, KestrelError) else None for outcome in outcomes]
+
+
+async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
+    """Anyone may report. The verifier reads the replica, and only its finding counts."""
+    outcomes = await _look(tx, reports, owners_only=False)
+    pairs = []
+    for report, outcome in zip(reports, outcomes, strict=True):
+        if isinstance(outcome, tuple):
+            file, store = outcome[0].id, outcome[1].store
+            pairs.append((file, store))
+            tx.events.append(Event("replica.suspected", file, None, store, report.reason, report.author.person))
+    await replicas.suspect(tx, pairs)
+    await tx.for_all(SQL.suspect, pairs)
+    await tx.execute(SQL.forget_suspicions, REMEMBERED, 2 * len(pairs))
+    return _refusals(outcomes)
+
+
+async def suspicions(
+    tx: Tx, since: datetime, least: int, stores: Collection[int]
+) -> list[tuple[str, str, int, int, datetime]]:
+    """Scope, name, store, the number of reports and the time of the first."""
+    return [tuple(row) for row in await tx.rows(SQL.suspicions, since, least, list(stores), MOST_SUSPICIONS)]
+
+
+async def declare_bad(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
+    outcomes = await _look(tx, reports, owners_only=True)
+    await replicas.record(
+        tx,
+        [
+            replicas.Observation(
+                outcome[0].id, outcome[1], replicas.Verdict.FAULTY, report.reason, report.author.person
+            )
+            for report, outcome in zip(reports, outcomes, strict=True)
+            if isinstance(outcome, tuple)
+        ],
+    )
+    return _refusals(outcomes)
+
+
+async def hide(tx: Tx, reports: list[Report], until: datetime) -> list[KestrelError | None]:
+    """Leaves the replicas out of look-ups until then. No data moves."""
+    outcomes = await _look(tx, reports, owners_only=True)
+    located = [outcome for outcome in outcomes if isinstance(outcome, tuple)]
+    await tx.execute(SQL.forget_outages)
+    await tx.execute(SQL.hide, [file.id for file, _ in located], [one.incarnation for _, one in located], until)
+    detail = f"until {until:%Y-%m-%d %H:%M:%S %Z}: {reports[0].reason}" if reports else None
+    tx.events += [Event("replica.hidden", file.id, store=replica.store, detail=detail) for file, replica in located]
+    return _refusals(outcomes)
+
+
+async def release(tx: Tx, reports: list[Report]) -> None:
+    """Ends the wait of unlocked replicas, all or none. The reaper then deletes them as it does any spare copy."""
+    entries = await dids.find(tx, (report.did for report in reports))
+    async with files.hold(tx, (entry.id for entry in entries.values())) as held:
+        for outcome in _locate(tx, reports, held, entries, owners_only=True):
+            if isinstance(outcome, KestrelError):
+                raise outcome
+            file, replica = outcome
+            store = tx.grid.stores[replica.store]
+            if any(lock.store == store.id for lock in file.locks):
+                raise ReplicaIsLocked(f"A rule keeps {file.did} at {store.name}. Remove the rule instead.")
+            if len(file.available) == 1:
+                raise ReplicaIsLocked(f"{store.name} has the last copy of {file.did}. Only erasing removes that.")
+            file.change(replica, keep_until=None, cached_at=None)
+            tx.events.append(Event("replica.released", file.id, store=store.id))

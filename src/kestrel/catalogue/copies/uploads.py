@@ -1,0 +1,236 @@
+"""Uploads: the path is recorded before any byte moves, and only Kestrel's own check makes the replica available."""
+
+import builtins
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from typing import NamedTuple
+from uuid import UUID
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Author, Entries
+from kestrel.catalogue.policy import pending, planning, quotas, rules
+from kestrel.decisions import transitions
+from kestrel.decisions.budget import Budget
+from kestrel.model.errors import (
+    DataIdentifierAlreadyExists,
+    FileConsistencyMismatch,
+    InvalidObject,
+    KestrelError,
+    UnsupportedOperation,
+)
+from kestrel.model.events import Event
+from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
+from kestrel.model.names import Did
+from kestrel.model.settings import UPLOAD_KEEP, UPLOAD_WINDOW
+from kestrel.model.units import format_size
+
+SQL = statements_beside(__file__)
+
+LARGEST_FILE = 10**15
+MOST_OPEN = 50  # Attempts at one file.
+
+
+@dataclass(frozen=True, slots=True)
+class Upload:
+    did: Did
+    bytes: int
+    adler32: int
+    store: str
+    author: Author
+    dataset: Did | None = None
+    md5: builtins.bytes | None = None
+    guid: UUID | None = None
+    early: tuple[int, int] | None = None  # The file id and incarnation of a path from `early_paths`.
+
+
+class Attempt(NamedTuple):
+    """A replica of a file. The client may write it until its `keep_until`, unless it is past uploading already."""
+
+    file: File
+    replica: Replica
+
+
+async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
+    """Registers each file if it is new, puts it in its dataset, and opens a new path at the store."""
+    datasets = await dids.find_steady(tx, {upload.dataset for upload in uploads if upload.dataset})
+    owners = await dids.scope_owners(tx, (upload.did.scope for upload in uploads))
+    budgets = await quotas.budgets(tx, (upload.author.account for upload in uploads), with_held=True)
+    free = await planning.free_space(tx)
+    known = await known_names(tx, (upload.did for upload in uploads))
+    outcomes: dict[int, Attempt | KestrelError] = {}
+    for index, upload in enumerate(uploads):
+        try:
+            dids.check_scope(owners, upload.did.scope, upload.author)
+            check(tx, upload, datasets, is_new=upload.did not in known)
+            if upload.did not in known:
+                _check_room(tx, upload, budgets[upload.author.account], free)
+        except KestrelError as refusal:
+            outcomes[index] = refusal
+    new = {u.did: u for index, u in reversed(list(enumerate(uploads))) if index not in outcomes and u.did not in known}
+    created = await register(tx, new)
+    added: dict[int, list[int]] = defaultdict(list)
+    async with files.hold(tx, (id_ for id_, _ in known.values())) as held:
+        for file in created.values():
+            held.add_new(file)
+        for index, upload in enumerate(uploads):
+            if index in outcomes:
+                continue
+            try:
+                file = created.get(upload.did) or existing(held, upload.did, *known[upload.did])
+                room = None if upload.did in created else (budgets[upload.author.account], free)
+                outcomes[index] = _open(tx, file, upload, datasets, added, room)
+            except KestrelError as refusal:
+                outcomes[index] = refusal
+    await pending.add_files(tx, added)
+    return [outcomes[index] for index in range(len(uploads))]
+
+
+async def known_names(tx: Tx, names: Iterable[Did]) -> dict[Did, tuple[int, str]]:
+    """The id and kind of each name that is taken."""
+    return {Did(scope, name): (id_, kind) for id_, scope, name, kind in await tx.for_all(SQL.known, set(names))}
+
+
+def check(tx: Tx, upload: Upload, datasets: Entries, *, is_new: bool) -> None:
+    tx.grid.store_named(upload.store)
+    if not 0 <= upload.bytes <= LARGEST_FILE:
+        raise InvalidObject(f"A file has from 0 bytes to {format_size(LARGEST_FILE)}, not {upload.bytes} bytes.")
+    if upload.dataset:
+        dataset = datasets[upload.dataset]
+        dataset.check_author(upload.author)
+        if dataset.kind is not DidKind.DATASET:
+            raise UnsupportedOperation(f"{dataset.did} is a {dataset.kind}, and only a dataset holds files.")
+        if is_new:
+            collections.check_open(dataset)
+
+
+def _check_room(tx: Tx, upload: Upload, budget: Budget, free: dict[int, int]) -> None:
+    store = tx.grid.store_named(upload.store)
+    if not store.writable(datetime.now().astimezone()):
+        raise UnsupportedOperation(f"{store.name} is not open for writing now.")
+    if budget.room(store.id) < upload.bytes:
+        raise budget.refusal(store, upload.bytes)
+    if store.id in free:
+        if free[store.id] < upload.bytes:
+            left = format_size(max(0, free[store.id]))
+            raise UnsupportedOperation(
+                f"{store.name} has {left} free, and {upload.did} needs {format_size(upload.bytes)}."
+            )
+        free[store.id] -= upload.bytes
+    budget.charge(store.id, upload.bytes)
+
+
+async def register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
+    rows = [
+        (u.early and u.early[0], *did, u.bytes, u.adler32, u.author.account, u.md5, u.guid)
+        for did, u in sorted(new.items())
+    ]
+    created = {
+        Did(row["scope"], row["name"]): File(**dict(row.items()), state=DidState.PROVISIONAL)
+        for row in await tx.for_all(SQL.register, rows)
+    }
+    if len(created) < len(new):
+        raise Retry("a name was taken meanwhile")
+    return created
+
+
+def existing(held: files.Held, did: Did, id_: int, kind: str) -> File:
+    if kind != DidKind.FILE:
+        raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {kind}.")
+    if id_ not in held or held[id_].state is DidState.ABANDONED:
+        raise Retry("an upload was given up meanwhile")
+    if held[id_].state is DidState.ERASED:
+        raise DataIdentifierAlreadyExists(f"The file {did} was erased, and a name is never used again.")
+    return held[id_]
+
+
+def check_same(file: File, upload: Upload) -> None:
+    if (file.bytes, file.adler32) != (upload.bytes, upload.adler32):
+        raise FileConsistencyMismatch(
+            f"{file.did} exists with {file.bytes} bytes and adler32 {file.adler32:08x}, "
+            f"but this file has {upload.bytes} bytes and {upload.adler32:08x}. Choose another name."
+        )
+
+
+def _open(
+    tx: Tx,
+    file: File,
+    upload: Upload,
+    datasets: Entries,
+    added: dict[int, list[int]],
+    room: tuple[Budget, dict[int, int]] | None,
+) -> Attempt:
+    check_same(file, upload)
+    store = tx.grid.store_named(upload.store)
+    dataset = datasets[upload.dataset] if upload.dataset else None
+    if dataset and dataset.id not in file.datasets:
+        collections.check_open(dataset)
+    if there := file.at(store.id, ReplicaState.AVAILABLE) or file.at(store.id, ReplicaState.ARCHIVING):
+        replica = there[0]
+    else:
+        if len(file.at(store.id, ReplicaState.UPLOADING)) >= MOST_OPEN:
+            raise UnsupportedOperation(f"{file.did} has {MOST_OPEN} unfinished uploads. Try again when they expire.")
+        # A repeated upload is charged once, by the lock that its first attempt brought.
+        if room and not any(lock.store == store.id for lock in file.locks):
+            _check_room(tx, upload, *room)
+        until = file.seen_at + tx.grid[UPLOAD_WINDOW]
+        incarnation = upload.early[1] if upload.early and upload.early[0] == file.id else None
+        replica = transitions.begin(file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=incarnation)
+    if dataset and dataset.id not in file.datasets:
+        file.datasets |= {dataset.id}
+        added[dataset.id].append(file.id)
+    return Attempt(file, replica)
+
+
+class Finding(NamedTuple):
+    """What the store said of an open upload."""
+
+    file: int
+    replica: Replica
+    fault: str | None  # None if size and checksum are right.
+    person: str | None = None
+
+
+async def conclude(tx: Tx, findings: list[Finding]) -> list[File | None]:
+    """Admits or gives up each upload. A file that is left with no attempt and was never verified is abandoned."""
+    abandoned = []
+    async with files.hold(tx, (finding.file for finding in findings)) as held:
+        for id_, checked, fault, person in findings:
+            if not (file := held.get(id_)) or not (replica := file.still(checked)):
+                continue
+            if fault is None:
+                store = tx.grid.stores[replica.store]
+                transitions.admit(file, replica, store, keep_until=file.seen_at + tx.grid[UPLOAD_KEEP])
+                tx.events.append(Event("replica.uploaded", id_, store=store.id, actor=person))
+                continue
+            transitions.discard(file, replica)
+            tx.events.append(Event("upload.failed", id_, store=replica.store, detail=fault, actor=person))
+            if abandon_if_hopeless(file):
+                abandoned.append(id_)
+    await rules.end_on(tx, abandoned, "rule.abandoned")
+    return [held.get(finding.file) for finding in findings]
+
+
+def abandon_if_hopeless(file: File) -> bool:
+    hopeful = any(replica.state in (ReplicaState.UPLOADING, ReplicaState.ARCHIVING) for replica in file.replicas)
+    if file.state is not DidState.PROVISIONAL or hopeful:
+        return False
+    transitions.unregister(file, DidState.ABANDONED)
+    return True
+
+
+def deadline(file: File, replica: Replica) -> datetime:
+    """When an upload that began at the last moment should have ended, at a megabyte a second."""
+    return (replica.keep_until or file.seen_at) + timedelta(seconds=file.bytes / 1e6)
+
+
+async def redo(tx: Tx, id_: int, store: int) -> Attempt:
+    """Opens a path although the store may have the file. If it has, what is written there is discarded."""
+    async with files.hold(tx, [id_]) as held:
+        file = held[id_]
+        until = file.seen_at + tx.grid[UPLOAD_WINDOW]
+        return Attempt(file, transitions.begin(file, store, ReplicaState.UPLOADING, keep_until=until))

@@ -1,0 +1,1 @@
+"""Reaching the database: connections, fenced transactions and the schema."""

@@ -1,0 +1,154 @@
+"""A pool of connections to the primary. A connection in any doubt is dropped, never reused."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from typing import NoReturn
+from weakref import WeakSet
+
+import asyncpg
+import msgspec
+from asyncpg.connect_utils import SessionAttribute
+
+from kestrel.catalogue.db.migrate import UnknownSchema, check_schema
+from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Lookout, servers_in
+from kestrel.model.errors import ServiceUnavailable
+
+SESSION = {
+    # A frozen process must not keep what it holds.
+    "transaction_timeout": "20s",
+    "idle_in_transaction_session_timeout": "3s",
+    "tcp_user_timeout": "3s",
+    # Statements work on sets of keys. Pinning index plans keeps them so while a table grows from nothing.
+    "plan_cache_mode": "force_generic_plan",
+    "enable_seqscan": "off",
+    "enable_hashjoin": "off",
+    "enable_mergejoin": "off",
+    "enable_bitmapscan": "off",
+    "jit": "off",
+    "timezone": "UTC",
+}
+# What a lost, refusing or deposed server looks like.
+CONNECTION_ERRORS = (
+    OSError,
+    asyncpg.PostgresConnectionError,
+    asyncpg.OperatorInterventionError,
+    asyncpg.InsufficientResourcesError,
+    asyncpg.InvalidTransactionStateError,
+    asyncpg.InvalidCatalogNameError,  # For the moment in which a restore swaps databases.
+    asyncpg.InvalidCachedStatementError,  # A migration has changed a table under a prepared statement.
+    asyncpg.TargetServerAttributeNotMatched,
+)
+
+
+class Pool:
+    def __init__(self, url: str, name: str, size: int) -> None:
+        self._url, self._name = url, name
+        self._idle: list[asyncpg.Connection] = []
+        self._slots = asyncio.Semaphore(size)
+        self._lookout: Lookout | None = None
+        self._opening: set[asyncio.Timeout] = set()
+        self._open: WeakSet[asyncpg.Connection] = WeakSet()
+        self._database: int | None = None
+        self.on_estranged: Callable[[str], object] = lambda reason: None  # Told why no call can succeed any more.
+
+    async def connect(self) -> asyncpg.Connection:
+        """A new connection, outside the pool's count."""
+        connection = await self._reach_primary()
+        self._open.add(connection)
+        async with _dropped_on_doubt(connection, CONNECT_TIMEOUT):
+            await self.recognise(connection)
+            await connection.set_type_codec(
+                "jsonb",
+                schema="pg_catalog",
+                encoder=lambda value: msgspec.json.encode(value).decode(),
+                decoder=msgspec.json.decode,
+            )
+        connection.add_log_listener(_drop_if_unreplicated)
+        return connection
+
+    async def recognise(self, connection: asyncpg.Connection) -> None:
+        """Refuses a schema that this version does not know, and a catalogue that is no longer the one it was."""
+        try:
+            await check_schema(connection)
+        except UnknownSchema as error:
+            if self._database is None:
+                raise
+            self._estrange(error.message)
+        database = await connection.fetchval("SELECT oid FROM pg_database WHERE datname = current_database()")
+        if self._database not in (None, database):  # The ids that this process remembers may now mean other things.
+            self._estrange("The catalogue has been restored from a backup, so this process must start afresh.")
+        self._database = database
+
+    @asynccontextmanager
+    async def borrow(self, deadline: float) -> AsyncIterator[asyncpg.Connection]:
+        """Lends a connection for at most `deadline` seconds. Its loss, in any form, raises ConnectionError."""
+        async with self._slots:
+            while self._idle and self._idle[-1].is_closed():
+                self._idle.pop()
+            try:
+                connection = self._idle.pop() if self._idle else await self.connect()
+            except CONNECTION_ERRORS as error:
+                raise ConnectionError(str(error) or "no answer") from error
+            async with _dropped_on_doubt(connection, deadline):
+                yield connection
+            self._idle.append(connection)
+
+    def close(self) -> None:
+        if self._lookout:
+            self._lookout.close()
+            self._lookout = None
+        while self._idle:
+            self._idle.pop().terminate()
+
+    async def _reach_primary(self) -> asyncpg.Connection:
+        if not self._lookout and len(servers_in(self._url)) > 1:
+            self._lookout = Lookout(self._url, self._leave_old_primary)
+        async with asyncio.timeout(CONNECT_TIMEOUT) as deadline:
+            host, port = await self._lookout.primary() if self._lookout else (None, None)
+            self._opening.add(deadline)
+            try:
+                return await asyncpg.connect(
+                    self._url,
+                    host=host,
+                    port=port,
+                    target_session_attrs=SessionAttribute.primary,
+                    statement_cache_size=500,
+                    max_cached_statement_lifetime=0,
+                    server_settings=SESSION | {"application_name": self._name},
+                )
+            finally:
+                self._opening.discard(deadline)
+
+    def _estrange(self, reason: str) -> NoReturn:
+        self.on_estranged(reason)
+        raise ServiceUnavailable(reason)
+
+    def _leave_old_primary(self) -> None:
+        """Whoever is waiting for it fails now, rather than at a deadline, and tries again."""
+        for deadline in self._opening:
+            if not deadline.expired():
+                deadline.reschedule(0)
+        for connection in list(self._open):
+            connection.terminate()
+
+
+@asynccontextmanager
+async def _dropped_on_doubt(connection: asyncpg.Connection, deadline: float) -> AsyncIterator[None]:
+    # Dropping the socket is the only safe way to give up: a cancelled COMMIT becomes visible without being replicated.
+    timer = asyncio.get_running_loop().call_later(deadline, connection.terminate)
+    try:
+        yield
+    except BaseException as error:
+        lost = connection.is_closed() or isinstance(error, CONNECTION_ERRORS)
+        connection.terminate()
+        if lost and isinstance(error, Exception):
+            raise ConnectionError(str(error) or "no answer") from error
+        raise
+    finally:
+        timer.cancel()
+
+
+def _drop_if_unreplicated(connection: object, message: asyncpg.PostgresLogMessage) -> None:
+    if "synchronous replication" in str(message) and isinstance(connection, asyncpg.Connection):
+        connection.terminate()

@@ -1,0 +1,174 @@
+"""The way into the catalogue: transactions and reads, retried and fenced.
+
+A deposed primary still answers reads. So no result, not even a refusal, is returned before a commit on the same
+connection has reached the synchronous standby. That commit is the fence.
+"""
+
+import asyncio
+import random
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+import asyncpg
+
+from kestrel.catalogue.db.connections import Pool
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.model.grid import Grid, KeyRecord
+from kestrel.model.stores import Store
+
+T = TypeVar("T")
+Work = Callable[[Tx], Awaitable[T]]
+
+DEADLINE = 25.0
+LONG_DEADLINE = 3600.0
+PATIENCE = 30.0  # How long a call waits for a catalogue that is away.
+FENCE = "SELECT pg_logical_emit_message(true, 'f', '')"
+# For work that reads whole tables or filters in ways that only the planner can judge.
+UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
+    SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
+    SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
+CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError)
+
+
+class Database:
+    def __init__(self, url: str, name: str = "kestrel", size: int = 10) -> None:
+        self.name = name
+        self.pool = Pool(url, name, size)
+        self.grid = Grid()  # The newest version seen. Inside a transaction, use its own.
+        self.on_wake: Callable[[set[str]], None] = lambda queues: None
+        self._loading_grid = asyncio.Lock()
+
+    async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False) -> T:
+        """Runs `work` in a transaction, again if need be, so it must do nothing but talk to the catalogue.
+
+        A KestrelError rolls it back. `long` lifts the time limit and the pinned plans.
+        """
+        return await self._persist(lambda: self._transact(work, actor or self.name, long))
+
+    async def read(self, work: Work[T]) -> T:
+        """Runs statements that change nothing, each on its own snapshot, and then the fence."""
+        return await self._persist(lambda: self._read(work))
+
+    async def peek(self, work: Work[T]) -> T:
+        """Runs statements with no transaction and no fence. For hints only: nothing may be promised on the result."""
+        async with self._reaching(DEADLINE) as connection:
+            result = await work(tx := Tx(connection, self.grid, self.name))
+            await tx.flush()
+            return result
+
+    @asynccontextmanager
+    async def snapshot(self) -> AsyncIterator[Tx]:
+        """One unchanging view for long reads, with no retry. It holds back vacuum, so prefer pages of short reads."""
+        async with self._reaching(LONG_DEADLINE) as connection:
+            await self._begin(connection, UNPINNED.format("ISOLATION LEVEL REPEATABLE READ"))
+            yield Tx(connection, self.grid, self.name)
+            await connection.execute(f"{FENCE}; COMMIT; RESET transaction_timeout")
+
+    async def refresh_grid(self) -> None:
+        async with self._reaching(DEADLINE) as connection:
+            await self._begin(connection, "")
+
+    def close(self) -> None:
+        self.pool.close()
+
+    @asynccontextmanager
+    async def _reaching(self, deadline: float) -> AsyncIterator[asyncpg.Connection]:
+        try:
+            async with self.pool.borrow(deadline) as connection:
+                yield connection
+        except ConnectionError as error:
+            raise ServiceUnavailable(f"The catalogue is not answering: {error}.") from error
+
+    async def _persist(self, attempt: Callable[[], Awaitable[T | Exception]]) -> T:
+        give_up = time.monotonic() + PATIENCE
+        pause = 0.002
+        while True:
+            try:
+                outcome = await attempt()
+            except ConnectionError as error:
+                outcome = error
+            if not isinstance(outcome, Exception):
+                return outcome
+            if isinstance(outcome, KestrelError):
+                raise outcome
+            if time.monotonic() > give_up:
+                raise ServiceUnavailable(f"The catalogue is away or too busy: {outcome}. Nothing was changed.")
+            await asyncio.sleep(random.uniform(0, pause))
+            pause = min(2 * pause, 0.4)
+
+    async def _transact(self, work: Work[T], actor: str, long: bool) -> T | Exception:
+        """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
+        committing = False
+        reset = "; RESET transaction_timeout" if long else ""
+        try:
+            async with self.pool.borrow(LONG_DEADLINE if long else DEADLINE) as connection:
+                await self._begin(connection, UNPINNED.format("") if long else "BEGIN")
+                tx = Tx(connection, self.grid, actor)
+                try:
+                    result = await work(tx)
+                    await tx.flush()
+                except (KestrelError, *CONFLICTS) as refusal:
+                    await connection.execute(f"ROLLBACK; {FENCE}{reset}")
+                    return refusal
+                committing = True
+                await connection.execute(f"{FENCE}; COMMIT{reset}")
+        except ConnectionError as error:
+            if committing:
+                raise ServiceUnavailable("The catalogue went away while saving. It is safe to try again.") from error
+            raise
+        if tx.wakes:
+            self.on_wake(tx.wakes)
+        return result
+
+    async def _read(self, work: Work[T]) -> T | Exception:
+        async with self.pool.borrow(DEADLINE) as connection:
+            tx = Tx(connection, self.grid, self.name)
+            outcome: T | Exception
+            try:
+                outcome = await work(tx)
+            except (KestrelError, Retry) as refusal:
+                outcome = refusal
+            except KeyError:  # Perhaps a store that is newer than our grid.
+                if await self._is_current(connection, "", tx.grid):
+                    raise
+                outcome = Retry()
+            if await self._is_current(connection, FENCE, tx.grid):
+                return outcome
+            await self._load_grid(connection, tx.grid)
+            return Retry("the stores or settings keep changing")
+
+    async def _begin(self, connection: asyncpg.Connection, opening: str) -> None:
+        grid = self.grid
+        if not await self._is_current(connection, opening, grid):
+            await self._load_grid(connection, grid)
+
+    @staticmethod
+    async def _is_current(connection: asyncpg.Connection, first: str, grid: Grid) -> bool:
+        # The row count of the last statement comes back with its status, which saves a round trip.
+        status = await connection.execute(f"{first}; SELECT FROM grid_version WHERE version = {grid.version:d}")
+        return status == "SELECT 1"
+
+    async def _load_grid(self, connection: asyncpg.Connection, stale: Grid) -> None:
+        async with self._loading_grid:
+            if self.grid is stale or not await self._is_current(connection, "", self.grid):
+                await self.pool.recognise(connection)
+                self.grid = await load_grid(connection)
+
+
+async def load_grid(connection: asyncpg.Connection) -> Grid:
+    """The version is read first, so a change made meanwhile only causes another load."""
+    version = await connection.fetchval("SELECT version FROM grid_version")
+    stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
+    settings = await connection.fetch("SELECT key, value FROM settings")
+    keys = await connection.fetch(
+        "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
+    )
+    return Grid(
+        [Store(**dict(row.items())) for row in stores],
+        {row["key"]: row["value"] for row in settings},
+        [KeyRecord(*row) for row in keys],
+        version,
+    )

@@ -1,0 +1,83 @@
+"""Forward-only migrations: the files in catalogue/migrations, applied in order of their names.
+
+A process refuses a catalogue with a migration that it does not know, unless that migration begins with the line
+`-- additive`, its author's promise that the previous release works unchanged on top of it.
+"""
+
+import asyncio
+from pathlib import Path
+
+import asyncpg
+
+from kestrel.catalogue.db.primary import connect_to_primary
+from kestrel.model.errors import KestrelError
+
+MIGRATIONS = sorted((Path(__file__).parents[1] / "migrations").glob("*.sql"))
+ADDITIVE = "-- additive\n"
+ATTEMPTS = 15
+OLDEST_SERVER = 17  # The first with transaction_timeout, which frees what a frozen process holds.
+LEAST_LOCK_SLOTS = 100_000
+
+
+class UnknownSchema(KestrelError):
+    pass
+
+
+async def migrate(url: str) -> list[str]:
+    """Brings the schema up to date, and returns the names of the migrations that were applied."""
+    connection = await connect_to_primary(url)
+    try:
+        await _check_server(connection)
+        for _ in range(ATTEMPTS):
+            try:
+                async with connection.transaction():
+                    return await _apply_missing(connection)
+            except (asyncpg.LockNotAvailableError, asyncpg.DeadlockDetectedError):
+                await asyncio.sleep(2)
+        raise KestrelError("A long transaction, such as a backup, keeps the migration waiting. Nothing was changed.")
+    finally:
+        await connection.close()
+
+
+async def _apply_missing(connection: asyncpg.Connection) -> list[str]:
+    await connection.execute(
+        """SELECT pg_advisory_xact_lock(0, 0); SET LOCAL lock_timeout = '2s';
+        CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, additive boolean, applied_at timestamptz)"""
+    )
+    missing = await _missing(connection)
+    if missing and len(missing) < len(MIGRATIONS):
+        # Every transaction starts by reading this table. So none runs across the migration, and the next one in
+        # each process finds a new version and looks at the schema again.
+        await connection.execute("LOCK grid_version; UPDATE grid_version SET version = version + 1")
+    for migration in missing:
+        await connection.execute(script := migration.read_text())
+        await connection.execute(
+            "INSERT INTO migrations VALUES ($1, $2, now())", migration.stem, script.startswith(ADDITIVE)
+        )
+    return [migration.stem for migration in missing]
+
+
+async def check_schema(connection: asyncpg.Connection) -> None:
+    if missing := await _missing(connection):
+        raise UnknownSchema(f"The catalogue lacks the migration {missing[0].stem}. Migrate it before starting.")
+
+
+async def _missing(connection: asyncpg.Connection) -> list[Path]:
+    applied = {row["name"]: row["additive"] for row in await connection.fetch("SELECT * FROM migrations")}
+    known = {migration.stem for migration in MIGRATIONS}
+    if unknown := [name for name, additive in applied.items() if name not in known and not additive]:
+        raise UnknownSchema(f"The catalogue has the migration {min(unknown)}, from a later Kestrel. Upgrade this one.")
+    return [migration for migration in MIGRATIONS if migration.stem not in applied]
+
+
+async def _check_server(connection: asyncpg.Connection) -> None:
+    if (version := connection.get_server_version().major) < OLDEST_SERVER:
+        raise KestrelError(f"Kestrel needs PostgreSQL {OLDEST_SERVER} or later, and this server is {version}.")
+    slots = await connection.fetchval(
+        "SELECT current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int"
+    )
+    if slots < LEAST_LOCK_SLOTS:
+        raise KestrelError(
+            f"This server has room for {slots:,} locks, and Kestrel needs {LEAST_LOCK_SLOTS:,}. "
+            "Set max_locks_per_transaction = 2048 and restart it."
+        )

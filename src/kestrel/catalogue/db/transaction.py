@@ -1,0 +1,105 @@
+"""One unit of work on the catalogue, and the bookkeeping that commits with it."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from datetime import datetime
+from enum import IntEnum
+from typing import Any
+
+import asyncpg
+
+from kestrel.catalogue.db.statements import as_one, statements_beside
+from kestrel.model.counts import CounterKey
+from kestrel.model.events import Event
+from kestrel.model.grid import Grid
+
+SQL = statements_beside(__file__)
+
+
+class Retry(Exception):
+    """What the transaction read has changed under it. It is rolled back and run again."""
+
+
+class Gate(IntEnum):
+    """Classes of advisory lock on things other than files. 0 is the migrations', 1 the counter shards'."""
+
+    COLLECTION = 2
+    LINKS = 3
+    ACCOUNT = 4
+    SINGLETON = 5
+    SPACE = 20
+    EVICTION = 21
+    LOANS = 22
+
+
+class Tx:
+    def __init__(self, connection: asyncpg.Connection, grid: Grid, actor: str) -> None:
+        self.connection = connection
+        self.grid = grid
+        self.actor = actor  # Recorded with events that name nobody else.
+        self.counts: dict[CounterKey, list[int]] = defaultdict(lambda: [0, 0])
+        self.events: list[Event] = []
+        self.stirred: set[int] = set()  # Rules whose state may have changed.
+        self.wakes: set[str] = set()  # Queues that have gained work.
+        self._deferred: dict[str, list[tuple[object, ...]]] = {}
+
+    async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        if self._deferred:
+            await self._write_deferred()
+        return await self.connection.fetch(statement, *arguments)
+
+    async def row(self, statement: str, *arguments: object) -> asyncpg.Record | None:
+        return next(iter(await self.rows(statement, *arguments)), None)
+
+    async def column(self, statement: str, *arguments: object) -> list[Any]:
+        return [row[0] for row in await self.rows(statement, *arguments)]
+
+    async def value(self, statement: str, *arguments: object) -> Any:
+        return next(iter(await self.column(statement, *arguments)), None)
+
+    async def execute(self, statement: str, *arguments: object) -> None:
+        await self.rows(statement, *arguments)
+
+    async def now(self) -> datetime:
+        """The catalogue's clock, which is the only one that decisions use."""
+        moment: datetime = await self.value("SELECT clock_timestamp()")
+        return moment
+
+    async def for_all(self, statement: str, rows: Iterable[tuple[object, ...]]) -> list[asyncpg.Record]:
+        """Runs the statement once, with each column of the rows as an array. Does nothing if there are no rows."""
+        columns = list(zip(*rows, strict=True))
+        return await self.rows(statement, *columns) if columns else []
+
+    def defer(self, statement: str, rows: Iterable[tuple[object, ...]]) -> None:
+        """Like `for_all`, for a write with no result. It is sent before the next statement, or the commit.
+
+        Deferred writes travel as one statement, in which they cannot see each other and must not touch the same row.
+        """
+        if rows := list(rows):
+            self._deferred.setdefault(statement, []).extend(rows)
+
+    async def _write_deferred(self) -> None:
+        deferred, self._deferred = self._deferred, {}
+        columns = [column for rows in deferred.values() for column in zip(*rows, strict=True)]
+        await self.connection.fetch(as_one(tuple(deferred)), *columns)
+
+    async def lock(self, gate: Gate, ids: Iterable[int], *, shared: bool = False) -> None:
+        """Locks until the transaction ends. Ids that agree in their low 31 bits merely take turns."""
+        if keys := sorted({id_ & 0x7FFFFFFF for id_ in ids}):
+            await self.execute(SQL.lock_shared if shared else SQL.lock, gate, keys)
+
+    async def try_lock(self, gate: Gate, id_: int) -> bool:
+        return bool(await self.value(SQL.try_lock, gate, id_))
+
+    async def flush(self) -> None:
+        """Writes the bookkeeping gathered so far. Committing does this too."""
+        self.defer(SQL.add_events, ((*event[:-1], event.actor or self.actor) for event in self.events))
+        self.defer(SQL.stir, ((rule,) for rule in self.stirred))
+        self.defer(SQL.add_counts, ((*key, files, size) for key, (files, size) in self.counts.items() if files or size))
+        if self.stirred:
+            self.wakes.add("stirred")
+        if self._deferred:
+            await self._write_deferred()
+        self.counts.clear()
+        self.events.clear()
+        self.stirred.clear()

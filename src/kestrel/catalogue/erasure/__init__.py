@@ -1,0 +1,1 @@
+"""Erasing data, and the switch that stops it."""

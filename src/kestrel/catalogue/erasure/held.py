@@ -1,0 +1,77 @@
+"""Held copies: last copies that no rule wants. They stay until their owner erases them."""
+
+from datetime import datetime
+from fnmatch import fnmatchcase
+from typing import NamedTuple
+
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.events import Event
+
+SQL = statements_beside(__file__)
+
+PAGE = 2000
+
+
+class HeldTotal(msgspec.Struct):
+    account: str
+    store: str
+    files: int
+    bytes: int
+
+
+class HeldFile(msgspec.Struct):
+    did: str
+    store: str
+    bytes: int
+    created_at: datetime
+    datasets: list[str]
+    erasing: bool
+
+
+HeldPage = tuple[dict[int, HeldFile], int | None]  # The files by id, and the id to go on after, if any.
+
+
+class Selection(NamedTuple):
+    account: int
+    store: int | None = None
+    pattern: str = "*"  # For scope:name.
+
+
+async def totals(tx: Tx, account: int | None) -> list[HeldTotal]:
+    rows = await tx.rows(SQL.totals, account or 0, account or 2**31)
+    return [HeldTotal(name, tx.grid.stores[store].name, files, size) for name, store, files, size in rows]
+
+
+async def files_of(tx: Tx, account: int, after: int) -> list[int]:
+    """A page of the registered files that the account owns, held or not."""
+    return await tx.column(SQL.owned, account, after, PAGE)
+
+
+async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
+    """Looks at a page of the account's files. Returns the held ones."""
+    ids = await files_of(tx, selection.account, after)
+    found = {
+        id_: HeldFile(did, tx.grid.stores[store].name, *rest)
+        for id_, did, store, *rest in await tx.rows(SQL.held, ids)
+        if selection.store in (None, store) and fnmatchcase(did, selection.pattern)
+    }
+    return found, ids[-1] if len(ids) == PAGE else None
+
+
+async def erase(tx: Tx, selection: Selection, after: int, person: str) -> HeldPage:
+    """Erases a page. Such an erasure ends no rule, so it waits for one that a file gains meanwhile."""
+    found, last = await page(tx, selection, after)
+    asked = await tx.column(SQL.erase, list(found), selection.account, person)
+    tx.events += [Event("erasure.asked", id_, detail="as a held copy", actor=person) for id_ in asked]
+    return {id_: msgspec.structs.replace(file, erasing=True) for id_, file in found.items()}, last
+
+
+async def undo(tx: Tx, selection: Selection, after: int, person: str) -> HeldPage:
+    """Returns the files of the page whose erasure was cancelled."""
+    found, last = await page(tx, selection, after)
+    undone = await tx.column(SQL.undo, list(found))
+    tx.events += [Event("erasure.undone", id_, actor=person) for id_ in undone]
+    return {id_: msgspec.structs.replace(found[id_], erasing=False) for id_ in undone}, last

@@ -1,0 +1,45 @@
+"""The switch that stops all expiry, erasure and deletion."""
+
+from datetime import datetime, timedelta
+
+import msgspec
+
+from kestrel.catalogue.db.database import DEADLINE
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
+from kestrel.model.events import Event
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESUME_AFTER
+
+SQL = statements_beside(__file__)
+
+
+class Deletion(msgspec.Struct):
+    """Whether it is paused, and what is due."""
+
+    paused: bool
+    resume_after: datetime | None  # Set while delete tokens from before a restore may be alive.
+    expired_rules: int
+    erasures: int
+    replicas: int
+    bytes: int
+    dark_files: int
+
+
+async def state(tx: Tx) -> Deletion:
+    [due] = await tx.rows(SQL.awaited)
+    resume_after = tx.grid[RESUME_AFTER] if await settings.old_tokens_left(tx) else None
+    return Deletion(tx.grid[DELETION_PAUSED], resume_after, *due)
+
+
+async def pause(tx: Tx, reason: str | None) -> datetime:
+    """Returns the time by which the last deletion that was already decided has landed, or can no longer."""
+    await settings.change(tx, {DELETION_PAUSED.key: "true"})
+    tx.events.append(Event("deletion.paused", detail=reason))
+    return await tx.now() + timedelta(seconds=DEADLINE) + tx.grid[DELETE_TOKEN_LIFE]
+
+
+async def resume(tx: Tx) -> None:
+    await settings.change(tx, {DELETION_PAUSED.key: "false"})
+    if tx.grid[DELETION_PAUSED]:
+        tx.events.append(Event("deletion.resumed"))

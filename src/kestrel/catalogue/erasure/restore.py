@@ -1,0 +1,20 @@
+"""What must hold once the catalogue may be behind the stores, as after a restore or an import."""
+
+from datetime import timedelta
+
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESTORED_AT, RESUME_AFTER
+
+
+async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> None:
+    """Stops all expiry, erasure and deletion, at least until no DELETE that this catalogue does not know can land.
+
+    Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
+    """
+    now = await tx.now()
+    safe = now + max(old_token_life, tx.grid[DELETE_TOKEN_LIFE])
+    safe = max(safe, tx.grid[RESUME_AFTER] or safe)
+    await settings.change(
+        tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat(), RESUME_AFTER.key: safe.isoformat()}
+    )

@@ -1,0 +1,1 @@
+"""Stores and the cluster's settings."""

@@ -1,0 +1,74 @@
+"""Makes the catalogue agree with a grid file."""
+
+from typing import Any, NamedTuple
+
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings, stores
+from kestrel.catalogue.people import access, accounts, scopes
+from kestrel.catalogue.policy import limits
+from kestrel.model.accounts import Membership
+from kestrel.model.errors import InvalidObject
+from kestrel.model.expressions import StoreIndex
+from kestrel.model.grid_file import GridFile, parse_limit
+
+
+class Difference(NamedTuple):
+    kind: str  # Such as store.added or quota.set.
+    detail: str
+
+
+async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Difference]:
+    """Adds and changes, and removes nothing. Run it as a long transaction if it has many new passwords."""
+    await tx.flush()
+    await tx.execute("SAVEPOINT applying")
+    index = await _apply_stores(tx, grid)
+    await accounts.save(tx, {name: entry.changes() for name, entry in grid.accounts.items()})
+    await access.add_members(tx, _memberships(grid), dry_run=dry_run)
+    await scopes.assign(tx, _scope_owners(grid))
+    await limits.set_limits(tx, _limits(grid), index)
+    await settings.change(tx, {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text})
+    found = [Difference(event.kind, event.detail or "") for event in tx.events]
+    if dry_run:
+        await tx.flush()
+        await tx.execute("ROLLBACK TO SAVEPOINT applying")
+    return found
+
+
+async def _apply_stores(tx: Tx, grid: GridFile) -> StoreIndex:
+    old = await stores.hold(tx)
+    changes: dict[str, dict[str, Any]] = {}
+    for name, entry in grid.stores.items():
+        if name not in old and entry.url is None:
+            raise InvalidObject(f"The new store {name} has no url. Only `kestrel up --grid` starts stand-in stores.")
+        try:
+            changes[name] = entry.changes(old[name].attributes if name in old else {})
+        except InvalidObject as error:
+            raise InvalidObject(f"Store {name}: {error.message}") from None
+    return StoreIndex((await stores.save(tx, changes)).values())
+
+
+def _memberships(grid: GridFile) -> list[Membership]:
+    own = [
+        Membership(name, name, entry.password) for name, entry in grid.accounts.items() if entry.password is not None
+    ]
+    return own + [Membership(member, name) for name, entry in grid.accounts.items() for member in entry.members]
+
+
+def _scope_owners(grid: GridFile) -> dict[str, str]:
+    owners: dict[str, str] = {}
+    for name, entry in grid.accounts.items():
+        for scope in entry.scopes:
+            if owners.setdefault(scope, name) != name:
+                raise InvalidObject(f"The grid file gives the scope {scope} to both {owners[scope]} and {name}.")
+    return owners
+
+
+def _limits(grid: GridFile) -> dict[tuple[str, str], int | None]:
+    found = {}
+    for name, entry in grid.accounts.items():
+        for expression, size in entry.quotas.items():
+            try:
+                found[name, expression] = parse_limit(size)
+            except InvalidObject as error:
+                raise InvalidObject(f"Quota of {name} on {expression}: {error.message}") from None
+    return found

@@ -1,0 +1,78 @@
+"""What is left at a store that is being drained, and why."""
+
+from datetime import UTC, datetime
+
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
+from kestrel.catalogue.policy import progress
+from kestrel.decisions.draining import Cause
+from kestrel.model.errors import NotFound
+from kestrel.model.settings import DELETION_PAUSED
+from kestrel.model.stores import Store
+
+SQL = statements_beside(__file__)
+
+MOST_GROUPS = 1000
+UNDER_WAY = {
+    Cause.RULE: "Their rule is copying them elsewhere.",
+    Cause.LAST_COPY: "They are being copied elsewhere.",
+    Cause.DELETING: "They go once another copy has settled and passed its check.",
+    Cause.WRITING: "They were being written when the drain began.",
+    Cause.ERASING: "Their owner is erasing them. They go when that is final.",
+}
+LOST = "These files have no good copy, so what is left of them is kept. See `kestrel audit lost`."
+
+
+class Group(msgspec.Struct):
+    cause: Cause
+    files: int
+    bytes: int
+    example: str
+    rule: str | None
+    account: str | None
+    blocked: bool  # Waiting alone may not help.
+    why: str
+
+
+class Report(msgspec.Struct):
+    store: str
+    destination: str
+    started_at: datetime
+    done: bool
+    files: int  # Now. The groups are as the last whole pass found them.
+    bytes: int
+    groups: list[Group]
+    more_groups: bool
+
+
+async def report(tx: Tx, name: str) -> Report:
+    store = tx.grid.store_named(name)
+    if not (drain := await tx.row(SQL.drain, store.id)):
+        raise NotFound(f"{name} is not being drained. To start: kestrel store drain {name}")
+    files, size = (await stores.contents(tx, [store.id]))[store.id]
+    rows = await tx.rows(SQL.remains, store.id, drain["last_pass"], MOST_GROUPS + 1) if files else []
+    stuck_move = await tx.value(SQL.stuck_move, store.id)
+    errors = {id_: one.error for id_, one in (await progress.of(tx, {stuck_move or 0, *(r[1] for r in rows)})).items()}
+    obstacles = {
+        Cause.LAST_COPY: errors.get(stuck_move),
+        Cause.DELETING: _closed_to_deletion(tx, store) or await tx.value(SQL.failing_deletion, store.id),
+        Cause.LOST: LOST,
+    }
+    groups = []
+    for cause, rule, count, bytes_, example, refusal, uuid, account in rows[:MOST_GROUPS]:
+        obstacle = refusal or errors.get(rule) or obstacles.get(cause)
+        why = obstacle or UNDER_WAY[cause]
+        groups.append(Group(Cause(cause), count, bytes_, example, uuid and uuid.hex, account, bool(obstacle), why))
+    done = drain["emptied"] and not files
+    return Report(name, drain["destination"], drain["started_at"], done, files, size, groups, len(rows) > MOST_GROUPS)
+
+
+def _closed_to_deletion(tx: Tx, store: Store) -> str | None:
+    if tx.grid[DELETION_PAUSED]:
+        return "All deletion is paused."
+    if not store.can_delete or store.in_downtime(datetime.now(UTC)):
+        return f"{store.name} is not open for deletion."
+    return store.sickness if store.down else None

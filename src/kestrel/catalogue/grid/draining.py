@@ -1,0 +1,185 @@
+"""Empties a store.
+
+Rules leave a draining store by themselves. The drain sees to the rest, and only with means that keep every promise: it
+gives each last copy a rule of its own for a while, and lifts the marks that keep unlocked replicas from the reaper.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import limits, revision, rules
+from kestrel.decisions import draining
+from kestrel.decisions.draining import Cause, Remainder
+from kestrel.model.errors import DuplicateRule, InsufficientTargetRSEs, KestrelError, UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.files import File
+from kestrel.model.rules import Clause, RuleRequest, Terms
+from kestrel.model.settings import DRAIN_WINDOW
+
+SQL = statements_beside(__file__)
+
+ACCOUNT = "kestrel-drain"  # Owns the rules that carry last copies away. Nobody can sign in as it.
+IDS_A_STEP = 200_000  # No index leads from a store to its replicas, so a pass reads them all, in ranges.
+FILES_A_STEP = 500
+MOVES_A_STEP = 2000
+
+
+class Drain(NamedTuple):
+    store: int
+    destination: str
+    move_rules: bool
+    pass_number: int
+
+
+class Step(NamedTuple):
+    drain: Drain
+    last_copies: list[File]  # Those that have no rule of the drain's yet.
+    pinned_rules: list[int]
+
+
+async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool, dead: bool) -> None:
+    """Repeating it changes where the rest goes."""
+    store = tx.grid.store_named(name)
+    destination = destination or f"type={'tape' if store.tape else 'disk'}"
+    tx.grid.index.checked(destination)
+    others = (tx.grid.stores[id_] for id_ in tx.grid.index.matching(destination) if id_ != store.id)
+    if not any(other.can_write and not other.draining for other in others):
+        raise InsufficientTargetRSEs(f"No other store in {destination!r} can be written. Name a destination that can.")
+    await stores.change(tx, name, draining=True)
+    await accounts.save(tx, {ACCOUNT: {"kind": "service", "status": "active"}})
+    await limits.set_limits(tx, {(ACCOUNT, "*"): None})
+    if await tx.value(SQL.start, store.id, destination, move_rules, dead):
+        tx.events.append(Event("store.draining", store=store.id, detail=f"to {destination}{', as dead' * dead}"))
+
+
+async def cancel(tx: Tx, name: str) -> None:
+    """What has moved stays where it is."""
+    if not tx.grid.store_named(name).draining:
+        raise UnsupportedOperation(f"{name} is not being drained.")
+    await tx.execute(SQL.cancel, (await stores.change(tx, name, draining=False)).id)
+
+
+async def advance(db: Database) -> bool:
+    """Takes each drain one step further. What a crash leaves undone is met again in the next pass."""
+    stepped = False
+    for store in await db.peek(lambda tx: tx.column(SQL.due)):
+        if step := await db.run(partial(_step, store=store)):
+            stepped = True
+            if step.last_copies:
+                await db.run(partial(_carry_away, drain=step.drain, last_copies=step.last_copies))
+            for rule in step.pinned_rules:
+                try:
+                    await db.run(partial(_redirect, drain=step.drain, id_=rule))
+                except KestrelError as refusal:
+                    await db.run(partial(_note_refusal, drain=step.drain, of=Remainder(Cause.RULE, rule), why=refusal))
+    return stepped
+
+
+async def _step(tx: Tx, store: int) -> Step | None:
+    if not (row := await tx.row(SQL.take, store)):
+        return None
+    drain = Drain(store, row["destination"], row["move_rules"], row["pass"])
+    empty = not (await stores.contents(tx, [store]))[store][0]
+    if empty or (first := await tx.value(SQL.first_file, row["after_file"])) is None:
+        done = empty and not await tx.value(SQL.drifting, store)
+        await tx.execute(SQL.end_pass, store, drain.pass_number, done)
+        if done and not row["emptied"]:
+            tx.events.append(Event("store.drained", store=store))
+        return Step(drain, [], await _pinned_rules(tx, store) if drain.move_rules else [])
+    ids = await tx.column(SQL.files_at, store, first, first + IDS_A_STEP, FILES_A_STEP)
+    await tx.execute(SQL.advance, store, ids[-1] if len(ids) == FILES_A_STEP else first + IDS_A_STEP)
+    found = await files.look(tx, ids)
+    found |= await _let_go(tx, store, found.values(), dead=row["dead"])
+    moves = await tx.rows(SQL.moves_of, ids)
+    remains = await _sort(
+        tx, store, [file for file in found.values() if draining.is_at(file, store)], {rule for _, rule in moves}
+    )
+    await tx.for_all(
+        SQL.note_remains,
+        (
+            (store, drain.pass_number, *why, len(alike), sum(file.bytes for file in alike), str(alike[0].did))
+            for why, alike in remains.items()
+        ),
+    )
+    moving = {file for file, _ in moves}
+    last_copies = [file for file in remains.get(Remainder(Cause.LAST_COPY), ()) if file.id not in moving]
+    return Step(drain, last_copies, [])
+
+
+async def _pinned_rules(tx: Tx, store: int) -> list[int]:
+    """Not found through the files, since such a rule may have none at the store."""
+    short = await tx.rows(SQL.short_rules)
+    return [id_ for id_, clauses in short if any(draining.pins(one["expression"], store, tx.grid) for one in clauses)]
+
+
+async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
+    """Holds only the files that it changes, and returns them."""
+    ids = [f.id for f in found if draining.kept_unlocked(f, store) or (dead and draining.forgettable(f, store))]
+    async with files.hold(tx, ids) as held:
+        for file in held.values():
+            for replica in draining.kept_unlocked(file, store):
+                file.change(replica, cached_at=None, keep_until=None)
+                tx.events.append(Event("replica.released", file.id, store=store, detail="its store is being drained"))
+            for replica in draining.forgettable(file, store) if dead else ():
+                file.forget(replica)
+                tx.events.append(Event("replica.forgotten", file.id, store=store, detail="its store is dead"))
+    return held
+
+
+async def _sort(tx: Tx, store: int, found: Collection[File], moves: set[int]) -> dict[Remainder, list[File]]:
+    """A last copy that is being erased is left alone, since a rule would save it from its dataset's erasure."""
+    causes = {file.id: draining.remainder(file, store, tx.grid, moves) for file in found}
+    for id_ in await tx.column(SQL.erasing, [id_ for id_, why in causes.items() if why.cause is Cause.LAST_COPY]):
+        causes[id_] = Remainder(Cause.ERASING)
+    remains = defaultdict(list)
+    for file in found:
+        remains[causes[file.id]].append(file)
+    return remains
+
+
+async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
+    room = tx.grid[DRAIN_WINDOW] - await tx.value(SQL.moves)
+    if room <= 0 or not (store := tx.grid.stores.get(drain.store)):
+        return
+    account = await accounts.named(tx, ACCOUNT)
+    terms = Terms((Clause(1, drain.destination),), activity="Drain", priority=2, comment=f"Draining {store.name}")
+    outcomes = await rules.add(tx, [RuleRequest(file.did, account.id, terms) for file in last_copies[:room]])
+    await tx.execute(SQL.add_moves, [one.uuid for one in outcomes if not isinstance(one, KestrelError)], drain.store)
+    if refusals := [one for one in outcomes if isinstance(one, KestrelError) and not isinstance(one, DuplicateRule)]:
+        await _note_refusal(tx, drain, Remainder(Cause.LAST_COPY), refusals[0])
+
+
+async def _redirect(tx: Tx, drain: Drain, id_: int) -> None:
+    """Points the clauses that allow nothing but draining stores at the destination."""
+
+    def redirected(clause: Clause) -> Clause:
+        pinned = draining.pins(clause.expression, drain.store, tx.grid)
+        return replace(clause, expression=drain.destination) if pinned else clause
+
+    if rule := await revision.take(tx, id_):
+        await revision.revise(tx, rule, replace(rule.terms, clauses=tuple(map(redirected, rule.terms.clauses))))
+
+
+async def _note_refusal(tx: Tx, drain: Drain, of: Remainder, why: KestrelError) -> None:
+    await tx.execute(SQL.note_refusal, drain.store, drain.pass_number, *of, why.message)
+
+
+async def end_moves(tx: Tx, after: int) -> int:
+    """Looks at a page of the drains' rules. Returns the file to go on after, or 0 at the end.
+
+    A rule lasts until the old replica has gone. Without it the reaper could as well take the new one.
+    """
+    rows = await tx.rows(SQL.review_moves, after, MOVES_A_STEP)
+    over = [(file, rule) for file, rule, is_over in rows if is_over]
+    await tx.for_all(SQL.forget_moves, over)
+    await rules.end(tx, [rule for _, rule in over], "rule.removed")
+    return rows[-1]["file"] if len(rows) == MOVES_A_STEP else 0

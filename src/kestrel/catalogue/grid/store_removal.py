@@ -1,0 +1,55 @@
+"""Removes a store that nothing uses."""
+
+import asyncio
+import time
+
+from kestrel.catalogue.db.database import DEADLINE, Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.stores import Store
+
+SQL = statements_beside(__file__)
+
+
+async def remove(db: Database, name: str, actor: str) -> None:
+    """Invariant: no replica, lock or rule is left pointing at a store that is gone.
+
+    The store is closed to new data first. It is judged again only after every transaction that saw it open has ended.
+    """
+    await db.run(lambda tx: _close(tx, name), actor=actor, long=True)
+    closed_at = await db.read(Tx.now)
+    give_up = time.monotonic() + DEADLINE
+    while await db.peek(lambda tx: tx.value(SQL.older_transactions, closed_at)):
+        if time.monotonic() > give_up:
+            raise UnsupportedOperation(f"{name} is closed, but a long transaction may still use it. Try again later.")
+        await asyncio.sleep(0.1)
+    await db.run(lambda tx: _remove(tx, name), actor=actor, long=True)
+
+
+async def _close(tx: Tx, name: str) -> None:
+    await _refuse_if_used(tx, tx.grid.store_named(name))
+    await stores.change(tx, name, can_write=False, draining=True)
+
+
+async def _remove(tx: Tx, name: str) -> None:
+    store = tx.grid.store_named(name)
+    await _refuse_if_used(tx, store)
+    if (await stores.hold(tx)).get(name, store).can_write:
+        raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")
+    await tx.execute(SQL.remove, store.id, name)
+    tx.events.append(Event("store.removed", detail=f"{name} at {store.url}"))
+
+
+async def _refuse_if_used(tx: Tx, store: Store) -> None:
+    rules, locks = await tx.value(SQL.rules_using, store.id), await tx.value(SQL.locks, store.id)
+    replicas, _ = (await stores.contents(tx, [store.id]))[store.id]
+    if replicas or locks or rules:
+        raise UnsupportedOperation(
+            f"{store.name} is still in use: replicas {replicas:,}, locks {locks:,}, rules {rules:,}.",
+            replicas=replicas,
+            locks=locks,
+            rules=rules,
+        )

@@ -1,0 +1,110 @@
+"""Adds and changes stores."""
+
+import json
+import re
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from itertools import pairwise
+from typing import Any
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import differences
+from kestrel.model.errors import InvalidObject, UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.names import check_store_word
+from kestrel.model.stores import Store
+
+SQL = statements_beside(__file__)
+
+_URL = re.compile(r"(?:https|davs)://([A-Za-z0-9.-]+|\[[0-9a-fA-F:]+\])(?::(\d{1,5}))?((?:/[A-Za-z0-9._~+=-]*)*)")
+_COMPUTED = ("rse", "type", "rse_type", "istape")
+
+
+async def hold(tx: Tx) -> dict[str, Store]:
+    """The stores by name, as they are now. Nobody else changes the grid until this transaction ends."""
+    await tx.execute(SQL.hold)
+    return {row["name"]: Store(**dict(row.items())) for row in await tx.rows(SQL.all)}
+
+
+async def change(tx: Tx, name: str, **fields: Any) -> Store:
+    tx.grid.store_named(name)
+    return (await save(tx, {name: fields}))[name]
+
+
+async def change_attributes(tx: Tx, name: str, values: Mapping[str, str | None]) -> None:
+    """None removes an attribute."""
+    tx.grid.store_named(name)
+    merged = {**(await hold(tx))[name].attributes, **values}
+    await change(tx, name, attributes={key: value for key, value in merged.items() if value is not None})
+
+
+async def contents(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[int, int]]:
+    """The number and bytes of each store's replicas, in any state."""
+    return {store: (files, size) for store, files, size in await tx.rows(SQL.contents, list(ids))}
+
+
+async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, Store]:
+    """Sets fields of `Store` on the named stores, adding those that are new. Returns all stores.
+
+    Invariant: no store's root lies within another's, or a copy at one could be the witness for deleting itself.
+    """
+    old = await hold(tx)
+    stores = old | {
+        name: _checked(replace(old.get(name) or Store(0, name, ""), **fields)) for name, fields in changes.items()
+    }
+    _refuse_overlaps(stores.values())
+    for name, id_ in await tx.for_all(SQL.add, [(name, stores[name].url) for name in changes if name not in old]):
+        stores[name] = replace(stores[name], id=id_)
+    changed = [stores[name] for name in changes if stores[name] != old.get(name)]
+    for store in changed:
+        if before := old.get(store.name):
+            await _refuse_change_of_medium(tx, before, store)
+        detail = f"{store.name}: {differences.between(before, store)}" if before else f"{store.name} at {store.url}"
+        tx.events.append(Event("store.changed" if before else "store.added", store=store.id, detail=detail))
+    await tx.for_all(SQL.save, map(_columns, changed))
+    return stores
+
+
+async def set_markers(tx: Tx, rows: Iterable[tuple[int, str, bool]]) -> None:
+    """Each row is a store that has no marker yet, its marker, and whether to switch it off for overlapping."""
+    await tx.for_all(SQL.set_markers, rows)
+
+
+def _columns(store: Store) -> tuple[object, ...]:
+    return (
+        *(store.id, store.url, store.tape, json.dumps(store.attributes), store.capacity, store.cache, store.settling),
+        *(store.max_inbound, store.max_outbound, store.can_read, store.can_write, store.can_delete, store.draining),
+        *(store.down_from, store.down_until),
+    )
+
+
+def _checked(store: Store) -> Store:
+    for word in (store.name, *store.attributes):
+        check_store_word(word)
+    if computed := [key for key in _COMPUTED if key in store.attributes]:
+        raise InvalidObject(f"Store {store.name}: the attribute {computed[0]!r} follows from its name or its type.")
+    if not store.url and not (store.can_read or store.can_write or store.can_delete):
+        return store  # Rucio's client adds a store first and its address afterwards.
+    address = _URL.fullmatch(store.url)
+    if not address or int(address[2] or 0) > 65535 or {".", ".."} & set(address[3].split("/")):
+        raise InvalidObject(f"Store {store.name} needs a URL of the form https://HOST:PORT/PATH/.")
+    return replace(store, url="https:" + store.url.partition(":")[2].rstrip("/") + "/")
+
+
+def _refuse_overlaps(stores: Iterable[Store]) -> None:
+    roots = sorted(
+        (f"{address[1].lower().rstrip('.')}:{int(address[2] or 443)}{re.sub('/+', '/', address[3])}", store.name)
+        for store in stores
+        if (address := _URL.fullmatch(store.url))
+    )
+    for (outer, first), (inner, second) in pairwise(roots):
+        if inner.startswith(outer):
+            raise InvalidObject(f"Stores {first} and {second} overlap at {inner}: one copy would count as two.")
+
+
+async def _refuse_change_of_medium(tx: Tx, old: Store, new: Store) -> None:
+    if old.tape != new.tape and (replicas := (await contents(tx, [old.id]))[old.id][0]):
+        raise UnsupportedOperation(
+            f"{old.name} holds {replicas:,} replicas, so it cannot change between disk and tape."
+        )

@@ -1,0 +1,1 @@
+"""Names: datasets, containers, what they hold, and their metadata."""

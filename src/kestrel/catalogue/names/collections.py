@@ -1,0 +1,176 @@
+"""Datasets and containers, and what is in them."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author, Entries, Entry
+from kestrel.catalogue.policy import pending
+from kestrel.model.errors import (
+    DataIdentifierAlreadyExists,
+    DataIdentifierNotFound,
+    DuplicateContent,
+    FileAlreadyExists,
+    KestrelError,
+    RequestTooLarge,
+    UnsupportedOperation,
+)
+from kestrel.model.events import Event
+from kestrel.model.files import LIVE, DidKind
+from kestrel.model.names import Did
+
+SQL = statements_beside(__file__)
+
+MOST_CHILDREN = 25_000  # In one call.
+
+
+class Attachment(NamedTuple):
+    parent: Did
+    children: Sequence[Did]
+    author: Author
+    ignore_duplicates: bool = False
+
+
+async def create(tx: Tx, did: Did, kind: DidKind, author: Author, *, monotonic: bool = False) -> int:
+    dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
+    id_: int | None = await tx.value(SQL.create, *did, kind, author.account, monotonic)
+    if id_ is None:
+        erased = "" if await dids.find(tx, [did]) else " It was erased, and a name is never used again."
+        raise DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
+    tx.events.append(Event(f"{kind}.created", id_, actor=author.person))
+    return id_
+
+
+async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = None, monotonic: bool = False) -> None:
+    entry = (await dids.find_steady(tx, [did], exclusive=True))[did]
+    entry.check_author(author)
+    if entry.kind is DidKind.FILE:
+        raise UnsupportedOperation(f"{did} is a file, so it is neither open nor closed.")
+    if open and not entry.open and not author.admin:
+        raise UnsupportedOperation(f"{did} is closed, and only an administrator may open it again.")
+    await tx.execute(SQL.set_status, entry.id, open, monotonic)
+    if open is not None and open != entry.open:
+        tx.events.append(Event(f"{entry.kind}.{'opened' if open else 'closed'}", entry.id, actor=author.person))
+
+
+async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None]:
+    """Each request is carried out whole or not at all."""
+    for request in requests:
+        _check_count(request.children)
+    parents = await dids.find_steady(tx, (request.parent for request in requests))
+    named = (child for request in requests for child in request.children)
+    into_containers = any(parent.kind is DidKind.CONTAINER for parent in parents.values())
+    if into_containers:
+        await tx.lock(Gate.LINKS, [0])  # Two links made at once could close a cycle that neither sees.
+    children = await (dids.find_steady if into_containers else dids.find)(tx, named)
+    outcomes: list[KestrelError | None] = []
+    added: dict[int, list[int]] = defaultdict(list)
+    async with files.hold(tx, (child.id for child in children.values() if child.kind is DidKind.FILE)) as held:
+        for request in requests:
+            try:
+                parent = parents[request.parent]
+                members = _members_for(parent, request.children, children, request.author)
+                if parent.kind is DidKind.CONTAINER:
+                    await _link(tx, parent, members, request)
+                else:
+                    added[parent.id] += _add_files(held, parent, members, request)
+                outcomes.append(None)
+            except KestrelError as refusal:
+                outcomes.append(refusal)
+    await pending.add_files(tx, added)
+    return outcomes
+
+
+async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None:
+    _check_count(names)
+    parent = (await dids.find_steady(tx, [did]))[did]
+    members = _members_for(parent, names, await dids.find(tx, names), author)
+    if parent.monotonic:
+        raise UnsupportedOperation(f"{did} is monotonic, so nothing can be removed from it.")
+    ids = [member.id for member in members]
+    if parent.kind is DidKind.CONTAINER:
+        removed = set(await tx.column(SQL.unlink, parent.id, ids))
+        await pending.add_walks(tx, [pending.Walk(child, releasing=True) for child in ids])
+        await _restate(tx, parent)
+    else:
+        async with files.hold(tx, ids) as held:
+            removed = {file.id for file in held.values() if parent.id in file.datasets}
+            for file in held.values():
+                file.datasets -= {parent.id}
+        await pending.add_files(tx, {parent.id: ids}, releasing=True)
+    if outside := [member.did for member in members if member.id not in removed]:
+        raise DataIdentifierNotFound(f"{outside[0]} is not in {did}. Nothing was detached.")
+    tx.events += [Event("content.detached", id_, detail=f"from {did}", actor=author.person) for id_ in ids]
+
+
+async def sample(tx: Tx, source: Did, target: Did, count: int, author: Author) -> None:
+    """Makes a dataset of `count` verified files drawn at random from beneath `source`, or of all that there are."""
+    if count > MOST_CHILDREN:
+        raise RequestTooLarge(f"A sample may have {MOST_CHILDREN:,} files, not {count:,}.")
+    entry = (await dids.find(tx, [source]))[source]
+    if entry.kind is DidKind.FILE:
+        raise UnsupportedOperation(f"{source} is a file, so it has no members.")
+    await create(tx, target, DidKind.DATASET, author)
+    drawn = [Did(*row) for row in await tx.rows(SQL.sample, entry.id, count)]
+    if refusal := (await attach(tx, [Attachment(target, drawn, author)]))[0]:
+        raise refusal
+
+
+def check_open(parent: Entry) -> None:
+    if not parent.open:
+        raise UnsupportedOperation(f"{parent.did} is closed, so nothing can be added to it.")
+
+
+def _check_count(children: Sequence[Did]) -> None:
+    if len(children) > MOST_CHILDREN:
+        raise RequestTooLarge(f"One call may name {MOST_CHILDREN:,} members, and this names {len(children):,}.")
+
+
+def _members_for(parent: Entry, names: Sequence[Did], found: Entries, author: Author) -> list[Entry]:
+    parent.check_author(author)
+    if parent.kind is DidKind.FILE:
+        raise UnsupportedOperation(f"{parent.did} is a file, so it has no members.")
+    members = [found[name] for name in dict.fromkeys(names)]
+    for member in members:
+        if (member.kind is DidKind.FILE) != (parent.kind is DidKind.DATASET):
+            holds = "files" if parent.kind is DidKind.DATASET else "datasets and containers"
+            raise UnsupportedOperation(
+                f"{member.did} is a {member.kind}, and the {parent.kind} {parent.did} holds {holds}."
+            )
+    return members
+
+
+def _add_files(held: files.Held, dataset: Entry, members: list[Entry], request: Attachment) -> list[int]:
+    for member in members:
+        if member.id not in held or held[member.id].state not in LIVE:
+            raise DataIdentifierNotFound(f"There is no file {member.did}.")
+        if dataset.id in held[member.id].datasets and not request.ignore_duplicates:
+            raise FileAlreadyExists(f"{member.did} is already in {dataset.did}. Nothing was attached.")
+    new = [member.id for member in members if dataset.id not in held[member.id].datasets]
+    if new:
+        check_open(dataset)
+    for id_ in new:
+        held[id_].datasets |= {dataset.id}
+    return new
+
+
+async def _link(tx: Tx, container: Entry, members: list[Entry], request: Attachment) -> None:
+    ancestors = set(await tx.column(SQL.ancestors, container.id))
+    linked = set(await tx.column(SQL.linked, container.id, [member.id for member in members]))
+    for member in members:
+        if member.id in ancestors:
+            raise UnsupportedOperation(f"Attaching {member.did} to {container.did} would put it inside itself.")
+        if member.id in linked and not request.ignore_duplicates:
+            raise DuplicateContent(f"{member.did} is already in {container.did}. Nothing was attached.")
+    if new := [member.id for member in members if member.id not in linked]:
+        check_open(container)
+        await tx.execute(SQL.link, container.id, new)
+        await pending.add_walks(tx, map(pending.Walk, new))
+
+
+async def _restate(tx: Tx, container: Entry) -> None:
+    tx.stirred.update(await tx.column(SQL.rules_above, container.id))

@@ -1,0 +1,26 @@
+"""Which stores hold all of a dataset or container. It comes from totals that change with the replicas themselves."""
+
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+
+SQL = statements_beside(__file__)
+
+
+class Holding(msgspec.Struct):
+    store: str
+    complete: bool  # Exact for a container too: it is complete where each of its datasets is.
+    complete_datasets: int
+    datasets: int  # Those that have files.
+    files: int  # Available there. A file counts once for each of its datasets.
+    bytes: int
+
+
+async def of(tx: Tx, collection: int) -> list[Holding]:
+    """Complete stores come first."""
+    found = [
+        Holding(tx.grid.stores[store].name, complete == datasets, complete, datasets, files, size)
+        for store, complete, datasets, files, size in await tx.rows(SQL.holdings, collection)
+    ]
+    return sorted(found, key=lambda one: (not one.complete, -one.files, one.store))

@@ -1,0 +1,69 @@
+"""Finds files and collections by name, and says who may change them."""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, ScopeNotFound
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did
+
+SQL = statements_beside(__file__)
+
+
+class Author(NamedTuple):
+    """On whose authority a change is made."""
+
+    account: int
+    admin: bool = False
+    person: str | None = None
+
+
+class Entry(NamedTuple):
+    id: int
+    did: Did
+    kind: DidKind
+    owner: int
+    scope_owner: int | None
+    open: bool | None  # None for a file.
+    monotonic: bool | None
+
+    def check_author(self, author: Author) -> None:
+        if not author.admin and author.account not in (self.owner, self.scope_owner):
+            raise AccessDenied(f"Only the owner of {self.did} or an administrator may change it.")
+
+
+class Entries(dict[Did, Entry]):
+    def __missing__(self, did: Did) -> Entry:
+        raise DataIdentifierNotFound(f"There is no file, dataset or container {did}.")
+
+
+async def find(tx: Tx, names: Iterable[Did]) -> Entries:
+    found = Entries()
+    for id_, scope, name, kind, *rest in await tx.for_all(SQL.find, set(names)):
+        did = Did(scope, name)
+        found[did] = Entry(id_, did, DidKind(kind), *rest)
+    return found
+
+
+async def find_steady(tx: Tx, names: Iterable[Did], *, exclusive: bool = False) -> Entries:
+    """Like `find`, and no collection among them is closed or erased until the transaction ends.
+
+    Any number of transactions may share this. Closing and erasing ask for it exclusively.
+    """
+    first = await find(tx, names)
+    gated = [entry for entry in first.values() if entry.kind is not DidKind.FILE]
+    await tx.lock(Gate.COLLECTION, (entry.id for entry in gated), shared=not exclusive)
+    return await find(tx, first) if gated else first
+
+
+async def scope_owners(tx: Tx, scopes: Iterable[str]) -> dict[str, int]:
+    return {row["name"]: row["account"] for row in await tx.rows(SQL.scope_owners, list(set(scopes)))}
+
+
+def check_scope(owners: Mapping[str, int], scope: str, author: Author) -> None:
+    if scope not in owners:
+        raise ScopeNotFound(f"There is no scope {scope!r}.")
+    if not author.admin and owners[scope] != author.account:
+        raise AccessDenied(f"Only the owner of the scope {scope!r} or an administrator may add to it.")

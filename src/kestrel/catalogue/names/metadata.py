@@ -1,0 +1,50 @@
+"""Free keys and values on files, datasets and containers."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from typing import Any
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names.dids import Author, Entry
+from kestrel.model.errors import KeyNotFound, RequestTooLarge
+from kestrel.model.events import Event
+from kestrel.model.metadata import MOST_KEYS, encoded
+
+SQL = statements_beside(__file__)
+
+
+async def of(tx: Tx, ids: Collection[int]) -> dict[int, dict[str, Any]]:
+    found: dict[int, dict[str, Any]] = defaultdict(dict)
+    for id_, key, value in await tx.rows(SQL.of, list(ids)):
+        found[id_][key] = value
+    return found
+
+
+async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author) -> None:
+    """None removes a key. Subscriptions then look at the collection again."""
+    entry.check_author(author)
+    if not values:
+        return
+    rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
+    await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
+    if removed := [key for key, value in values.items() if value is None]:
+        await tx.execute(SQL.remove, entry.id, removed)
+    if await tx.value(SQL.count, entry.id) > MOST_KEYS:
+        raise RequestTooLarge(f"A DID may have {MOST_KEYS} metadata keys. Nothing was changed.")
+    await tx.execute(SQL.offer, entry.id, False)
+    detail = ", ".join(f"{key}={value}" for _, key, value in rows)
+    tx.events.append(Event("metadata.changed", entry.id, detail=detail[:1000], actor=author.person))
+
+
+async def remove(tx: Tx, entry: Entry, key: str, author: Author) -> None:
+    entry.check_author(author)
+    if key not in (await of(tx, [entry.id]))[entry.id]:
+        raise KeyNotFound(f"{entry.did} has no metadata key {key[:120]!r}.")
+    await put(tx, entry, {key: None}, author)
+
+
+async def offer_anew(tx: Tx, entry: Entry, author: Author) -> None:
+    """Subscriptions treat the collection as if it had just been made."""
+    entry.check_author(author)
+    await tx.execute(SQL.offer, entry.id, True)

@@ -1,0 +1,159 @@
+"""Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
+
+from collections.abc import AsyncIterator, Callable, Sequence
+from datetime import UTC, datetime
+from decimal import Decimal
+from email.utils import parsedate_to_datetime
+from typing import NamedTuple
+from uuid import UUID
+
+import asyncpg
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import listings
+from kestrel.catalogue.names.listings import Description
+from kestrel.model.errors import InvalidObject, RequestTooLarge
+from kestrel.model.metadata import MOST_CONDITIONS, Condition
+from kestrel.model.names import parse_adler32
+from kestrel.model.settings import parse_flag
+
+PAGE = 2000
+PATIENCE = 20  # Seconds for one page.
+
+_KINDS = {
+    "all": "true",
+    "collection": "d.kind <> 'file'",
+    "dataset": "d.kind <> 'file' AND d.kind = 'dataset'",  # The first half admits the index of collections.
+    "container": "d.kind <> 'file' AND d.kind = 'container'",
+    "file": "d.kind = 'file'",
+}
+_TOTAL = "(SELECT coalesce(sum({}), 0) FROM beneath(d.id) b JOIN counters ON kind = 'content' AND subject = b.did)"
+_BENEATH = """d.id IN (
+    SELECT member FROM names top, beneath(top.id) b,
+        LATERAL (SELECT b.did UNION ALL SELECT file FROM contents WHERE dataset = b.did AND {files}) m (member)
+    WHERE top.scope = {scope} AND {named})"""
+
+
+def _number(text: str) -> Decimal:
+    if not (number := Decimal(text)).is_finite() or abs(number.adjusted()) > 1000:
+        raise ValueError(text)
+    return number
+
+
+def _moment(text: str) -> datetime:
+    moment = datetime.fromisoformat(text) if text[:1].isdigit() else parsedate_to_datetime(text)
+    return moment if moment.tzinfo else moment.replace(tzinfo=UTC)
+
+
+_COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {
+    "bytes": (f"coalesce(d.bytes, {_TOTAL.format('bytes')})", _number),
+    "length": (f"CASE d.kind WHEN 'file' THEN 1 ELSE {_TOTAL.format('files')} END", _number),
+    "adler32": ("d.adler32", parse_adler32),
+    "md5": ("d.md5", bytes.fromhex),
+    "guid": ("d.guid", UUID),
+    "created_at": ("d.created_at", _moment),
+    "is_open": ("(SELECT open FROM collections WHERE id = d.id)", parse_flag),
+    "monotonic": ("(SELECT monotonic FROM collections WHERE id = d.id)", parse_flag),
+}
+
+
+class Search(NamedTuple):
+    scope: str
+    kind: str  # Unless an alternative has a condition on `type`.
+    alternatives: Sequence[Sequence[Condition]]  # A DID must meet every condition of any one.
+    recursive: bool = False  # Names then pick the collections to look beneath.
+
+
+class _Statement:
+    """$1 and $2 are the scope and name to start after."""
+
+    def __init__(self, search: Search) -> None:
+        if sum(len(conditions) + 1 for conditions in search.alternatives) > MOST_CONDITIONS:
+            raise RequestTooLarge(f"A search may have {MOST_CONDITIONS} conditions.")
+        self._search = search
+        self.arguments: list[object] = []
+        order = f"ORDER BY scope, name LIMIT {PAGE}"
+        branches = (
+            f"(SELECT id, scope, name FROM names d WHERE {self._all(conditions)} {order})"
+            for conditions in search.alternatives or [()]
+        )
+        self.text = f"SELECT * FROM ({' UNION '.join(branches)}) found {order}"
+
+    def _given(self, value: object) -> str:
+        self.arguments.append(value)
+        return f"${len(self.arguments) + 2}"
+
+    def _all(self, conditions: Sequence[Condition]) -> str:
+        kinds = [self._kind(one) for one in conditions if one.key == "type"]
+        kinds = kinds or [self._kind(Condition("type", "=", self._search.kind))]
+        tests = [self._test(one) for one in conditions if one.key not in ("type", "name")]
+        top = "top" if self._search.recursive else "d"
+        named = " AND ".join([self._text(f"{top}.name", one) for one in conditions if one.key == "name"] or ["true"])
+        if self._search.recursive:
+            files = not any(kind.startswith(_KINDS["collection"]) for kind in kinds)
+            beneath = _BENEATH.format(scope=self._given(self._search.scope), named=named, files=files)
+            return " AND ".join([beneath, "(d.scope, d.name) > ($1, $2)", *kinds, *tests])
+        return " AND ".join(["d.scope = $1 AND d.name > $2", named, *kinds, *tests])
+
+    def _kind(self, one: Condition) -> str:
+        if one.value.lower() not in _KINDS or one.relation != "=":
+            raise InvalidObject(f"A type must equal one of {', '.join(_KINDS)}.")
+        return _KINDS[one.value.lower()]
+
+    def _test(self, one: Condition) -> str:
+        if one.key == "account":
+            return f"d.owner IN (SELECT id FROM accounts a WHERE {self._text('a.name', one)})"
+        if one.key in _COLUMNS:
+            column, parse = _COLUMNS[one.key]
+            try:
+                return f"{column} {one.relation} {self._given(parse(one.value))}"
+            except (ValueError, ArithmeticError):
+                raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
+        try:
+            test = f"m.number {one.relation} {self._given(_number(one.value))}"
+            test += " IS NOT FALSE" * (one.relation == "<>")  # Text differs from every number.
+        except (ValueError, ArithmeticError):
+            flag = one.value in ("True", "False")  # A command line may have set it in either spelling.
+            test = (
+                self._text("lower(m.text)", one._replace(value=one.value.lower()))
+                if flag
+                else self._text("m.text", one)
+            )
+        return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {test})"
+
+    def _text(self, column: str, one: Condition) -> str:
+        if "*" not in one.value or one.relation not in ("=", "<>"):
+            return f"{column} {one.relation} {self._given(one.value)}"
+        pattern = one.value.translate({ord("\\"): "\\\\", ord("%"): "\\%", ord("_"): "\\_", ord("*"): "%"})
+        return f"{column} {'NOT ' * (one.relation == '<>')}LIKE {self._given(pattern)}"
+
+
+async def pages(db: Database, search: Search) -> AsyncIterator[list[Description]]:
+    """In order of name. Each page is a read of its own."""
+    statement = _Statement(search)
+    after = ("" if search.recursive else search.scope, "")
+
+    async def page(tx: Tx) -> list[Description]:
+        try:
+            ids = await tx.column(statement.text, *after, *statement.arguments)
+        except asyncpg.QueryCanceledError:
+            raise RequestTooLarge(f"The search took over {PATIENCE} s. Narrow it by the start of the name.") from None
+        described = await listings.describe(tx, ids)
+        return [described[id_] for id_ in ids if id_ in described]
+
+    if not search.recursive and search.alternatives and all(map(_names_one, search.alternatives)):
+        yield await db.read(page)
+        return
+    while True:
+        async with db.snapshot() as tx:  # Only the planner can tell which index suits these values.
+            await tx.execute(f"SET LOCAL statement_timeout = '{PATIENCE}s'")
+            found = await page(tx)
+        yield found
+        if len(found) < PAGE:
+            return
+        after = found[-1].scope, found[-1].name
+
+
+def _names_one(conditions: Sequence[Condition]) -> bool:
+    return any(key == "name" and relation == "=" and "*" not in value for key, relation, value in conditions)

@@ -1,0 +1,137 @@
+"""Identities, their passwords and memberships, and the API's tokens."""
+
+import asyncio
+import hashlib
+import secrets
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from datetime import datetime, timedelta
+from typing import NamedTuple
+from uuid import UUID
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.people import accounts, passwords
+from kestrel.model.accounts import Caller, Membership, is_oidc
+from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound
+from kestrel.model.events import Event
+
+SQL = statements_beside(__file__)
+
+
+class Login(NamedTuple):
+    identity: int
+    password_hash: str | None
+    caller: Caller
+
+
+class Session(NamedTuple):
+    caller: Caller
+    seconds_left: float
+
+
+async def version(tx: Tx) -> UUID:
+    """Changes whenever a token that was good may have stopped being so."""
+    found: UUID = await tx.value(SQL.version)
+    return found
+
+
+async def sessions(tx: Tx, tokens: list[str]) -> list[Session | Exception]:
+    digests = [_digest(token) for token in tokens]
+    found = {row[0]: Session(Caller(*row[2:]), row[1]) for row in await tx.rows(SQL.callers, digests)}
+    refusal = "The token is unknown, expired or revoked. Sign in again."
+    return [found.get(digest) or CannotAuthenticate(refusal) for digest in digests]
+
+
+async def find_login(tx: Tx, identity: str, account: str | None) -> Login | None:
+    row = await tx.row(SQL.login, identity, account)
+    return Login(row[0], row[1], Caller(*row[2:])) if row else None
+
+
+async def issue(tx: Tx, login: Login, life: timedelta) -> tuple[str, datetime]:
+    """A token and its expiry, for someone whose password has just been checked."""
+    token = _new_token()
+    expiry = await tx.value(SQL.issue, _digest(token), login.identity, login.caller.id, login.password_hash, life)
+    if expiry is None:
+        raise CannotAuthenticate("The password or the membership has just been changed.")
+    await tx.execute(SQL.forget_expired)
+    return token, expiry
+
+
+async def mint(tx: Tx, names: Sequence[str], life: timedelta) -> tuple[dict[str, str], datetime]:
+    """A token for each account, with no password asked, and their expiry."""
+    known = await accounts.require(tx, names)
+    tokens = {name: _new_token() for name in names}
+    digests, ids = [_digest(token) for token in tokens.values()], [known[name].id for name in tokens]
+    expiries = await tx.column(SQL.mint, digests, ids, life)
+    tx.events += [Event("token.minted", detail=f"for {name}") for name in tokens]
+    return tokens, expiries[0]
+
+
+async def revoke(tx: Tx, token: str) -> None:
+    await tx.execute(SQL.revoke, _digest(token))
+
+
+async def set_password(tx: Tx, identity: str, password_hash: str) -> None:
+    """Revokes the identity's tokens too."""
+    id_ = None if is_oidc(identity) else await tx.value(SQL.set_passwords, [identity], [password_hash])
+    if id_ is None:
+        raise NotFound(f"Nobody signs in with the user name {identity!r}.")
+    await tx.execute(SQL.revoke_identity, id_)
+    tx.events.append(Event("password.set", detail=identity))
+
+
+async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = False) -> int:
+    """Returns how many memberships are new. A password that exists is kept, so repeating this costs no hashing."""
+    for member in wanted:
+        if not 0 < len(member.identity) <= 500 or not member.identity.isprintable():
+            raise InvalidObject(
+                f"{member.identity[:100]!r} cannot name an identity: use 1 to 500 printable characters."
+            )
+    known = await accounts.require(tx, {member.account for member in wanted})
+    await tx.execute(SQL.add_identities, sorted({member.identity for member in wanted}))
+    rows = [(member.identity, known[member.account].id, member.preferred) for member in wanted]
+    added = await tx.for_all(SQL.add_memberships, rows)
+    tx.events += [Event("member.added", detail=f"{identity} to {account}") for identity, account in added]
+    given = {member.identity: member.password for member in wanted if member.password is not None}
+    first = {name: given[name] for name in await tx.column(SQL.without_password, list(given))}
+    tx.events += [Event("password.set", detail=name) for name in first]
+    if not dry_run:
+        await _set_first_passwords(tx, first)
+    return len(added)
+
+
+async def _set_first_passwords(tx: Tx, given: Mapping[str, str]) -> None:
+    """A password that many are given is hashed once. Writing between rounds keeps the transaction from idling out."""
+    users = defaultdict(list)
+    for name, password in given.items():
+        users[password].append(name)
+    distinct = list(users)
+    for start in range(0, len(distinct), passwords.THREADS):
+        some = distinct[start : start + passwords.THREADS]
+        hashes = zip(some, await asyncio.gather(*map(passwords.hashed, some)), strict=True)
+        await tx.for_all(SQL.set_passwords, [(name, hash_) for password, hash_ in hashes for name in users[password]])
+
+
+async def remove_member(tx: Tx, identity: str, account: str) -> None:
+    if not await tx.value(SQL.remove_membership, identity, (await accounts.named(tx, account)).id):
+        raise NotFound(f"{identity!r} is not a member of {account}.")
+    await tx.execute(SQL.forget_unused, identity)
+    tx.events.append(Event("member.removed", detail=f"{identity} from {account}"))
+
+
+async def members(tx: Tx, account: int) -> list[str]:
+    return await tx.column(SQL.members, account)
+
+
+async def accounts_of(tx: Tx, identity: str) -> list[int]:
+    return await tx.column(SQL.accounts_of, identity)
+
+
+def _new_token() -> str:
+    # It has no dots: Rucio's client would take it for a JWT, and show it to stores.
+    return f"kestrel_{secrets.token_hex(24)}"
+
+
+def _digest(token: str) -> bytes:
+    return hashlib.sha256(token.encode(errors="replace")).digest()

@@ -1,0 +1,152 @@
+"""Shuts out someone who has left, and gives all that is theirs to an heir.
+
+Each step commits by itself and moves only what the leaver still has, so an interrupted handover is simply repeated.
+"""
+
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure.held import files_of
+from kestrel.catalogue.people import access, accounts, scopes
+from kestrel.catalogue.policy import limits, revision
+from kestrel.decisions.inheritance import joined
+from kestrel.model.accounts import ROOT, Account
+from kestrel.model.errors import Conflict, InvalidObject, UnsupportedOperation
+from kestrel.model.events import Event
+from kestrel.model.units import format_size
+
+SQL = statements_beside(__file__)
+
+RULES_A_PAGE = 50
+
+
+class Item(msgspec.Struct):
+    kind: Literal["membership", "quota", "scope", "subscriptions", "collections", "files", "rules", "refused"]
+    count: int = 1
+    detail: str | None = None
+
+
+class Parties(NamedTuple):
+    leaver: Account
+    heir: Account
+
+
+async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
+    known = await accounts.require(tx, [leaver, heir])
+    if leaver in (heir, ROOT):
+        raise UnsupportedOperation(f"{leaver} cannot be handed over{' to itself' * (leaver == heir)}.")
+    if known[heir].status != "active":
+        raise UnsupportedOperation(f"The heir {heir} is {known[heir].status}. Nothing was changed.")
+    return Parties(known[leaver], known[heir])
+
+
+async def preview(tx: Tx, who: Parties) -> list[Item]:
+    [(rules, collections, file_count, subscriptions)] = await tx.rows(SQL.inventory, who.leaver.id)
+    return [
+        *(Item("membership", detail=f"{identity} in {name}") for identity, name in await _memberships(tx, who.leaver)),
+        *(_quota_item(expression, size) for expression, size in (await _new_limits(tx, who)).items()),
+        *(Item("scope", detail=scope) for scope in await scopes.of_account(tx, who.leaver.id)),
+        *(Item("subscriptions", subscriptions), Item("collections", collections)),
+        *(Item("files", file_count), Item("rules", rules)),
+    ]
+
+
+async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[list[Item]]:
+    """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it."""
+    leaver, heir = who.leaver.id, who.heir.id
+    yield await db.run(partial(_give_rights, who=who), actor=actor)
+    yield [Item("collections", await db.run(lambda tx: tx.value(SQL.collections, leaver, heir), long=True))]
+    after = 0
+    while page := await db.read(partial(_rules_after, account=leaver, after=after)):
+        yield [await _give_rule(db, id_, uuid, who, actor) for id_, uuid in page]
+        after = page[-1][0]
+    after = 0
+    while ids := await db.run(partial(_give_files, who=who, after=after)):
+        yield [Item("files", len(ids))]
+        after = ids[-1]
+
+
+async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
+    """Those of the leaver's own identities, in every account."""
+    return [
+        (identity, name)
+        for identity in await tx.column(SQL.people, leaver.id)
+        for name in sorted((await accounts.names_of(tx, await access.accounts_of(tx, identity))).values())
+    ]
+
+
+async def shut_out(tx: Tx, who: Parties) -> list[Item]:
+    await accounts.change(tx, who.leaver.name, status="suspended", admin=False)
+    memberships = await _memberships(tx, who.leaver)
+    for identity, name in memberships:
+        await access.remove_member(tx, identity, name)
+    await tx.execute(SQL.revoke_tokens, who.leaver.id)
+    tx.events.append(Event("account.retired", detail=f"{who.leaver.name}, to {who.heir.name}"))
+    return [Item("membership", detail=f"{identity} in {name}") for identity, name in memberships]
+
+
+async def _new_limits(tx: Tx, who: Parties) -> dict[str, int | None]:
+    """The heir's limits that change."""
+    standings = await limits.standings(tx, [who.leaver.id, who.heir.id])
+    left, own = (standings[account.id].limits for account in who)
+    both = joined(own, left, tx.grid.index)
+    changed = (expression for expression in both if expression not in own or own[expression] != both[expression])
+    return {expression: both[expression] for expression in sorted(changed) if tx.grid.index.matching(expression)}
+
+
+def _quota_item(expression: str, size: int | None) -> Item:
+    return Item("quota", detail=f"{expression}: {'unlimited' if size is None else format_size(size)}")
+
+
+async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
+    leaver, heir = who
+    await accounts.hold(tx)  # Two handovers to one heir must not add to the same old limits.
+    new = await _new_limits(tx, who)
+    await limits.set_limits(tx, {(heir.name, expression): size for expression, size in new.items()})
+    for expression in (await limits.standings(tx, [leaver.id]))[leaver.id].limits:
+        await limits.remove(tx, leaver.name, expression)
+    owned = await scopes.of_account(tx, leaver.id)
+    await scopes.assign(tx, dict.fromkeys(owned, heir.name))
+    await tx.execute(SQL.erasures, leaver.id, heir.id)
+    return [
+        *(_quota_item(expression, size) for expression, size in new.items()),
+        *(Item("scope", detail=scope) for scope in owned),
+        Item("subscriptions", len(await tx.column(SQL.subscriptions, leaver.id, heir.id))),
+    ]
+
+
+async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]]:
+    return [(id_, uuid.hex) for id_, uuid in await tx.rows(SQL.rules, account, after, RULES_A_PAGE)]
+
+
+async def _give_rule(db: Database, id_: int, uuid: str, who: Parties, actor: str) -> Item:
+    """A rule that the heir cannot take stays in force under the leaver's name."""
+
+    async def give(tx: Tx) -> Item:
+        if (rule := await revision.take(tx, id_)) and rule.account == who.leaver.id:
+            await revision.revise(tx, rule, account=who.heir.id)
+            return Item("rules")
+        return Item("rules", 0)
+
+    try:
+        return await db.run(give, actor=actor)
+    except (Conflict, InvalidObject) as refusal:
+        return Item("refused", detail=f"Rule {uuid}: {refusal.message}")
+
+
+async def _give_files(tx: Tx, who: Parties, after: int) -> list[int]:
+    """Under the hold, so that held copies and lost files move to the heir's totals."""
+    ids = await files_of(tx, who.leaver.id, after)
+    async with files.hold(tx, ids) as held:
+        theirs = [file for file in held.values() if file.owner == who.leaver.id]
+        for file in theirs:
+            file.owner = who.heir.id
+        await tx.execute(SQL.set_owner, [file.id for file in theirs], who.heir.id)
+    return ids

@@ -1,0 +1,1 @@
+"""Rules, the locks that they make, and the quota that they use."""

@@ -1,0 +1,68 @@
+"""Finds the rules that a store has left, because its attributes changed or it began to drain.
+
+A trigger records each such change. The evaluator sweeps the rules in pages and re-places those that it concerns.
+Until the sweep has passed one of them, it is not reported OK.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.placement import weight_of
+from kestrel.model.expressions import StoreIndex
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Clause
+
+SQL = statements_beside(__file__)
+
+PAGE = 5000
+
+
+class Drift:
+    def __init__(self, grid: Grid, store: int, tape: bool, attributes: Mapping[str, str]) -> None:
+        self._grid, self._now = grid, grid.stores[store]
+        self._before = replace(self._now, tape=tape, attributes=attributes)
+        self._index = StoreIndex([self._before])
+
+    def concerns(self, clauses: Iterable[Mapping[str, Any]], weight: str | None, stores: list[int] | None) -> bool:
+        """Takes those columns of a rule."""
+        if stores is not None and self._now.id not in stores:
+            return False
+        return any(self._left(Clause(**clause), weight) for clause in clauses)
+
+    def _left(self, clause: Clause, weight: str | None) -> bool:
+        now = self._now
+        return bool(self._index.matching(clause.expression)) and (
+            now.draining
+            or now.id not in self._grid.index.matching(clause.expression)
+            or weight_of(now, weight) is None
+            or (clause.distinct_sites and now.site != self._before.site)
+        )
+
+
+class Page(NamedTuple):
+    drift: int
+    rules: list[int]
+    next_rule: int | None  # None if it is the last.
+
+
+async def next_pages(tx: Tx) -> list[Page]:
+    """One page for each of a few changes, so that a long sweep does not hold up another."""
+    pages = []
+    for id_, next_rule, *change in await tx.rows(SQL.oldest):
+        drift = Drift(tx.grid, *change)
+        end = await tx.value(SQL.end_of_page, next_rule, PAGE)
+        rows = await tx.rows(SQL.rules_at, change[0], next_rule, end)
+        pages.append(Page(id_, [rule for rule, *columns in rows if drift.concerns(*columns)], end))
+    return pages
+
+
+async def pass_page(tx: Tx, page: Page) -> None:
+    """Call it once the page's rules have been re-placed."""
+    if page.next_rule is None:
+        await tx.execute(SQL.finish, page.drift)
+    else:
+        await tx.execute(SQL.advance, page.drift, page.next_rule)
+    tx.stirred.update(page.rules)

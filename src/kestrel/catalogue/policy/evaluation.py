@@ -1,0 +1,174 @@
+"""Turns pending work into locks, from the membership and the rules as they are once the files are held."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Collection, Hashable, Iterable
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import pending, planning, quotas, rules
+from kestrel.decisions.locking import Purse, apply_rule, held_for, release
+from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.model.errors import KestrelError
+from kestrel.model.files import LIVE, File
+from kestrel.model.rules import Grouping, Rule
+from kestrel.model.tasks import Urgency
+
+SQL = statements_beside(__file__)
+
+
+async def evaluate(tx: Tx, *, bulk: bool) -> int:
+    """Does one transaction's worth of pending work, and returns the number of pieces."""
+    pieces = await pending.take(tx, bulk=bulk)
+    if not pieces:
+        return 0
+    for_every_rule = {id_ for piece in pieces if piece.rule is None for id_ in piece.files}
+    asked: dict[int, list[int]] = defaultdict(list)
+    for piece in pieces:
+        if piece.rule is not None:
+            tx.stirred.add(piece.rule)
+            for id_ in piece.files:
+                asked[id_].append(piece.rule)
+    async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
+        coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
+        held.modest = {piece.rule for piece in pieces if piece.rule and coverage.is_all_of_its_rule(piece)}
+        if any(store.cache for store in tx.grid.stores.values()):
+            held.purging = set(
+                await tx.column(SQL.purging, {lock.rule for file in held.values() for lock in file.locks})
+            )
+        alike: dict[Hashable, list[File]] = defaultdict(list)  # The files of a walk mostly get the same locks.
+        for file in held.values():
+            if file.id in for_every_rule:
+                coverage.apply([file], None)
+            elif len(asked[file.id]) > 1 or not file.datasets or coverage.has_own_rule(file):
+                coverage.apply([file], asked[file.id])
+            else:
+                alike[asked[file.id][0], file.locks, file.datasets].append(file)
+        for group in alike.values():
+            coverage.apply(group, asked[group[0].id])
+    await coverage.record(tx)
+    return len(pieces)
+
+
+class _Coverage:
+    """The live rules above a set of held files, and the means to pay for their locks."""
+
+    def __init__(
+        self, tx: Tx, found: dict[int, Rule], above: dict[int, dict[int, Stores | None]], purse: Purse
+    ) -> None:
+        self._grid = tx.grid
+        self._rules = found
+        self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
+        self._purse = purse
+        self._placers: dict[int, Placer] = {}
+        self._free: dict[int, int] = {}
+        self._placed: list[tuple[int, int, Stores]] = []
+        self._runs: dict[int, list[tuple[int, Stores]]] = {}
+        self._shortfalls: dict[int, str] = {}
+
+    @classmethod
+    async def read(cls, tx: Tx, pieces: list[pending.Piece], held: files.Held, for_every_rule: set[int]) -> "_Coverage":
+        everything = {piece.did for piece in pieces if piece.rule is None} | for_every_rule
+        everything.update(*(held[id_].datasets for id_ in for_every_rule if id_ in held))
+        named = {piece.rule for piece in pieces if piece.rule is not None}
+        seeds = everything.union(*{file.datasets for file in held.values()}, (piece.did for piece in pieces))
+        found: dict[int, Rule] = {}
+        above: dict[int, dict[int, Stores | None]] = defaultdict(dict)
+        for row in await tx.rows(SQL.covering, list(seeds), list(everything), list(named)):
+            rule = found[row["id"]] = rules.from_row(row)
+            for did, stores in row["covered"]:
+                above[did][rule.id] = rule.stores if stores is None else tuple(stores)
+        tx.stirred.update(found)
+        budgets = await quotas.budgets(tx, (rule.account for rule in found.values()))
+        coverage = cls(tx, found, above, Purse(budgets, await quotas.reserved(tx, found)))
+        if any(rule.stores is None for rule in found.values()):
+            await coverage._place_new_datasets(tx, set().union(*{file.datasets for file in held.values()}))
+        return coverage
+
+    async def _place_new_datasets(self, tx: Tx, datasets: Collection[int]) -> None:
+        self._free = await planning.free_space(tx)
+        self._runs = await planning.runs_of(
+            tx, [id_ for id_ in self._purse.reserved if self._rules[id_].each_file_alone]
+        )
+        unplaced = [
+            (self._rules[rule], dataset)
+            for dataset in datasets
+            for rule, stores in self._above[dataset].items()
+            if stores is None and self._rules[rule].terms.grouping is Grouping.DATASET
+        ]
+        units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
+        for rule, dataset in unplaced:
+            if stores := self._choose(rule, units[dataset][0]):
+                self._above[dataset][rule.id] = stores
+                self._placed.append((rule.id, dataset, stores))
+
+    def _placer(self, rule: Rule) -> Placer:
+        if rule.id not in self._placers:
+            self._placers[rule.id] = planning.placer_for(rule.terms, self._grid, self._free, rule.avoid)
+        return self._placers[rule.id]
+
+    def _choose(self, rule: Rule, unit: Unit) -> Stores:
+        try:
+            return self._placer(rule).place(unit, self._purse.budgets[rule.account])
+        except KestrelError as refusal:
+            self._shortfalls[rule.id] = refusal.message
+            return self._placer(rule).salvage(unit)
+
+    def _choose_alone(self, rule: Rule, file: File) -> Stores:
+        held = held_for(file, rule)
+        present = {replica.store: file.bytes for replica in file.available or file.replicas}
+        alone = Unit(file.id, 1, file.bytes, present, held, dict.fromkeys(held, file.bytes))
+        if kept := self._placer(rule).keeps(alone):
+            return kept
+        runs = self._runs.get(rule.id, [])
+        if run := bisect_right(runs, file.id, key=lambda run: run[0]):
+            self._purse.free_up(rule, set(runs[run - 1][1]) - held, file.bytes)
+        return self._choose(rule, alone)
+
+    def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
+        return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did
+
+    def has_own_rule(self, file: File) -> bool:
+        return file.id in self._above
+
+    def apply(self, alike: list[File], asked: Iterable[int] | None) -> None:
+        """Evaluates files for the rules asked about, or for all that cover them or have locks on them.
+
+        Several files must agree in their locks and datasets, and be asked about one rule.
+        """
+        file = alike[0]
+        routes = [self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE]
+        if asked is None:
+            asked = {lock.rule for lock in file.locks}.union(*routes)
+        uncovered = set()
+        for id_ in asked:
+            if not (choices := [route[id_] for route in routes if id_ in route]):
+                uncovered.add(id_)
+                continue
+            rule = self._rules[id_]
+            if rule.stores is not None:
+                apply_rule(alike, rule, rule.stores, self._purse)
+            elif rule.terms.grouping is Grouping.NONE:
+                for each in alike:
+                    apply_rule([each], rule, self._choose_alone(rule, each), self._purse)
+            else:
+                stores = {store for stores in choices for store in stores or ()}
+                placed = all(len(stores or ()) == rule.terms.copies for stores in choices)
+                apply_rule(alike, rule, stores, self._purse, placed=placed)
+        release(alike, uncovered)
+
+    async def record(self, tx: Tx) -> None:
+        purse = self._purse
+        for rule, (store, size) in purse.refused.items():
+            budget = purse.budgets[self._rules[rule].account]
+            self._shortfalls[rule] = budget.refusal(tx.grid.stores[store], size).message
+        # A revised rule has other placements and reservations, perhaps of another account.
+        relied_on = {*(row[0] for row in self._placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
+        await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
+        await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
+        await rules.put_placements(tx, self._placed)
+        await quotas.draw(tx, purse.drawn)
+        if self._placers:
+            await planning.keep_grid(tx)
+        await quotas.confirm(tx, purse.budgets, purse.charged)

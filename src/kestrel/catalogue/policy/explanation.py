@@ -1,0 +1,81 @@
+"""Why a rule is not done yet, and which of its files are waiting."""
+
+from collections.abc import Collection
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import progress
+from kestrel.decisions.closures import closures
+from kestrel.decisions.explaining import Explanation, Queued, explain
+from kestrel.decisions.fairness import BYTES_LIKE_A_FILE
+from kestrel.model.counts import LockStatus
+from kestrel.model.errors import RuleNotFound
+from kestrel.model.files import File, ReplicaState
+from kestrel.model.rules import Rule
+from kestrel.model.tasks import STUCK_AFTER
+
+SQL = statements_beside(__file__)
+
+TASKS_A_PAGE = 20
+
+
+class Request(NamedTuple):
+    """One file's wait for a copy."""
+
+    file: File
+    task: int
+    store: int
+    rule: str
+    account: str
+    activity: str
+    priority: int
+    since: datetime
+    due: datetime
+    attempts: int
+    error: str | None
+    blamed: int | None
+
+    @property
+    def running(self) -> bool:
+        return bool(self.file.at(self.store, ReplicaState.COPYING))
+
+
+async def of(tx: Tx, rule: Rule) -> Explanation:
+    if not (now := (await progress.of(tx, [rule.id])).get(rule.id)):
+        raise RuleNotFound(f"Rule {rule.uuid.hex} has ended.")
+    locks = {LockStatus(part): (count, size) for part, count, size in await tx.rows(SQL.locks, rule.id)}
+    queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
+    seconds = await tx.column(SQL.seconds_left, rule.id, list({group.store for group in queued}), BYTES_LIKE_A_FILE)
+    return explain(tx.grid, datetime.now(UTC), rule, now, locks, queued, seconds)
+
+
+async def stuck_requests(tx: Tx, rule: int) -> list[Request]:
+    """A sample of the rule's files that are failing or hindered."""
+    closed = closures(tx.grid, datetime.now(UTC))
+    hindrances = list(closed.unwritable), list(closed.unreadable)
+    return await requests_in(tx, await tx.column(SQL.stuck, rule, *hindrances, TASKS_A_PAGE))
+
+
+async def requests_for(tx: Tx, file: int, store: int) -> list[Request]:
+    found = await requests_in(tx, await tx.column(SQL.for_file, file, store))
+    return [request for request in found if request.file.id == file]
+
+
+async def tasks_on_link(tx: Tx, source: int, store: int) -> list[list[int]]:
+    """In pages."""
+    ids = await tx.column(SQL.on_link, source, store)
+    return [ids[start : start + TASKS_A_PAGE] for start in range(0, len(ids), TASKS_A_PAGE)]
+
+
+async def requests_in(tx: Tx, tasks: Collection[int]) -> list[Request]:
+    rows = await tx.rows(SQL.tasks, list(tasks))
+    found = await files.look(tx, (id_ for row in rows for id_ in row["files"]))
+    return [
+        Request(found[id_], *fields)
+        for ids, *fields in rows
+        for id_ in ids
+        if id_ in found and fields[1] not in found[id_].holders
+    ]

@@ -1,0 +1,59 @@
+"""Sets the limits that quotas are judged by, and reports how much of them is used."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.people import accounts
+from kestrel.model.errors import NotFound
+from kestrel.model.events import Event
+from kestrel.model.expressions import StoreIds, StoreIndex
+from kestrel.model.units import format_size
+
+SQL = statements_beside(__file__)
+
+
+@dataclass
+class Standing:
+    """One account's limits, and by store what counts against them."""
+
+    limits: dict[str, int | None] = field(default_factory=dict)
+    files: Counter[int] = field(default_factory=Counter)
+    bytes: Counter[int] = field(default_factory=Counter)  # Of its locks and its reservations.
+    held: Counter[int] = field(default_factory=Counter)  # Bytes of last copies that no rule wants.
+
+
+def total(amounts: Mapping[int, int], stores: StoreIds) -> int:
+    return sum(amount for store, amount in amounts.items() if store in stores)
+
+
+async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
+    found = {account: Standing() for account in ids}
+    for account, expression, size in await tx.rows(SQL.limits, ids):
+        found[account].limits[expression] = size
+    for account, store, files, size, held in await tx.rows(SQL.usage, ids):
+        found[account].files[store], found[account].bytes[store], found[account].held[store] = files, size, held
+    return found
+
+
+async def set_limits(tx: Tx, wanted: Mapping[tuple[str, str], int | None], index: StoreIndex | None = None) -> None:
+    """Sets the bytes, or None for unlimited, of each account and expression. `index` has stores newer than the grid."""
+    for expression in {expression for _, expression in wanted}:
+        (index or tx.grid.index).checked(expression)
+    known = await accounts.require(tx, {name for name, _ in wanted})
+    names = {account.id: name for name, account in known.items()}
+    await tx.lock(Gate.ACCOUNT, names)  # A charge that was judged by the old limit commits first.
+    rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
+    for account, expression, size in await tx.for_all(SQL.set, rows):
+        shown = "unlimited" if size is None else format_size(size)
+        tx.events.append(Event("quota.set", detail=f"{names[account]} on {expression}: {shown}"))
+
+
+async def remove(tx: Tx, name: str, expression: str) -> None:
+    account = await accounts.named(tx, name)
+    await tx.lock(Gate.ACCOUNT, [account.id])
+    if not await tx.value(SQL.remove, account.id, expression):
+        raise NotFound(f"Account {name} has no limit on {expression!r}.")
+    tx.events.append(Event("quota.removed", detail=f"{name} on {expression}"))

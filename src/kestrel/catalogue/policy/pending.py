@@ -1,0 +1,93 @@
+"""Pending work: files whose locks may not match their rules yet.
+
+Every change to a rule or to membership commits a row here. The evaluator reads rules and membership only after that
+commit, so of two concurrent changes at least one evaluation sees both.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+import asyncpg
+
+from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+
+SQL = statements_beside(__file__)
+
+QUEUE = "pending"
+SMALL = 200  # Larger pieces go to the bulk lane, so that small ones never wait for them.
+SMALL_ROWS = 100
+SECONDS_A_FILE = 1e-5  # Spaces out the turns of one rule's pieces, so that another rule's fit between them.
+SPLIT_AT_ONCE = 100 * MOST_HELD
+
+
+class Walk(NamedTuple):
+    """Everything beneath a DID, for one rule or for all."""
+
+    did: int
+    rule: int | None = None
+    releasing: bool = False
+
+
+class Piece(NamedTuple):
+    did: int
+    rule: int | None
+    files: list[int]
+    whole: bool  # It is not a part of a dataset that had to be cut up.
+
+
+async def add_walks(tx: Tx, walks: Iterable[Walk]) -> None:
+    if rows := [(*walk, SMALL) for walk in walks]:
+        tx.defer(SQL.add_walks, rows)
+        tx.wakes.add(QUEUE)
+
+
+async def add_files(tx: Tx, by_dataset: Mapping[int, Collection[int]], *, releasing: bool = False) -> None:
+    rows = [
+        (dataset, file, releasing, len(ids) > SMALL, position // MOST_HELD)
+        for dataset, ids in by_dataset.items()
+        for position, file in enumerate(ids)
+    ]
+    if rows:
+        tx.defer(SQL.add_files, rows)
+        tx.wakes.add(QUEUE)
+
+
+async def take(tx: Tx, *, bulk: bool) -> list[Piece]:
+    """Removes about one transaction's worth from the queue. What is too large is put back in parts."""
+    rows = await tx.rows(SQL.take, bulk, 1 if bulk else SMALL_ROWS, None)
+    if bulk and rows and (largest := max(2 * rows[0]["size"], 10)) <= MOST_HELD // 2:
+        rows += await tx.rows(SQL.take, bulk, MOST_HELD // largest, largest)
+    listed = await _members(tx, [row for row in rows if row["files"] is None and row["kind"] == "dataset"])
+    pieces = []
+    for row in rows:
+        walk = row["did"], row["rule"], row["releasing"]
+        ids = [row["did"]] if row["kind"] == "file" else row["files"] or listed.get(row["id"])
+        if row["kind"] == "container":
+            await tx.execute(SQL.expand, *walk, SMALL, SECONDS_A_FILE)
+        elif row["kind"] == "dataset" and ids is None:
+            span = row["first_file"], row["last_file"]
+            await tx.execute(SQL.split, *walk, *span, MOST_HELD, SPLIT_AT_ONCE, SECONDS_A_FILE)
+        if ids is None:
+            tx.wakes.add(QUEUE)
+        pieces.append(Piece(row["did"], row["rule"], ids or [], whole=row["first_file"] == 0))
+    return pieces
+
+
+async def _members(tx: Tx, ranges: list[asyncpg.Record]) -> dict[int, list[int]]:
+    """The files in each range, unless there are far more than it was thought to have."""
+    limits = [min(MOST_HELD, 2 * row["size"] + 10) if row["bulk"] else SMALL for row in ranges]
+    asked = [(r["did"], r["first_file"], r["last_file"], most + 1) for r, most in zip(ranges, limits, strict=True)]
+    found = await tx.for_all(SQL.members, asked)
+    return {row["id"]: ids for row, (ids,), most in zip(ranges, found, limits, strict=True) if len(ids) <= most}
+
+
+async def could_lock(tx: Tx, datasets_by_file: Mapping[int, Collection[int]]) -> set[int]:
+    """The files that pending work may yet lock. Ask while holding them."""
+    pairs = [(file, did) for file, datasets in datasets_by_file.items() for did in (file, *datasets)]
+    return {row[0] for row in await tx.for_all(SQL.could_lock, pairs)}
+
+
+async def has_bulk(tx: Tx) -> bool:
+    return bool(await tx.value(SQL.has_bulk))

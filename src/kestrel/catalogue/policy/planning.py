@@ -1,0 +1,108 @@
+"""Works out where a rule's copies go and what they cost: from totals if it can, and else by counting the files."""
+
+import asyncio
+import random
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping
+from datetime import UTC, datetime
+from functools import partial
+from typing import NamedTuple
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.decisions import plans
+from kestrel.decisions.budget import Budget
+from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.decisions.plans import Group, Plan
+from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Grouping, Rule, Terms
+
+SQL = statements_beside(__file__)
+
+RUNS = 1024  # Under a tight quota, files that go alone are packed as at most this many runs.
+MANY_UNITS = 500
+CHANCE = random.Random()
+
+
+class Subject(NamedTuple):
+    did: int
+    grouping: Grouping  # As `plans.unit_of` gives it.
+    units: list[Unit]
+    rule: Rule | None = None  # If it exists already.
+    reserved: Mapping[int, int] = {}  # The part of what the units have paid that is not locks yet, by store.
+
+
+async def units_beneath(tx: Tx, dids: Collection[int]) -> dict[int, list[Unit]]:
+    """For each DID, the datasets beneath it, or the file that it is."""
+    found: dict[int, list[Unit]] = defaultdict(list)
+    for top, id_, files, size, present in await tx.rows(SQL.units, list(dids)) if dids else ():
+        found[top].append(Unit(id_, files, size, dict(present)))
+    return found
+
+
+async def free_space(tx: Tx) -> dict[int, int]:
+    """Bytes left at each store that has a capacity, counting those in flight."""
+    capacity = {store.id: store.capacity for store in tx.grid.stores.values() if store.capacity is not None}
+    used = {row[0]: row[1] for row in await tx.rows(SQL.stored, list(capacity))} if capacity else {}
+    return {store: size - used.get(store, 0) for store, size in capacity.items()}
+
+
+def placer_for(terms: Terms, grid: Grid, free: Mapping[int, int] | None = None, avoid: Collection[int] = ()) -> Placer:
+    return Placer(terms, grid, CHANCE, datetime.now(UTC), free, avoid)
+
+
+async def keep_grid(tx: Tx) -> None:
+    """Whoever has chosen stores calls this before committing, so that no change to a store misses the choice."""
+    if not await tx.value(SQL.keep_grid, tx.grid.version):
+        raise Retry("the stores changed meanwhile")
+
+
+async def plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool = False) -> Plan:
+    """Raises the refusal. With `best_effort`, what cannot be placed keeps the stores that still fit."""
+    did, grouping, units, rule, _ = subject
+    try:
+        from_totals = partial(_from_totals, subject, budget, placer, best_effort=best_effort)
+        return await _at_length(tx, from_totals) if len(units) > MANY_UNITS else from_totals()
+    except InsufficientAccountLimit:
+        if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
+            raise
+    payer = (rule.id, rule.account) if rule else (None, None)
+    rows = await (
+        tx.rows(SQL.runs, did, *payer, RUNS) if grouping is Grouping.NONE else tx.rows(SQL.shares, did, *payer)
+    )
+    groups = [Group(*row) for row in rows]
+    return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+
+
+async def _at_length(tx: Tx, work: Callable[[], Plan]) -> Plan:
+    """Long planning must neither stall the process's other calls, nor be taken by the catalogue for a frozen client."""
+    await tx.execute("SET LOCAL idle_in_transaction_session_timeout = '15s'")
+    return await asyncio.to_thread(work)
+
+
+def _from_totals(subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool) -> Plan:
+    reasons = []
+
+    def place_or_salvage(unit: Unit, budget: Budget) -> Stores:
+        try:
+            return placer.place(unit, budget)
+        except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
+            reasons.append(refusal.message)
+            return placer.salvage(unit)
+
+    budget = budget.copy()
+    for store, size in subject.reserved.items():
+        budget.charge(store, size)
+    made = plans.from_totals(subject.grouping, subject.units, budget, place_or_salvage if best_effort else placer.place)
+    made.cost.update({store: size for store, size in subject.reserved.items() if store in made.to_move})
+    made.shortfall = next(iter(reasons), None)
+    return made
+
+
+async def runs_of(tx: Tx, rules: Collection[int]) -> dict[int, list[tuple[int, Stores]]]:
+    """For rules that place each file alone: the first file of each run, in order, and where its quota is reserved."""
+    found: dict[int, list[tuple[int, Stores]]] = defaultdict(list)
+    for rule, first, stores in await tx.rows(SQL.reserved_runs, list(rules)) if rules else ():
+        found[rule].append((first, tuple(stores)))
+    return found

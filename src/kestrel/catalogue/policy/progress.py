@@ -1,0 +1,80 @@
+"""A rule's state, worked out whenever it is asked for, and announced when it changes."""
+
+import json
+from collections.abc import Collection
+from datetime import UTC, datetime
+
+import asyncpg
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Retry, Tx
+from kestrel.catalogue.policy.drift import Drift
+from kestrel.decisions.closures import Closures, closures
+from kestrel.model.counts import LockStatus
+from kestrel.model.events import Event
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Progress, RuleState
+from kestrel.model.tasks import STUCK_AFTER
+
+SQL = statements_beside(__file__)
+
+QUEUE = "stirred"
+ANNOUNCER = 1  # Among the singletons.
+UNPLACED = "Some copies could not be placed within the quota."
+
+
+async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
+    """Invariant: a rule is OK only if, in one snapshot, nothing beneath it is pending and every lock is met."""
+    return {row["id"]: progress for row, progress in await _read(tx, rules)}
+
+
+async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
+    closed = closures(tx.grid, datetime.now(UTC))
+    rows = await tx.rows(SQL.progress, list(rules), STUCK_AFTER, list(closed.unwritable), list(closed.unreadable))
+    return [(row, _progress(row, tx.grid, closed)) for row in rows]
+
+
+def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
+    count, size = [0] * len(LockStatus), [0] * len(LockStatus)
+    for status, files, bytes_ in row["locks"]:
+        count[status], size[status] = files, bytes_
+    ok, replicating, lost, unplaced = count
+    failing = min(replicating, (row["failing"] or 0) + (row["hindered"] or 0))
+    error = None
+    if lost:
+        error = "Some files are lost: no good copy of them is left."
+    elif unplaced:
+        error = row["shortfall"] or UNPLACED
+    elif failing:
+        error = closed.cause(row["hindered_at"], row["hindered_from"]) or row["failure"]
+    stuck = lost + unplaced + failing
+    drifts = (Drift(grid, store, tape, json.loads(attributes)) for store, tape, attributes in row["drifts"])
+    pending = row["pending"] or any(drift.concerns(row["clauses"], row["weight"], row["stores"]) for drift in drifts)
+    state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or pending else RuleState.OK
+    return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], pending, error)
+
+
+async def announce(tx: Tx, limit: int) -> int:
+    """Looks at the stirred rules: tells the event feed of new states, refunds surplus quota and drops ended rules."""
+    if not await tx.try_lock(Gate.SINGLETON, ANNOUNCER):
+        return 0
+    stirred = await tx.column(SQL.take_stirred, limit)
+    if not (ids := list({rule for rules in stirred for rule in rules})):
+        return 0
+    changed, finished = [], []
+    for row, progress in await _read(tx, ids):
+        if row["ended"]:
+            if not row["walking"] and not any(files for _, files, _ in row["locks"]):
+                finished.append(row["id"])
+            continue
+        short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
+        short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
+        if progress.state != row["announced"] or short != bool(row["shortfall"]):
+            changed.append((row["id"], progress.state, short, UNPLACED))
+        if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
+            tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
+    await tx.for_all(SQL.announce, sorted(changed))
+    await tx.execute(SQL.refund, ids)
+    if finished and await tx.rows(SQL.drop_ended, finished):
+        raise Retry("an ended rule gained a late lock")
+    return len(stirred)

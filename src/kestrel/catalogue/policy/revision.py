@@ -1,0 +1,119 @@
+"""Changes a rule in place. It keeps its id, and its stores where they still fit.
+
+The evaluator then moves the locks, and keeps each old one until the new copies of that file are available.
+Lock order: the rule's row, its placements and reservations, the account.
+"""
+
+from collections.abc import Collection
+from dataclasses import replace as changed
+
+import asyncpg
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.policy import pending, planning, quotas, rules
+from kestrel.decisions import plans
+from kestrel.decisions.placement import Stores
+from kestrel.decisions.plans import Plan
+from kestrel.model.errors import DuplicateRule
+from kestrel.model.events import Event
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Grouping, Rule, Terms
+
+SQL = statements_beside(__file__)
+
+
+async def take(tx: Tx, id_: int) -> Rule | None:
+    """The rule, locked for a change, unless it has ended."""
+    row = await tx.row(SQL.take, id_)
+    return rules.from_row(row) if row else None
+
+
+async def revise(
+    tx: Tx, rule: Rule, terms: Terms | None = None, *, account: int | None = None, actor: str | None = None
+) -> Plan | None:
+    """Gives a taken rule new terms or a new account, or raises the refusal. Returns a plan if it needed one.
+
+    Invariant: as for a new rule, quota is reserved for every copy that the account does not pay for yet.
+    """
+    new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
+    if new == rule:
+        return None
+    rules.check_terms(new.terms, tx.grid, rule.terms)
+    if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
+        raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
+    try:
+        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms))
+    except asyncpg.UniqueViolationError:
+        raise Retry("its twin was stated meanwhile") from None
+    tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
+    if _decisive(new) == _decisive(rule):
+        return None
+    return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False)
+
+
+async def replace(tx: Tx, id_: int, avoid: Collection[int] = ()) -> bool:
+    """Places the rule again under its own terms, as far as it can be. Returns whether any stores may change.
+
+    What has left the expression moves, and so does what is not yet complete at a store in `avoid`, if there is
+    another. What must move and cannot leaves the rule stuck with the reason, and its old copies stay.
+    """
+    if not (rule := await take(tx, id_)):
+        return False
+    return await _place_again(tx, rule, changed(rule, avoid=tuple(sorted(avoid))), best_effort=True) is not None
+
+
+async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Plan | None:
+    kind = DidKind(await tx.value(SQL.kind, old.did))
+    was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
+    placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
+    # Unless files go alone, each chosen store is paid for: by locks, or by what is still reserved there.
+    paid = new.account == old.account and Grouping.NONE not in (was, grouping)
+    units = (await planning.units_beneath(tx, [old.did]))[old.did]
+    for unit in units if was is not Grouping.NONE else ():
+        unit.current = placed.get(unit.id, ()) if old.stores is None else old.stores
+        unit.paid = dict.fromkeys(unit.current, unit.bytes) if paid else {}
+    placer = planning.placer_for(new.terms, tx.grid, await planning.free_space(tx), new.avoid)
+    if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
+        await _walk(tx, new, None, old.shortfall)
+        return Plan((await quotas.budgets(tx, [new.account]))[new.account])
+    reserved = dict(await quotas.cancel_reservations(tx, [old.id]))
+    budgets = await quotas.budgets(tx, [new.account])
+    subject = planning.Subject(old.did, grouping, units, new, reserved if paid else {})
+    plan = await planning.plan(tx, subject, budgets[new.account], placer, best_effort=best_effort)
+    moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
+    await tx.execute(SQL.unplace, old.id)
+    await rules.put_placements(tx, ((old.id, *placement) for placement in plan.placements.items()))
+    await quotas.reserve(tx, ((old.id, store, new.account, size) for store, size in plan.cost.items()))
+    if walks := moved or bool(old.shortfall) or not best_effort:
+        await _walk(tx, new, plan.stores, plan.shortfall)
+    if moved and best_effort:
+        stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
+        detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
+        tx.events.append(Event("rule.replaced", old.did, old.uuid, detail=detail))
+    charged = [store for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
+    await quotas.confirm(tx, budgets, [(new.account, store) for store in charged])
+    return plan if walks else None
+
+
+async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None) -> None:
+    await tx.execute(SQL.set_stores, rule.id, stores, rule.avoid, shortfall)
+    await pending.add_walks(tx, [pending.Walk(rule.did, rule.id)])
+    await planning.keep_grid(tx)
+    tx.stirred.add(rule.id)
+
+
+def _decisive(rule: Rule) -> object:
+    return rule.account, rule.terms.clauses, rule.terms.grouping, rule.terms.weight
+
+
+def _as_sets(stores: Stores | None, placements: dict[int, Stores]) -> object:
+    return set(stores or ()), {dataset: set(chosen) for dataset, chosen in placements.items()}
+
+
+def _difference(old: Rule, new: Rule) -> str:
+    names = ("grouping", "weight", "source_expression", "activity", "priority", "locked", "purge", "comment")
+    pairs = [("copies", old.terms.wish, new.terms.wish)]
+    pairs += [(name, getattr(old.terms, name), getattr(new.terms, name)) for name in names]
+    changes = [f"{name} {before} -> {after}" for name, before, after in pairs if before != after]
+    return ", ".join(changes + ["another account"] * (old.account != new.account))

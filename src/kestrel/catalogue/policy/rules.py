@@ -1,0 +1,274 @@
+"""Stating, changing and ending rules. Each takes one short transaction; the evaluator makes the locks."""
+
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import replace
+from datetime import datetime, timedelta
+from typing import NamedTuple
+from uuid import UUID
+
+import asyncpg
+import msgspec
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import array_text, statements_beside
+from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author, Entry
+from kestrel.catalogue.policy import pending, planning, quotas
+from kestrel.decisions import plans
+from kestrel.decisions.placement import weight_of
+from kestrel.decisions.plans import Plan
+from kestrel.model.errors import (
+    AccessDenied,
+    DataIdentifierNotFound,
+    DuplicateRule,
+    InvalidObject,
+    KestrelError,
+    RuleNotFound,
+    UnsupportedOperation,
+)
+from kestrel.model.events import Event
+from kestrel.model.files import LIVE, DidKind, File, ReplicaState
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Clause, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.units import LONGEST
+
+SQL = statements_beside(__file__)
+
+EXPIRY_QUEUE = "expiry"
+MOST_COPIES = 200
+LONGEST_TEXT = 4000
+
+
+class Accepted(NamedTuple):
+    uuid: UUID
+    plan: Plan | None  # None if this request had been accepted before.
+
+
+def from_row(row: asyncpg.Record) -> Rule:
+    terms = Terms(
+        tuple(Clause(**clause) for clause in row["clauses"]),
+        Grouping(row["grouping"]),
+        *(row[name] for name in ("weight", "source_expression", "activity", "priority", "locked", "purge", "comment")),
+    )
+    stores = None if row["stores"] is None else tuple(row["stores"])
+    same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
+    columns = {name: row[name] for name in (*same, "stuck_since", "erases")}
+    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
+
+
+def columns_of(terms: Terms) -> tuple[object, ...]:
+    """The values of the columns from `clauses` to `comment`."""
+    return (
+        msgspec.json.encode(terms.clauses).decode(), terms.grouping, terms.weight, terms.source_expression,
+        terms.activity, terms.priority, terms.locked, terms.purge, terms.comment,
+    )  # fmt: skip
+
+
+def check_terms(terms: Terms, grid: Grid, earlier: Terms | None = None) -> None:
+    """Expressions that were accepted in `earlier` are not checked again, since their stores may have gone."""
+    if not terms.clauses or any(clause.copies < 1 for clause in terms.clauses) or terms.copies > MOST_COPIES:
+        raise InvalidObject(f"A rule asks for 1 to {MOST_COPIES} copies, not {terms.copies}.")
+    if not 1 <= terms.priority <= 5:
+        raise InvalidObject(f"A priority is from 1 to 5, not {terms.priority}.")
+    for text in (terms.activity, terms.comment, terms.weight):
+        if text and (len(text) > LONGEST_TEXT or "\0" in text):
+            raise InvalidObject(f"A comment, activity or weight may have {LONGEST_TEXT:,} characters, and no NUL.")
+    for expression in terms.expressions:
+        if not earlier or expression not in earlier.expressions:
+            grid.index.checked(expression)
+    if (key := terms.weight) is not None:
+        for store in map(grid.stores.__getitem__, grid.index.matching(terms.expression)):
+            if key in store.attributes and weight_of(store, key) is None:
+                raise InvalidObject(f"{store.name} has {key}={store.attributes[key]}, and a weight must be a number.")
+
+
+def check_lifetime(lifetime: timedelta | None) -> None:
+    if lifetime is not None and not timedelta(0) <= lifetime <= LONGEST:
+        raise InvalidObject(f"A lifetime is from 0 seconds to 1,000 years, not {lifetime.total_seconds():g} seconds.")
+
+
+async def add(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> list[Accepted | KestrelError]:
+    """Invariant: an accepted rule has its stores, and quota reserved for every file that was beneath it."""
+    targets = await dids.find_steady(tx, (request.did for request in requests))
+    async with files.hold(tx, (entry.id for entry in targets.values() if entry.kind is DidKind.FILE)) as held:
+        gone = {file.did for file in held.values() if file.state not in LIVE}
+    keys = [
+        (
+            request.uuid,
+            targets[request.did].id if request.did in targets else 0,
+            request.account,
+            columns_of(request.terms)[0],
+        )
+        for request in requests
+    ]
+    earlier = {key[1:]: row[0] for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]}
+    stated_on = {rule.uuid: rule.did for rule in (await get(tx, earlier.values())).values()} if earlier else {}
+    units = await planning.units_beneath(tx, {entry.id for entry in targets.values()})
+    budgets = await quotas.budgets(tx, (request.account for request in requests))
+    free = await planning.free_space(tx)
+    outcomes: list[Accepted | KestrelError] = []
+    accepted: list[tuple[RuleRequest, Entry, Plan]] = []
+    for request, key in zip(requests, keys, strict=True):
+        try:
+            target = targets[request.did]
+            if request.did in gone:
+                raise DataIdentifierNotFound(f"There is no file {request.did}.")
+            if stated_on.get(request.uuid, target.id) != target.id:
+                raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")
+            if (twin := earlier.get(key[1:])) == request.uuid or request.uuid in stated_on:
+                outcomes.append(Accepted(request.uuid, None))
+                continue
+            if twin:
+                raise DuplicateRule(f"The account already has this rule on {request.did}: {twin.hex}.", rule=twin.hex)
+            check_terms(request.terms, tx.grid)
+            check_lifetime(request.lifetime)
+            if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
+                request = replace(request, by_upload=True)
+            placer = planning.placer_for(request.terms, tx.grid, free)
+            subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
+            plan = await planning.plan(tx, subject, budgets[request.account], placer)
+        except KestrelError as refusal:
+            outcomes.append(refusal)
+            continue
+        budgets[request.account] = plan.budget
+        earlier[key[1:]], stated_on[request.uuid] = request.uuid, target.id
+        accepted.append((request, target, plan))
+        outcomes.append(Accepted(request.uuid, plan))
+    if accepted and not dry_run:
+        await _store(tx, accepted)
+        charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
+        await quotas.confirm(tx, budgets, charged)
+    return outcomes
+
+
+def _is_for_upload(terms: Terms, file: File, grid: Grid) -> bool:
+    """Rucio's client states this rule between registering a file and writing it."""
+    uploading = (grid.stores[one.store].name for one in file.replicas if one.state is ReplicaState.UPLOADING)
+    return any(terms.clauses == (Clause(1, name),) for name in uploading)
+
+
+async def add_together(tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False) -> list[Accepted]:
+    """All are accepted, or the first refusal is raised."""
+    accepted = []
+    for outcome in await add(tx, requests, dry_run=dry_run):
+        if isinstance(outcome, KestrelError):
+            raise outcome
+        accepted.append(outcome)
+    return accepted
+
+
+async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) -> None:
+    rows = [
+        (
+            request.uuid,
+            target.id,
+            request.account,
+            *columns_of(request.terms),
+            None if plan.stores is None else array_text(plan.stores),
+            request.subscription,
+            request.lifetime,
+            request.erases and request.account in (target.owner, target.scope_owner),
+            request.by_upload,
+        )
+        for request, target, plan in accepted
+    ]
+    ids = {row["uuid"]: row["id"] for row in await tx.for_all(SQL.add, rows)}
+    if len(ids) < len(rows):
+        raise Retry("the same rule was stated meanwhile")
+    await put_placements(
+        tx, ((ids[request.uuid], *placed) for request, _, plan in accepted for placed in plan.placements.items())
+    )
+    await quotas.reserve(
+        tx, ((ids[r.uuid], store, r.account, size) for r, _, plan in accepted for store, size in plan.cost.items())
+    )
+    await pending.add_walks(tx, (pending.Walk(target.id, ids[request.uuid]) for request, target, _ in accepted))
+    for request, target, plan in accepted:
+        detail = f"{request.terms.wish} for {plan.budget.account}"
+        tx.events.append(Event("rule.added", target.id, request.uuid, detail=detail, actor=request.actor))
+    await planning.keep_grid(tx)
+
+
+async def put_placements(tx: Tx, rows: Iterable[tuple[int, int, tuple[int, ...]]]) -> None:
+    """Each row is a rule, a dataset and its stores. Raises Retry if another transaction placed one first."""
+    wanted = sorted((rule, dataset, array_text(stores)) for rule, dataset, stores in rows)
+    if len(await tx.for_all(SQL.place, wanted)) < len(wanted):
+        raise Retry("a dataset was placed meanwhile")
+
+
+async def confirm_unchanged(tx: Tx, seen: Collection[Rule]) -> None:
+    """For choices made under these rules' terms. They then stay as they are until the transaction ends."""
+    if len(await tx.for_all(SQL.unchanged, ((rule.id, rule.updated_at) for rule in seen))) < len(seen):
+        raise Retry("a rule was changed meanwhile")
+
+
+async def get(tx: Tx, uuids: Collection[UUID]) -> dict[UUID, Rule]:
+    return {row["uuid"]: from_row(row) for row in await tx.rows(SQL.get, list(uuids))}
+
+
+async def take(tx: Tx, uuid: UUID, author: Author) -> Rule:
+    """The rule, locked for a change by its owner or an administrator."""
+    row = await tx.row(SQL.take, uuid)
+    if row is None:
+        raise RuleNotFound(f"There is no rule {uuid.hex}.")
+    if not author.admin and row["account"] != author.account:
+        raise AccessDenied(f"Only the owner of rule {uuid.hex} or an administrator may change it.")
+    return from_row(row)
+
+
+async def set_lifetime(
+    tx: Tx, uuid: UUID, lifetime: timedelta | None, author: Author, *, erases: bool | None = None
+) -> None:
+    """Counted from now. None keeps the rule for ever. A rule that erases goes on doing so, unless `erases` is given."""
+    check_lifetime(lifetime)
+    rule = await take(tx, uuid, author)
+    if lifetime == timedelta(0):  # Rucio's scripts remove rules this way, and a removal cancels the erasure.
+        erases = bool(erases)
+        tx.wakes.add(EXPIRY_QUEUE)
+    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
+    detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
+    tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
+
+
+async def remove(tx: Tx, uuid: UUID, author: Author) -> None:
+    rule = await take(tx, uuid, author)
+    if rule.terms.locked:
+        raise UnsupportedOperation(f"Rule {uuid.hex} is locked. Unlock it before removing it.")
+    await end(tx, [rule.id], "rule.removed", author.person)
+
+
+async def expire(tx: Tx, limit: int) -> int:
+    due = await tx.column(SQL.due, limit)
+    await end(tx, due, "rule.expired")
+    if due:
+        for did, uuid in await tx.rows(SQL.erase_after, due):
+            tx.events.append(Event("erasure.asked", did, uuid, detail="its rule said to delete it by now"))
+    return len(due)
+
+
+async def end_on(tx: Tx, did_ids: Collection[int], event: str) -> None:
+    if did_ids:
+        await end(tx, await tx.column(SQL.on_dids, list(did_ids)), event)
+
+
+async def end(tx: Tx, ids: Collection[int], event: str, actor: str | None = None) -> None:
+    """From the commit on, the rules are not shown and make no new locks. The evaluator releases their old ones."""
+    if not ids:
+        return
+    ended = await tx.rows(SQL.end, list(ids))
+    await quotas.cancel_reservations(tx, ids)
+    await pending.add_walks(tx, (pending.Walk(row["did"], row["id"], releasing=True) for row in ended))
+    tx.events += [Event(event, row["did"], row["uuid"], actor=actor) for row in ended]
+
+
+async def history(tx: Tx, did: int) -> list[tuple[UUID, str, str, datetime, datetime]]:
+    """For each rule that was stated or ended on the DID: its id, account and wish, when it was stated, and when."""
+    stated: dict[UUID, tuple[str, str, datetime]] = {}
+    found = []
+    for uuid, kind, detail, at in await tx.rows(SQL.history, did):
+        if kind == "rule.added":
+            wish, _, account = detail.rpartition(" for ")
+            stated[uuid] = account, wish, at
+        if uuid in stated:
+            found.append((uuid, *stated[uuid], at))
+    return found

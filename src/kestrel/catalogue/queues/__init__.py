@@ -1,0 +1,1 @@
+"""Queued work at stores, and what shares it out."""

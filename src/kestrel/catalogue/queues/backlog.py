@@ -1,0 +1,45 @@
+"""Reads the queued copies at a mover's stores. Nothing here writes, and nothing rests on what it returns."""
+
+from collections.abc import Collection, Iterable
+
+import asyncpg
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.transfers import Standing, Ticket
+
+SQL = statements_beside(__file__)
+
+Position = tuple[int, int, int]  # A store, a transaction and a task.
+
+
+async def arrivals(tx: Tx, stores: Collection[int], since: str | None) -> tuple[list[Ticket], str]:
+    """The tasks committed after the snapshot `since`, and the snapshot to pass next time.
+
+    Ids would not do as a watermark, since transactions commit out of order.
+    """
+    rows = await tx.rows(SQL.arrivals, list(stores), since)
+    return _tickets(rows), rows[0]["snapshot"]
+
+
+async def survey(tx: Tx, stores: Collection[int], after: Position, limit: int) -> tuple[list[Ticket], Position | None]:
+    """A page of all the tasks at the stores, and where the next page starts, if there may be one."""
+    rows = await tx.rows(SQL.survey, list(stores), *after, limit)
+    tickets = _tickets(rows)
+    return tickets, (tickets[-1].store, rows[-1]["written"], tickets[-1].id) if len(rows) == limit else None
+
+
+def _tickets(rows: list[asyncpg.Record]) -> list[Ticket]:
+    return msgspec.convert([tuple(row) for row in rows if row["id"]], list[Ticket])
+
+
+async def files_of(tx: Tx, tasks: Iterable[int]) -> dict[int, list[int]]:
+    """Tasks that are gone are left out."""
+    return {row["id"]: row["files"] for row in await tx.rows(SQL.files, list(tasks))}
+
+
+async def standings(tx: Tx, rules: Collection[int]) -> dict[int, Standing]:
+    """Rules that have ended and released all their locks are left out."""
+    rows: list[asyncpg.Record] = await tx.rows(SQL.standings, list(rules)) if rules else []
+    return {id_: Standing(*standing) for id_, *standing in rows}

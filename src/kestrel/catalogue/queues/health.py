@@ -1,0 +1,43 @@
+"""The stores' breakers. A change makes every process load the grid again, so only transitions are written."""
+
+from enum import Flag, auto
+
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.events import Event
+from kestrel.model.stores import Store
+
+SET_BREAKERS = """
+    UPDATE stores SET
+        sick_reading_since = CASE WHEN $2 THEN coalesce(sick_reading_since, now()) END,
+        sick_writing_since = CASE WHEN $3 THEN coalesce(sick_writing_since, now()) END,
+        sickness = CASE WHEN $2 OR $3 THEN coalesce($4, sickness) END
+    WHERE id = $1 AND (sick_reading_since IS NOT NULL, sick_writing_since IS NOT NULL) = ($5, $6) RETURNING name"""
+
+
+class Direction(Flag):
+    NEITHER = 0
+    READING = auto()
+    WRITING = auto()
+    BOTH = READING | WRITING
+
+
+def tripped(store: Store) -> Direction:
+    reading = Direction.READING if store.sick_reading_since else Direction.NEITHER
+    return reading | Direction.WRITING if store.sick_writing_since else reading
+
+
+async def trip(tx: Tx, id_: int, direction: Direction, sickness: str) -> None:
+    if store := tx.grid.stores.get(id_):
+        await _set(tx, store, tripped(store) | direction, sickness)
+
+
+async def reset(tx: Tx, id_: int, direction: Direction) -> None:
+    if store := tx.grid.stores.get(id_):
+        await _set(tx, store, tripped(store) & ~direction, None)
+
+
+async def _set(tx: Tx, store: Store, new: Direction, sickness: str | None) -> None:
+    old = tripped(store)
+    flags = [direction in state for state in (new, old) for direction in (Direction.READING, Direction.WRITING)]
+    if new != old and await tx.value(SET_BREAKERS, store.id, *flags[:2], sickness, *flags[2:]):
+        tx.events.append(Event("store.sick" if sickness else "store.recovered", store=store.id, detail=sickness))

@@ -1,0 +1,72 @@
+"""Which mover writes to which store, and who may read how much. These only divide work: no promise rests on them."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.queues.workers import SILENCE
+from kestrel.decisions import balancing
+from kestrel.model.transfers import Lease
+
+SQL = statements_beside(__file__)
+
+QUEUE = "leases"
+
+
+class Roll(NamedTuple):
+    movers: list[int]  # Those that are alive.
+    ours: list[int]  # Stores.
+    leased: int  # How many stores have a live mover.
+
+
+class Wish(NamedTuple):
+    """For slots at a source, beyond the standing share."""
+
+    wanted: int
+    held: int  # Those that may be in use until the answer has come.
+
+
+async def roll(tx: Tx, mover: int) -> Roll:
+    row = await tx.row(SQL.roll, mover, SILENCE)
+    assert row
+    return Roll(*row)
+
+
+async def everything(tx: Tx) -> list[Lease]:
+    return [Lease(*row) for row in await tx.rows(SQL.everything)]
+
+
+async def hand_over(tx: Tx, changes: Iterable[tuple[int, int | None, int]]) -> None:
+    """For each store, its holder and its next one. A change is skipped if the holder is no longer that one."""
+    if rows := sorted(changes):
+        await tx.for_all(SQL.hand_over, rows)
+        tx.wakes.add(QUEUE)
+
+
+async def publish_loads(tx: Tx, mover: int, loads: Mapping[int, float]) -> None:
+    await tx.for_all(SQL.publish_loads, [(mover, *pair) for pair in sorted(loads.items())])
+
+
+async def held(tx: Tx, mover: int, stores: Collection[int]) -> set[int]:
+    return set(await tx.column(SQL.held, mover, list(stores)))
+
+
+async def borrow(tx: Tx, mover: int, movers: Collection[int], wishes: Mapping[int, Wish]) -> dict[int, int]:
+    """Replaces the mover's loans, and returns the slots that it may use at each source."""
+    await tx.lock(Gate.LOANS, [0])
+    await tx.execute(SQL.repay, mover, list(movers))
+    others: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
+    for store, borrower, slots, wanted in await tx.rows(SQL.loans, list(wishes)):
+        others[store][borrower] = slots, wanted
+    granted = {}
+    for store, wish in wishes.items():
+        cap = tx.grid.stores[store].max_outbound if store in tx.grid.stores else 0
+        pool = cap - len(movers) * balancing.standing_share(cap, len(movers))
+        granted[store] = balancing.loan(pool, wish.wanted, others[store])
+        if pool < 2 * len(others[store]) + 2 and wish.held and any(not slots for slots, _ in others[store].values()):
+            granted[store] = 0  # Too few to share, so they go round.
+    rows = [(store, mover, max(granted[store], wish.held), wish.wanted) for store, wish in wishes.items()]
+    await tx.for_all(SQL.lend, rows)
+    return granted

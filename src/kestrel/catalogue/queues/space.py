@@ -1,0 +1,72 @@
+"""Room at stores. Every replica counts, from the moment its path is recorded until its deletion is confirmed."""
+
+from collections.abc import Collection, Iterable
+from datetime import timedelta
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.decisions.sparing import spare
+from kestrel.model.events import Event
+from kestrel.model.files import File, Replica, ReplicaState
+
+SQL = statements_beside(__file__)
+
+EVICTED_AT_ONCE = 500
+USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not written for each read.
+
+
+async def hold_room(tx: Tx, stores: Iterable[int]) -> dict[int, int]:
+    """The free bytes of those stores that have a capacity. No other copy to them begins until this transaction ends."""
+    capacities = {id_: size for id_ in stores if (size := tx.grid.stores[id_].capacity) is not None}
+    if not capacities:
+        return {}
+    await tx.lock(Gate.SPACE, capacities)
+    return {id_: capacities[id_] - used for id_, used in await tx.rows(SQL.used, list(capacities))}
+
+
+async def make_room(tx: Tx, store: int, wanted: int) -> bool:
+    """Gives up a cache's least recently used replicas until `wanted` bytes are free or about to be.
+
+    Returns whether room is on its way. What is being deleted counts as free, so slow deletes do not empty the cache.
+    """
+    capacity = tx.grid.stores[store].capacity
+    if capacity is None or not await tx.try_lock(Gate.EVICTION, store):
+        return True
+    row = await tx.row(SQL.outlook, store)
+    assert row
+    short = wanted - (capacity - row["used"] + row["going"])
+    if short <= 0:
+        return True
+    oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE, short)
+    async with files.hold(tx, oldest) as held:
+        for file in (held[id_] for id_ in oldest if id_ in held):
+            for replica in file.at(store, ReplicaState.AVAILABLE):
+                if replica.cached_at and file.change(replica, cached_at=None) in spare(file):
+                    tx.events.append(Event("replica.evicted", file.id, store=store))
+    return bool(oldest or row["going"])
+
+
+async def release_from_former_caches(tx: Tx) -> bool:
+    """Leaves to the reaper what stores kept while they were caches. Returns whether there may be more."""
+    plain = [store.id for store in tx.grid.stores.values() if not store.cache]
+    ids = await tx.column(SQL.cached_at, plain, EVICTED_AT_ONCE)
+    async with files.hold(tx, ids) as held:
+        for file in held.values():
+            for replica in file.replicas:
+                if replica.cached_at and not tx.grid.stores[replica.store].cache:
+                    file.change(replica, cached_at=None)
+    return len(ids) == EVICTED_AT_ONCE
+
+
+def stale_use(file: File, replica: Replica) -> bool:
+    return replica.cached_at is not None and file.seen_at - replica.cached_at > USE_PRECISION
+
+
+async def note_uses(tx: Tx, ids: Collection[int]) -> None:
+    """Somebody has asked where to read these files, so their cached replicas are the last to go."""
+    async with files.hold(tx, ids) as held:
+        for file in held.values():
+            for replica in file.replicas:
+                if stale_use(file, replica):
+                    file.change(replica, cached_at=file.seen_at)

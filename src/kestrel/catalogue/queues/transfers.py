@@ -1,0 +1,127 @@
+"""The start of a copy, whose path is committed and fenced before any byte moves, and the upkeep of copy tasks."""
+
+from collections import defaultdict
+from collections.abc import Collection
+from typing import NamedTuple
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues import backlog, leases, space, tasks
+from kestrel.catalogue.queues.tasks import Remainder
+from kestrel.decisions import transitions
+from kestrel.decisions.consequences import needs
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.tasks import Job, Later, Queue, Urgency
+from kestrel.model.transfers import Ticket
+
+SQL = statements_beside(__file__)
+
+Requeued = dict[Queue, dict[int, int]]
+
+
+class Request(NamedTuple):
+    ticket: Ticket
+    file: int
+    source: int
+
+
+class Transfer(NamedTuple):
+    file: File
+    replica: Replica
+    orphaned: bool  # An earlier attempt whose result was never recorded. It must be checked, never written again.
+
+
+class NoRoom(NamedTuple):
+    bytes: int
+
+
+async def begin(tx: Tx, mover: int, requests: list[Request]) -> list[Transfer | NoRoom | Later | None]:
+    """None means that the ticket has no more to do with the file.
+
+    A mover has one copy of a file to a store at a time, so any attempt that is found open is an orphan.
+    """
+    stores = {request.ticket.store for request in requests}
+    requeued: Requeued = defaultdict(dict)
+    async with files.hold(tx, (request.file for request in requests)) as held:
+        ours = await leases.held(tx, mover, stores & tx.grid.stores.keys())
+        room = await space.hold_room(tx, ours)
+        outcomes = [
+            _begin(held.get(request.file), request, room, requeued)
+            if request.ticket.store in ours
+            else Later("Another mover has taken the store over.", delay=0)
+            for request in requests
+        ]
+    await tasks.enqueue(tx, requeued)
+    return outcomes
+
+
+def _begin(file: File | None, request: Request, room: dict[int, int], requeued: Requeued) -> Transfer | NoRoom | None:
+    ticket = request.ticket
+    if file is None:
+        return None
+    for replica in file.at(ticket.store, ReplicaState.COPYING):
+        return Transfer(file, replica, orphaned=True)
+    if not (queue := _queue_of(file, ticket)):
+        return None
+    if request.source not in queue.sources:
+        requeued[queue][file.id] = file.bytes
+        return None
+    if ticket.store in room:
+        if file.bytes > max(room[ticket.store], 0):
+            return NoRoom(file.bytes)
+        room[ticket.store] -= file.bytes
+    for source in file.at(request.source, ReplicaState.AVAILABLE):
+        if space.stale_use(file, source):
+            file.change(source, cached_at=file.seen_at)
+    return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, task=ticket.id), orphaned=False)
+
+
+def _queue_of(file: File, ticket: Ticket) -> Queue | None:
+    """Where the file belongs now, if the ticket's rule still needs it copied, and it can be."""
+    sources = file.holders
+    if sources and ticket.store not in sources and not file.at(ticket.store, ReplicaState.ARCHIVING):
+        for lock in file.locks:
+            if lock.rule == ticket.rule and lock.store == ticket.store:
+                return Queue(Job.COPY, ticket.store, Urgency(ticket.urgency), lock.rule, lock.account, None, sources)
+    return None
+
+
+async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
+    """Looks at tasks that cannot run: drops the files that need no copy, and moves those that have other sources.
+
+    Returns the files that are left in each task. A task that has not changed is not written.
+    """
+    listed = await backlog.files_of(tx, (ticket.id for ticket in tickets))
+    left: dict[int, list[int]] = {ticket.id: [] for ticket in tickets}
+    requeued: Requeued = defaultdict(dict)
+    async with files.hold(tx, (id_ for ids in listed.values() for id_ in ids)) as held:
+        for ticket in tickets:
+            for file in (held[id_] for id_ in listed.get(ticket.id, ()) if id_ in held):
+                if not (queue := _queue_of(file, ticket)):
+                    _give_up_unwanted(file, ticket.store)
+                elif queue.sources == ticket.sources:
+                    left[ticket.id].append(file.id)
+                else:
+                    requeued[queue][file.id] = file.bytes
+    await tasks.enqueue(tx, requeued)
+    await tasks.settle(tx, 0, [Remainder(id_, left[id_]) for id_ in listed if len(left[id_]) < len(listed[id_])])
+    tx.stirred.update(t.rule for t in tickets if t.rule and len(left[t.id]) < len(listed.get(t.id, ())))
+    return left
+
+
+def _give_up_unwanted(file: File, store: int) -> None:
+    attempts = file.at(store, ReplicaState.COPYING)
+    if attempts and not any(need.rule and need.store == store for need in needs(file)):
+        for replica in attempts:
+            transitions.discard(file, replica)
+
+
+async def drop(tx: Tx, ids: Collection[int]) -> None:
+    """For the tasks of rules that are gone. Their files need no look: an open attempt has a task of its own by now."""
+    await tx.execute(SQL.drop, list(ids))
+
+
+async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) -> list[tuple[int, str]]:
+    """Returns the tape stores and requests that these tasks had before, which a dead mover may have left open."""
+    return [(row[0], row[1]) for row in await tx.rows(SQL.note_recall, list(ids), store, request)]

@@ -1,0 +1,21 @@
+"""Heartbeats. They only divide work: no promise rests on a worker being really dead."""
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+
+SQL = statements_beside(__file__)
+
+BEAT = 0.5
+SILENCE = 3.0  # After this many seconds without a beat, a worker's tasks go to others.
+
+
+async def beat(tx: Tx, worker: int, role: str, host: str, pid: int) -> None:
+    await tx.execute(SQL.beat, worker, role, host, pid)
+
+
+async def leave(tx: Tx, worker: int) -> None:
+    await tx.execute(SQL.leave, worker)
+
+
+async def forget_silent(tx: Tx) -> None:
+    await tx.execute(SQL.forget_silent, SILENCE)

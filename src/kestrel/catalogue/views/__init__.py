@@ -1,0 +1,1 @@
+"""What has happened and how things stand, for people and monitors."""

@@ -1,0 +1,132 @@
+"""Bounded summaries of rules and data, for people to look at."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Literal
+from uuid import UUID
+
+import asyncpg
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import progress, rules
+from kestrel.decisions.closures import closures
+from kestrel.model.counts import LockStatus
+from kestrel.model.tasks import STUCK_AFTER
+
+SQL = statements_beside(__file__)
+
+Cause = Literal["failing", "unplaced", "lost"]
+NEWEST = 2**63 - 1
+
+
+@dataclass(frozen=True, slots=True)
+class Stuck:
+    """The rules that are stuck for one cause. A rule may have several causes."""
+
+    cause: Cause
+    store: str | None  # The store at fault, for copies that fail or cannot start.
+    rules: int
+    since: datetime
+    example: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Lost:
+    account: str
+    files: int
+    bytes: int
+
+
+@dataclass(frozen=True, slots=True)
+class RuleSummary:
+    id: str
+    did: str
+    account: str
+    copies: int
+    where: str
+    created_at: datetime
+    expires_at: datetime | None
+    state: str
+    ok: int
+    replicating: int
+    stuck: int
+    bytes: int
+    bytes_ok: int
+    pending: bool
+    error: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Collection:
+    did: str
+    type: str
+    owner: str
+    files: int | None  # None for a container.
+    bytes: int | None
+
+
+async def stuck(tx: Tx) -> list[Stuck]:
+    closed = closures(tx.grid, datetime.now(UTC))
+    reasons = closed.unreadable | closed.unwritable
+    return [
+        Stuck(cause, store and tx.grid.stores[store].name, count, since, reasons.get(store, example))
+        for cause, store, count, since, example in await _over_causes(tx, SQL.by_cause)
+    ]
+
+
+async def _over_causes(tx: Tx, statement: str, *arguments: object) -> list[asyncpg.Record]:
+    unwritable, unreadable = map(list, closures(tx.grid, datetime.now(UTC)))
+    return await tx.rows(SQL.causes + statement, STUCK_AFTER, unwritable, unreadable, LockStatus.STUCK, *arguments)
+
+
+async def lost(tx: Tx) -> list[Lost]:
+    return [Lost(*row) for row in await tx.rows(SQL.lost)]
+
+
+async def active_rules(tx: Tx, account: int | None, limit: int) -> list[int]:
+    """Those with the most files still to copy or to plan."""
+    return await tx.column(SQL.active, account, limit)
+
+
+async def stuck_rules(
+    tx: Tx, account: int | None, cause: Cause | None, store: int | None, before: int, limit: int
+) -> list[int]:
+    return [row["id"] for row in await _over_causes(tx, SQL.with_cause, account, before, limit, cause, store)]
+
+
+async def newest_rules(tx: Tx, account: int | None, did: int | None, before: int, limit: int) -> list[int]:
+    if did is not None:
+        return await tx.column(SQL.of_did, account, before, limit, did)
+    if account is not None:
+        return await tx.column(SQL.of_account, account, before, limit)
+    return await tx.column(SQL.newest, before, limit)
+
+
+async def rule_with(tx: Tx, uuid: UUID) -> list[int]:
+    return [rule.id for rule in (await rules.get(tx, [uuid])).values()]
+
+
+async def summaries(tx: Tx, ids: list[int]) -> list[RuleSummary]:
+    """In the order given, without those that have ended meanwhile."""
+    states = await progress.of(tx, ids)
+    return [
+        RuleSummary(
+            id=rule.uuid.hex,
+            did=row["did_name"],
+            account=row["account_name"],
+            copies=rule.terms.copies,
+            where=rule.terms.expression,
+            created_at=rule.created_at,
+            expires_at=rule.expires_at,
+            **states[rule.id]._asdict(),
+        )
+        for row in await tx.rows(SQL.described, ids)
+        if (rule := rules.from_row(row)).id in states
+    ]
+
+
+async def newest_collections(tx: Tx, scope: str | None, pattern: str, limit: int) -> list[Collection]:
+    """In the pattern, * stands for any text, and case does not matter."""
+    like = pattern.translate({ord("*"): "%", ord("%"): r"\%", ord("_"): r"\_", ord("\\"): r"\\"})
+    return [Collection(*row) for row in await tx.rows(SQL.collections, scope, like, limit)]
