@@ -4,7 +4,7 @@ from collections.abc import Collection
 from enum import StrEnum
 from typing import NamedTuple
 
-from kestrel.decisions.sparing import spare
+from kestrel.decisions.sparing import awaits_replacement, spare
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 
@@ -45,7 +45,8 @@ def forgettable(file: File, store: int) -> list[Replica]:
 
 def remainder(file: File, store: int, grid: Grid, moves: Collection[int]) -> Remainder:
     """`moves` are the drain's own rules."""
-    if not file.at(store, ReplicaState.AVAILABLE):
+    kept = not file.lost and any(awaits_replacement(file, r) for r in file.replicas if r.store == store)
+    if not (kept or file.at(store, ReplicaState.AVAILABLE)):
         if any(replica.store == store and replica.state not in DISCARDED for replica in file.replicas):
             return Remainder(Cause.WRITING)
         return Remainder(Cause.LOST if file.lost else Cause.DELETING)

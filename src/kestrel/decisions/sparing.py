@@ -11,6 +11,7 @@ def spare(file: File) -> list[Replica]:
     """The replicas of which any one may go, once its `keep_until` has passed and a witness is found.
 
     Invariant: never a locked replica or the last available one, nor any while the file has locks and none is met.
+    A bad replica counts as locked until it has been replaced, since its store may have been wrong about it.
     """
     if file.state is DidState.PROVISIONAL:
         return []
@@ -20,6 +21,8 @@ def spare(file: File) -> list[Replica]:
     available = file.available
     if not available:
         return []
+    if discarded:
+        discarded = [replica for replica in discarded if not awaits_replacement(file, replica)]
     if len(available) == 1:
         return discarded
     locked = {lock.store for lock in file.locks if lock.store > 0}
@@ -27,6 +30,14 @@ def spare(file: File) -> list[Replica]:
     if none_met or len(available) <= _owed_to_stuck_rules(file):
         return discarded
     return discarded + [replica for replica in available if replica.store not in locked and not replica.cached_at]
+
+
+def awaits_replacement(file: File, replica: Replica) -> bool:
+    return (
+        replica.state is ReplicaState.BAD
+        and any(lock.store == replica.store for lock in file.locks)
+        and not file.at(replica.store, ReplicaState.AVAILABLE)
+    )
 
 
 def _owed_to_stuck_rules(file: File) -> int:

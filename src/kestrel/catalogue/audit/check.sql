@@ -84,7 +84,10 @@ WITH unmet AS MATERIALIZED (
     SELECT DISTINCT file FROM locks l WHERE NOT EXISTS (
         SELECT FROM replicas r WHERE (r.file, r.store) = (l.file, l.store) AND r.state = 'available')),
 unwanted AS (
-    SELECT file, store, incarnation FROM replicas WHERE state IN ('bad', 'leftover', 'deleting')
+    SELECT file, store, incarnation FROM replicas WHERE state IN ('leftover', 'deleting')
+    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad' AND (
+        NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
+        OR EXISTS (SELECT FROM replicas n WHERE (n.file, n.store) = (r.file, r.store) AND n.state = 'available'))
     UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND cached_at IS NULL
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM unmet u WHERE u.file = r.file))

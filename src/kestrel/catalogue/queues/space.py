@@ -9,10 +9,12 @@ from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.decisions.sparing import spare
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
 
 EVICTED_AT_ONCE = 500
+OVERDRAFT = 0.01  # Of a store's capacity.
 USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not written for each read.
 
 
@@ -23,6 +25,13 @@ async def hold_room(tx: Tx, stores: Iterable[int]) -> dict[int, int]:
         return {}
     await tx.lock(Gate.SPACE, capacities)
     return {id_: capacities[id_] - used for id_, used in await tx.rows(SQL.used, list(capacities))}
+
+
+def fits(file: File, store: Store, room: int) -> bool:
+    """A bad replica keeps its room until it is replaced. So its replacement may overdraw, or neither could move."""
+    if file.bytes <= max(room, 0):
+        return True
+    return room >= -OVERDRAFT * (store.capacity or 0) and bool(file.at(store.id, ReplicaState.BAD))
 
 
 async def make_room(tx: Tx, store: int, wanted: int) -> bool:

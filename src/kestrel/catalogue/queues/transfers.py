@@ -47,7 +47,7 @@ async def begin(tx: Tx, mover: int, requests: list[Request]) -> list[Transfer | 
         ours = await leases.held(tx, mover, stores & tx.grid.stores.keys())
         room = await space.hold_room(tx, ours)
         outcomes = [
-            _begin(held.get(request.file), request, room, requeued)
+            _begin(tx, held.get(request.file), request, room, requeued)
             if request.ticket.store in ours
             else Later("Another mover has taken the store over.", delay=0)
             for request in requests
@@ -56,7 +56,9 @@ async def begin(tx: Tx, mover: int, requests: list[Request]) -> list[Transfer | 
     return outcomes
 
 
-def _begin(file: File | None, request: Request, room: dict[int, int], requeued: Requeued) -> Transfer | NoRoom | None:
+def _begin(
+    tx: Tx, file: File | None, request: Request, room: dict[int, int], requeued: Requeued
+) -> Transfer | NoRoom | None:
     ticket = request.ticket
     if file is None:
         return None
@@ -68,7 +70,7 @@ def _begin(file: File | None, request: Request, room: dict[int, int], requeued: 
         requeued[queue][file.id] = file.bytes
         return None
     if ticket.store in room:
-        if file.bytes > max(room[ticket.store], 0):
+        if not space.fits(file, tx.grid.stores[ticket.store], room[ticket.store]):
             return NoRoom(file.bytes)
         room[ticket.store] -= file.bytes
     for source in file.at(request.source, ReplicaState.AVAILABLE):
