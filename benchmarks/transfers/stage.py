@@ -50,8 +50,8 @@ def running(stores, settings=None, folder=None):
 class TimedRules:
     """States rules on schedule, however slow the answers, and notes how long each takes to be OK."""
 
-    def __init__(self, client):
-        self._client = client
+    def __init__(self, client, poll_every=0.02):
+        self._client, self._poll_every = client, poll_every
         self._open = {}
         self._pool = ThreadPoolExecutor(32)
         self._sent = []
@@ -68,7 +68,7 @@ class TimedRules:
         self._open[self._client.add_rule(f"{SCOPE}:{dataset}", where=store, account=account).id] = label, at
 
     def _poll(self):
-        while not self._finished.wait(0.02):
+        while not self._finished.wait(self._poll_every):
             ids = list(self._open)
             for start in range(0, len(ids), 1000):
                 states = self._client.post("/v1/rules/progress", {"ids": ids[start : start + 1000]})

@@ -44,7 +44,7 @@ async def main(context: Context) -> None:
     outlooks: dict[int, shortfalls.Outlook] = {}
 
     async def small() -> bool:
-        return await db.run(partial(evaluation.evaluate, bulk=False)) >= pending.SMALL_ROWS
+        return await db.run(partial(evaluation.evaluate, bulk=False)) >= pending.SMALL_AT_ONCE
 
     async def bulk() -> bool:
         return await db.peek(pending.has_bulk) and await db.run(partial(evaluation.evaluate, bulk=True)) > 0

@@ -1,12 +1,15 @@
-"""When the failures of copies amount to a sick store."""
+"""When the failures of copies, or their slowness, amount to a sick store."""
 
 from collections import deque
+from typing import NamedTuple
 
 REMEMBERED = 20
 DAMNING = 10  # Different files among the remembered copies.
 CONVINCING = 2  # Trial copies in a row that end a sickness.
 LONGEST_PROBATION = 12.0
 FORGIVEN_AFTER = 120.0
+SLOWDOWN = 10
+FADING = 0.99  # Of a store's best spell, for each later one.
 
 
 class Evidence:
@@ -36,6 +39,46 @@ class Evidence:
         certain = {file for file, peer in failures if peer is None}
         peers = {peer for _, peer in failures if peer is not None}
         return len(certain) >= DAMNING or (len(peers) > 1 and len({file for file, _ in failures}) >= DAMNING)
+
+
+class _Spell(NamedTuple):
+    files: float  # A second, while any copy was in flight.
+    bytes: float
+    in_flight: float
+
+
+class Gait:
+    """What one end of a store carries in a spell, beside the best that it has lately done."""
+
+    def __init__(self) -> None:
+        self._best: _Spell | None = None
+        self._files = self._bytes = 0
+        self._seconds = self._slot_seconds = 0.0
+
+    def advanced(self, files: int, size: int) -> None:
+        self._files += files
+        self._bytes += size
+
+    def sample(self, seconds: float, in_flight: int) -> None:
+        if in_flight:
+            self._seconds += seconds
+            self._slot_seconds += seconds * in_flight
+
+    def end_spell(self) -> bool:
+        """Whether it has slowed to a tenth. Larger files, smaller files, and fewer of them are no slowing."""
+        files, size, seconds, slot_seconds = self._files, self._bytes, self._seconds, self._slot_seconds
+        self._files, self._bytes, self._seconds, self._slot_seconds = 0, 0, 0.0, 0.0
+        if not seconds or not (files or size):  # With no progress at all it is idle or hung.
+            return False
+        spell = _Spell(files / seconds, size / seconds, slot_seconds / seconds)
+        if best := self._best:
+            least = min(1, spell.in_flight / best.in_flight) / SLOWDOWN
+            if spell.files <= least * best.files and spell.bytes <= least * best.bytes:
+                return True
+            if spell.bytes < best.bytes:
+                spell = _Spell(best.files * FADING, best.bytes * FADING, best.in_flight)
+        self._best = spell
+        return False
 
 
 def probation(previous: float, healthy_for: float) -> float:

@@ -1,6 +1,6 @@
 """A hierarchical fair queue, and the path that a rule's work takes through it."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from heapq import heappop, heappush, heapreplace
 from itertools import count
 from typing import Any, Generic, TypeVar, cast
@@ -66,6 +66,16 @@ class FairQueue(Generic[T]):
         heapreplace(self._heap, (start + cost / weight, next(_arrivals), key, child))
         # The clock runs even while only newcomers are served, or an endless stream of them would starve the rest.
         self._clock = max(self._clock + cost / max(self._weight, weight), self._heap[0][0])
+
+    def bring_forward(self, eligible: Callable[[T], bool]) -> bool:
+        """Lets the first top-level key whose head is eligible pass those before it. Returns whether there is one."""
+        heap, passed = self._heap, []
+        while heap and not eligible(self.head()):
+            passed.append(heappop(heap))
+        found = bool(heap)
+        for entry in passed:
+            heappush(heap, (heap[0][0], next(_arrivals), *entry[2:]) if found else entry)
+        return found
 
     def pop(self) -> None:
         """Removes the head."""

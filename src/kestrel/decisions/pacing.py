@@ -1,4 +1,4 @@
-"""How many copies a link may have in flight, and whether a slow link is worth using."""
+"""How many copies a link, a store and a mover may have in hand, and whether a slow link is worth using."""
 
 import math
 from enum import Enum, auto
@@ -11,7 +11,8 @@ HOLD = 6  # Epochs between experiments.
 GAIN, LOSS = 1.15, 0.9
 LONGEST_REST = 10.0
 METER_MEMORY = 30.0
-TOLERABLE_LAG, LEAST_SHARE = 0.15, 1 / 32
+FIRST_SLOTS = 64
+LEAST_AT_DESK = 32
 RESERVE = 4
 PATIENCE = 4
 
@@ -86,12 +87,47 @@ class Meter:
         return (self.owed + size) * self._seconds / self._bytes if self._seconds > 1 and self._bytes else None
 
 
-def restraint(share: float, lag: float) -> float:
-    """The share of its bulk window that a mover uses. It shrinks while the mover is late, or its heartbeat would be."""
-    return max(LEAST_SHARE, share / 2) if lag > TOLERABLE_LAG else min(1.0, share * 1.25)
+class Ramp:
+    """A store's slots come into use gradually, since each new one costs it handshakes. One that stalls gets no more."""
+
+    def __init__(self) -> None:
+        self.limit: float = FIRST_SLOTS
+        self._earned = 0.0
+
+    def adjust(self, active: int, reports: int) -> None:
+        """Call it every EPOCH, with the number of times that copies have finished or reported progress since."""
+        self._earned = min(self.limit, self._earned + reports)
+        if 2 * active > self.limit:
+            step = min(self._earned, self.limit / 4)
+            self.limit, self._earned = self.limit + step, self._earned - step
+        else:
+            self.limit = max(FIRST_SLOTS, self.limit * 0.99)
 
 
-def fits(held: int, in_use: int, cap: int) -> bool:
+class Delay:
+    """How much longer ordinary work takes than it would on idle machines."""
+
+    def __init__(self) -> None:
+        self._least = self._least_lately = math.inf
+
+    def note(self, seconds: float) -> None:
+        self._least_lately = min(self._least_lately, seconds)
+
+    def take(self) -> float:
+        """Since the last call. It goes by the quickest, as one slow transaction is chance and no sign of a queue."""
+        lately, self._least_lately = self._least_lately, math.inf
+        if lately == math.inf:
+            return 0
+        self._least = min(self._least * 1.0005, lately)  # It creeps up, in case the catalogue has moved further away.
+        return lately - self._least
+
+
+def restrained(limit: float, most: int, *, in_the_way: bool) -> float:
+    """The next bound on heavy work that awaits the catalogue. It gives way quickly, but never altogether."""
+    return min(most, max(LEAST_AT_DESK, limit / 2 if in_the_way else limit * 1.1))
+
+
+def fits(held: float, in_use: int, cap: int) -> bool:
     """Whether one who holds so many of a store's slots may take another. Some stay free for newcomers."""
     return held < RESERVE * (cap - in_use)
 

@@ -20,6 +20,7 @@ from kestrel.storage.errors import StorageError
 
 log = logging.getLogger(__name__)
 
+PROMPT = 0.75
 FIRST_TIMEOUT = 1.0
 PING_TIMEOUT = 3.0
 PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely slow can come back.
@@ -62,6 +63,9 @@ class Breakers:
             self._charts[store.id].examined_at = -math.inf
             self.doubt(store.id)
         return not problem
+
+    async def is_prompt(self, store: Store) -> bool:
+        return not await self._ping(store, PROMPT)
 
     def watch(self, stores: Collection[int]) -> None:
         """These stores are ours to judge: we watch for the return of those that are down, whoever found that out."""

@@ -228,11 +228,23 @@ CREATE TABLE pending (
     size       bigint NOT NULL,  -- About how many files.
     bulk       boolean NOT NULL,
     releasing  boolean NOT NULL DEFAULT false,  -- It can only remove locks, so the reaper need not wait for it.
-    turn       timestamptz NOT NULL DEFAULT now()
+    account    integer,  -- Whose turns it uses up, if anyone's.
+    turn       timestamptz NOT NULL DEFAULT now()  -- Only an order: a row is taken early if nothing else waits.
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500, vacuum_truncate = false);
-CREATE INDEX pending_turn ON pending (bulk, turn);
+CREATE INDEX pending_turn ON pending (bulk, turn, id);
+CREATE INDEX pending_account ON pending (account, bulk, turn) WHERE account IS NOT NULL;
 CREATE INDEX pending_did ON pending (did);
 CREATE INDEX pending_rule ON pending (rule) WHERE rule IS NOT NULL;
+
+-- An account's walks have their turns a millisecond apart for each file, so that other accounts' fit between them.
+-- A large walk counts as one transaction's worth, since it is cut up and its parts then take turns.
+CREATE FUNCTION length_of_turn(size numeric) RETURNS interval LANGUAGE sql IMMUTABLE
+RETURN least(size, 2000)::float8 * interval '1 ms';
+
+CREATE FUNCTION next_turn(of_account integer, in_bulk boolean) RETURNS timestamptz LANGUAGE sql STABLE
+RETURN greatest(now(), (SELECT turn + length_of_turn(size) FROM pending
+                        WHERE account = of_account AND bulk = in_bulk AND turn > now() - interval '2 s'
+                        ORDER BY turn DESC LIMIT 1));
 
 CREATE TYPE task_job AS ENUM ('copy', 'reap', 'upload', 'archive', 'probe', 'rescue');
 

@@ -19,7 +19,7 @@ SQL = statements_beside(__file__)
 
 
 async def evaluate(tx: Tx, *, bulk: bool) -> int:
-    """Does one transaction's worth of pending work, and returns the number of pieces."""
+    """Does one transaction's worth of pending work, and returns its size: the files, and one for each piece."""
     pieces = await pending.take(tx, bulk=bulk)
     if not pieces:
         return 0
@@ -48,7 +48,7 @@ async def evaluate(tx: Tx, *, bulk: bool) -> int:
         for group in alike.values():
             coverage.apply(group, asked[group[0].id])
     await coverage.record(tx)
-    return len(pieces)
+    return sum(1 + len(piece.files) for piece in pieces)
 
 
 class _Coverage:

@@ -17,7 +17,7 @@ SQL = statements_beside(__file__)
 
 QUEUE = "pending"
 SMALL = 200  # Larger pieces go to the bulk lane, so that small ones never wait for them.
-SMALL_ROWS = 100
+SMALL_AT_ONCE = 600  # Files, and one for each row. A newcomer waits for one such transaction.
 SECONDS_A_FILE = 1e-5  # Spaces out the turns of one rule's pieces, so that another rule's fit between them.
 SPLIT_AT_ONCE = 100 * MOST_HELD
 
@@ -56,16 +56,16 @@ async def add_files(tx: Tx, by_dataset: Mapping[int, Collection[int]], *, releas
 
 async def take(tx: Tx, *, bulk: bool) -> list[Piece]:
     """Removes about one transaction's worth from the queue. What is too large is put back in parts."""
-    rows = await tx.rows(SQL.take, bulk, 1 if bulk else SMALL_ROWS, None)
+    rows = await tx.rows(SQL.take_bulk, 1, None) if bulk else await tx.rows(SQL.take_small, SMALL_AT_ONCE)
     if bulk and rows and (largest := max(2 * rows[0]["size"], 10)) <= MOST_HELD // 2:
-        rows += await tx.rows(SQL.take, bulk, MOST_HELD // largest, largest)
+        rows += await tx.rows(SQL.take_bulk, MOST_HELD // largest, largest)
     listed = await _members(tx, [row for row in rows if row["files"] is None and row["kind"] == "dataset"])
     pieces = []
     for row in rows:
         walk = row["did"], row["rule"], row["releasing"]
         ids = [row["did"]] if row["kind"] == "file" else row["files"] or listed.get(row["id"])
         if row["kind"] == "container":
-            await tx.execute(SQL.expand, *walk, SMALL, SECONDS_A_FILE)
+            await tx.execute(SQL.expand, *walk, SMALL, SECONDS_A_FILE, row["account"])
         elif row["kind"] == "dataset" and ids is None:
             span = row["first_file"], row["last_file"]
             await tx.execute(SQL.split, *walk, *span, MOST_HELD, SPLIT_AT_ONCE, SECONDS_A_FILE)

@@ -1,8 +1,11 @@
 -- name: add_walks
-INSERT INTO pending (did, rule, releasing, size, bulk)
-SELECT did, rule, releasing, size, size > small
-FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::int[]) walk (did, rule, releasing, small),
-    LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = did) content;
+INSERT INTO pending (did, rule, releasing, size, bulk, account, turn)
+SELECT did, rule, releasing, size, size > small, account, next_turn(account, size > small) - length_of_turn(size)
+    + sum(length_of_turn(size)) OVER (PARTITION BY account, size > small ORDER BY n)
+FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::int[]) WITH ORDINALITY walk (did, rule, releasing, small, n),
+    LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = did) content,
+    LATERAL (SELECT coalesce((SELECT account FROM rules WHERE id = walk.rule), (SELECT owner FROM dids WHERE id = walk.did))
+             AS account OFFSET 0) asker;
 
 -- name: add_files
 INSERT INTO pending (did, files, size, releasing, bulk)
@@ -10,9 +13,22 @@ SELECT dataset, array_agg(file), count(*), releasing, bulk
 FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::boolean[], $5::int[]) new (dataset, file, releasing, bulk, part)
 GROUP BY dataset, releasing, bulk, part;
 
--- name: take
+-- name: take_small
+-- Row by row until they have $1 files, so that it locks no row that it leaves.
+WITH RECURSIVE taken AS (
+    SELECT * FROM (SELECT id, turn, size + 1 AS total FROM pending WHERE NOT bulk
+                   ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) first
+    UNION ALL
+    SELECT following.id, following.turn, total + size + 1 FROM taken, LATERAL (
+        SELECT id, turn, size FROM pending WHERE NOT bulk AND (turn, id) > (taken.turn, taken.id)
+        ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) following
+    WHERE total < $1::int)
+DELETE FROM pending p WHERE id = ANY(ARRAY(SELECT id FROM taken))
+RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
+
+-- name: take_bulk
 DELETE FROM pending p WHERE id = ANY(ARRAY(
-    SELECT id FROM pending WHERE bulk = $1 AND (size <= $3 OR $3 IS NULL) ORDER BY turn LIMIT $2 FOR UPDATE SKIP LOCKED))
+    SELECT id FROM pending WHERE bulk AND (size <= $2 OR $2 IS NULL) ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
 
 -- name: members
@@ -22,12 +38,14 @@ FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::int[]) WITH ORDINALITY
 ORDER BY n;
 
 -- name: expand
--- A container's children take its place.
-INSERT INTO pending (did, rule, releasing, size, bulk, turn)
-SELECT child, $2, $3, size, sum(size + 1) OVER () > $4,
-    now() + make_interval(secs => $5::float8 * sum(size + 1) OVER (ORDER BY child))
-FROM links, LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
-WHERE parent = $1;
+-- A container's children take its place. If they are small in all, they use up turns of the account $6.
+INSERT INTO pending (did, rule, releasing, size, bulk, account, turn)
+SELECT child, $2, $3, size, whole > $4, CASE WHEN whole <= $4 THEN $6::int END,
+    CASE WHEN whole <= $4 THEN next_turn($6, false) + length_of_turn(total - size - 1)
+         ELSE now() + make_interval(secs => $5::float8 * total) END
+FROM (SELECT child, size, sum(size + 1) OVER (ORDER BY child) AS total, sum(size + 1) OVER () AS whole
+      FROM links, LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
+      WHERE parent = $1) children;
 
 -- name: split
 -- Cuts a range of a dataset into ranges of $6 files, reading at most $7. Whatever is left stays one range.

@@ -12,6 +12,7 @@ SET_BREAKERS = """
         sick_writing_since = CASE WHEN $3 THEN coalesce(sick_writing_since, now()) END,
         sickness = CASE WHEN $2 OR $3 THEN coalesce($4, sickness) END
     WHERE id = $1 AND (sick_reading_since IS NOT NULL, sick_writing_since IS NOT NULL) = ($5, $6) RETURNING name"""
+CRAWLING = "it has slowed to under a tenth of its usual rate, and is slow to answer a ping."
 
 
 class Direction(Flag):
@@ -26,9 +27,19 @@ def tripped(store: Store) -> Direction:
     return reading | Direction.WRITING if store.sick_writing_since else reading
 
 
+def crawls(store: Store) -> bool:
+    return store.sickness == CRAWLING and not store.down
+
+
 async def trip(tx: Tx, id_: int, direction: Direction, sickness: str) -> None:
     if store := tx.grid.stores.get(id_):
         await _set(tx, store, tripped(store) | direction, sickness)
+
+
+async def trip_alone(tx: Tx, id_: int, direction: Direction, sickness: str) -> None:
+    """Unless either of its breakers has tripped already."""
+    if (store := tx.grid.stores.get(id_)) and not tripped(store):
+        await _set(tx, store, direction, sickness)
 
 
 async def reset(tx: Tx, id_: int, direction: Direction) -> None:

@@ -1,6 +1,7 @@
 """The mover: schedules and drives third-party copies to the stores that it has leased, and checks each one."""
 
 from kestrel.catalogue.queues import leases
+from kestrel.daemons.mover import crawls
 from kestrel.daemons.mover.copier import Copier
 from kestrel.daemons.mover.flows import Backlog
 from kestrel.daemons.mover.intake import Intake
@@ -27,6 +28,7 @@ async def main(context: Context) -> None:
     intake = Intake(context, backlog)
     tenancy = Tenancy(context, backlog, scheduler, intake, ledger)
     upkeep = Upkeep(context, backlog, scheduler, breakers)
+    crawling = crawls.Crawls(context, scheduler, breakers)
     scheduler.on_start, backlog.on_ready, backlog.on_tape = copier.start, scheduler.offer, recalls.offer
     try:
         await together(
@@ -41,6 +43,8 @@ async def main(context: Context) -> None:
             repeat(copier.make_room, every=1, woken_by=copier.out_of_room, pace=0.2),
             repeat(recalls.admit, every=1, woken_by=recalls.wake, pace=0.05),
             repeat(lambda: ledger.judge(backlog.stores), every=1, woken_by=ledger.news, pace=0.05),
+            repeat(crawling.judge, every=crawls.SPELL),
+            repeat(lambda: crawling.watch(backlog.stores), every=crawls.PING_EVERY),
             repeat(Relocation(context, backlog).relocate, every=1),
             repeat(ledger.publish, every=2),
         )

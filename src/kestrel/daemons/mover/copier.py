@@ -13,10 +13,11 @@ from kestrel.daemons.mover.lanes import Copy, Lane
 from kestrel.daemons.mover.ledger import Ledger, Mishap, Side
 from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.decisions.fairness import cost_of
+from kestrel.decisions.pacing import Delay
 from kestrel.decisions.routing import route
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import Later, Obstructed, Urgency
+from kestrel.model.tasks import Later, Obstructed
 from kestrel.model.units import format_size
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
@@ -30,19 +31,24 @@ SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
 
 class _Books:
-    """Bulk copies have transactions of their own, so that a small rule's are short."""
+    """Heavy work has transactions of its own, so that a small rule's are short."""
 
-    def __init__(self, context: Context, pace: float, recording_pace: float) -> None:
-        self.begin: Batcher[Request, Transfer | NoRoom | None] = batched_writes(
-            context.db, lambda tx, requests: transfers.begin(tx, context.worker, requests), pace=pace
-        )
+    def __init__(self, context: Context, recording_pace: float, delay: Delay | None = None) -> None:
+        async def begin(requests: list[Request]) -> list[Transfer | NoRoom | Later | None]:
+            began = time.monotonic()
+            outcomes = await context.db.run(lambda tx: transfers.begin(tx, context.worker, requests))
+            if delay:
+                delay.note(time.monotonic() - began)
+            return outcomes
+
+        self.begin: Batcher[Request, Transfer | NoRoom | None] = Batcher(begin, pace=0.03)
         self.record = batched_writes(context.db, replicas.record, pace=recording_pace)
 
 
 class Copier:
     def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
         self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
-        self._quick, self._bulk = _Books(context, 0.03, 0.1), _Books(context, 0.03, 0.06)
+        self._quick, self._heavy = _Books(context, 0.1, scheduler.delay), _Books(context, 0.06)
         self._suspect = batched_writes(context.db, replicas.suspect, pace=0.05)
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
@@ -60,7 +66,7 @@ class Copier:
 
     async def _move(self, copy: Copy) -> None:
         assert copy.lane
-        books = self._bulk if copy.lane.urgency == Urgency.BULK else self._quick
+        books = self._heavy if copy.heavy else self._quick
         while transfer := await books.begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
             if isinstance(transfer, NoRoom):
                 raise self._no_room(copy.opened, copy.file, transfer.bytes)
@@ -77,6 +83,7 @@ class Copier:
 
     async def _copy(self, copy: Copy, file: File, replica: Replica, books: _Books) -> None:
         flow, grid = copy.opened.flow, self._context.db.grid
+        copy.opened.bytes_left -= file.bytes
         if len(sources := file.holders) > 1:
             current = route(grid, file.seen_at, replica.store, sources, flow.standing)
             if not current.tape:
@@ -184,5 +191,8 @@ def _advance(copy: Copy, lane: Lane, done: int, files: int) -> float:
     lane.window.advanced(now, cost_of(gain, files))
     lane.meter.carried(gain, now - lane.heard_at)
     lane.meter.owed -= gain
+    for gate in (lane.inlet, lane.outlet):
+        gate.reports += 1
+        gate.gait.advanced(files, gain)
     copy.owed, copy.done, lane.heard_at = copy.owed - gain, done, now
     return now

@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import partial
+from itertools import islice
 from typing import NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
@@ -24,6 +25,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.worker import remainder_of
 
 READ_AHEAD = 50  # Files that a flow keeps ready, beyond twice those in flight.
+SAMPLED = 20  # Tasks.
 FIRST_REVIEW = 1.0
 UNSAVED_DELAY = 1.0  # After which a task whose result could not be saved is looked at again.
 REROUTED = Later("Its route has changed.", delay=0)
@@ -47,12 +49,24 @@ class Flow:
     gone: bool  # Its rule has ended and released its locks.
     waiting: deque[Ticket] = field(default_factory=deque)
     ready: deque[tuple["Opened", int]] = field(default_factory=deque)  # Files that can start at once.
+    opened: set["Opened"] = field(default_factory=set)
     tickets: int = 0  # In any stage.
     running: int = 0
     resumes_at: float = 0.0
     review_at: float = 0.0
     review_every: float = FIRST_REVIEW
     alive: bool = True  # False once its store has gone to another mover.
+
+    @property
+    def share(self) -> tuple[int, int]:
+        return self.key.urgency, self.standing.account if self.standing else self.account
+
+    @property
+    def bytes_left(self) -> float:
+        """Of the files that have yet to start. It is exact towards the end, where that matters."""
+        sample = [ticket.bytes for ticket in islice(self.waiting, SAMPLED)]
+        waiting = sum(sample) * len(self.waiting) / len(sample) if sample else 0
+        return waiting + sum(max(0, opened.bytes_left) for opened in self.opened)
 
     @property
     def mean_size(self) -> float:
@@ -73,6 +87,7 @@ class Opened:
     flow: Flow
     ticket: Ticket
     unfinished: int
+    bytes_left: int  # Of its files that have yet to start.
     left: dict[int, Later] = field(default_factory=dict)
     on_finish: Callable[[int], None] | None = None  # Told of each file.
 
@@ -210,7 +225,8 @@ class Backlog:
         if not files:
             self.retire(flow, ticket)
             return None
-        return Opened(flow, ticket, len(files))
+        flow.opened.add(opened := Opened(flow, ticket, len(files), ticket.bytes))
+        return opened
 
     def make_ready(self, opened: Opened, file: int) -> None:
         flow = opened.flow
@@ -233,6 +249,7 @@ class Backlog:
         if opened.unfinished or not opened.flow.alive:
             return
         flow, ticket = opened.flow, opened.ticket
+        flow.opened.discard(opened)
         remainder = remainder_of(ticket.id, ticket.attempts, opened.left)
         if len(remainder.files) == ticket.size and not remainder.failures:  # Waiting is not worth a write.
             return self._postpone(flow, ticket, remainder.delay, remainder.blamed)

@@ -4,24 +4,59 @@ import asyncio
 import math
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import islice
 
 from kestrel.daemons.mover.flows import Flow, Opened
+from kestrel.decisions.breakers import Gait
 from kestrel.decisions.fairness import FairQueue
-from kestrel.decisions.pacing import Meter, Window
+from kestrel.decisions.pacing import Meter, Ramp, Window
+
+Share = tuple[int, int]  # An urgency and an account.
 
 
 @dataclass(eq=False, slots=True)
-class Gate:
-    """The slots at one end of a store."""
+class Barrier:
+    """It admits only so many copies."""
 
     active: int = 0
+    waiting: dict[Share, dict["Lane", None]] = field(default_factory=dict)  # Each share's lanes, in order.
+
+    def hold_up(self, lane: "Lane", share: Share) -> None:
+        self.waiting.setdefault(share, {})[lane] = None
+
+    def release(self, most: int | None) -> list["Lane"]:
+        """The first few lanes of each share. Looking at all for each free slot would cost the square of a flood."""
+        released = []
+        for share, lanes in list(self.waiting.items()):
+            for lane in list(islice(lanes, most)):
+                del lanes[lane]
+                released.append(lane)
+            if not lanes:
+                del self.waiting[share]
+        return released
+
+
+@dataclass(eq=False, slots=True)
+class Desk(Barrier):
+    """Copies that await the catalogue. Bounding them leaves the mover and the catalogue time for other work."""
+
+    full_at: float = -math.inf
+
+
+@dataclass(eq=False, slots=True)
+class Gate(Barrier):
+    """The slots at one end of a store."""
+
+    cap: int = 1  # As last worked out.
     bulk: int = 0
     peak: int = 0  # The most that were active since the last loan.
     borrowed: int = 0
     next_trial: float = 0.0
     paused: bool = False
-    waiting: set["Lane"] = field(default_factory=set)
-    shares: Counter[tuple[int, int]] = field(default_factory=Counter)  # Copies by urgency and account.
+    shares: Counter[Share] = field(default_factory=Counter)
+    ramp: Ramp = field(default_factory=Ramp)
+    gait: Gait = field(default_factory=Gait)
+    reports: int = 0  # Since the last tick.
 
 
 @dataclass(eq=False, slots=True)
@@ -44,7 +79,9 @@ class Lane:
 class Copy:
     opened: Opened
     file: int
-    share: tuple[int, int]
+    share: Share
+    desk: Desk
+    heavy: bool  # It is bulk work, or part of an account's flood.
     lane: Lane | None = None  # None once its slot is free.
     task: asyncio.Task[None] | None = None
     deadline: asyncio.Timeout | None = None  # Set while it talks to the stores.

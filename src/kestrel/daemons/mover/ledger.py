@@ -88,7 +88,7 @@ class Ledger:
         for (id_, direction), evidence in list(self._evidence.items()):
             store_now = self._db.grid.stores.get(id_)
             untried = now - evidence.failed_at > UNTRIED_FOR
-            if store_now is None or store_now.down:
+            if store_now is None or store_now.down or health.crawls(store_now):
                 pass
             elif direction in health.tripped(store_now):
                 if evidence.streak < CONVINCING and not (untried and id_ in leased):

@@ -1,7 +1,8 @@
 """Decides which copy starts next. It does no I/O.
 
 Each link has a lane for each urgency, with a fair queue of flows and a window of its own. Lanes compete for the slots
-of the two stores at their ends.
+of the two stores at their ends, and for places at the desks: one for all bulk work, and one for each account's other
+work.
 """
 
 import asyncio
@@ -10,13 +11,14 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
+from functools import partial
 from itertools import count
 
 from kestrel.daemons.mover.flows import Backlog, Flow
-from kestrel.daemons.mover.lanes import Copy, Gate, Lane
+from kestrel.daemons.mover.lanes import Barrier, Copy, Desk, Gate, Lane, Share
 from kestrel.decisions import balancing, pacing
 from kestrel.decisions.fairness import cost_of
-from kestrel.decisions.pacing import Window
+from kestrel.decisions.pacing import Delay, Ramp, Window
 from kestrel.model.settings import BULK_WINDOW
 from kestrel.model.tasks import Urgency
 from kestrel.runner.context import Context
@@ -28,6 +30,12 @@ FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
 TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 MOST_IDLE_LANES = 20_000
+WOKEN = 2  # Lanes of each share for each free place, as the first may have nothing to start. A tick wakes them all.
+ALL_BULK = (Urgency.BULK, 0)
+ACCOUNT_WINDOW = 256
+BULK_YIELDS_AT, FLOOD_YIELDS_AT = 0.01, 0.05  # Seconds added to each transaction of ordinary copies.
+TOLERABLE_LAG = 0.15  # Of the event loop. With much more the mover's heartbeat would be late.
+FLOOD_LASTS = 1.0  # Seconds after an account's desk was last full.
 
 
 class Scheduler:
@@ -39,8 +47,11 @@ class Scheduler:
         self.copies: dict[tuple[int, int], Copy] = {}  # By store and file.
         self.inlets: dict[int, Gate] = defaultdict(Gate)
         self.outlets: dict[int, Gate] = defaultdict(Gate)
-        self.desk = Gate()  # Bulk copies that await the catalogue. Bounding them leaves time for all other work.
-        self._bulk_share, self._ticked_at = 1.0, time.monotonic()
+        self.delay = Delay()
+        self._desks: dict[Share, Desk] = defaultdict(Desk)
+        self._bulk_window = self._account_window = float(pacing.LEAST_AT_DESK)
+        self._barred: set[Barrier] = set()  # Lanes have waited there since the last tick.
+        self._ticked_at = time.monotonic()
         self.busy: set[Lane] = set()
         self.short_of_slots = asyncio.Event()
         self.recovered: dict[int, float] = {}  # When each store's breaker was last reset.
@@ -73,10 +84,9 @@ class Scheduler:
         if self._stirred and not self._dispatching:
             self._dispatching = asyncio.get_running_loop().call_later(0.001, self._dispatch)
 
-    def reopen(self, gate: Gate) -> None:
-        if gate.waiting:
-            self.stir(gate.waiting)
-            gate.waiting.clear()
+    def reopen(self, barrier: Barrier, most: int | None = None) -> None:
+        if barrier.waiting:
+            self.stir(barrier.release(most))
 
     def _dispatch(self) -> None:
         now = time.monotonic()
@@ -101,30 +111,51 @@ class Scheduler:
         standing = lane.queue.head().standing
         assert standing
         weight = standing.share * (REPAIR_WEIGHT if lane.urgency == Urgency.REPAIR else 1)
-        return lane.inlet.shares[lane.urgency, standing.account] / weight, lane.active, lane.turn
+        inlet, outlet = lane.inlet, lane.outlet
+        fuller = inlet if inlet.active * outlet.cap >= outlet.active * inlet.cap else outlet
+        return fuller.shares[lane.urgency, standing.account] / weight, lane.active, lane.turn
 
     def _may_start(self, lane: Lane, now: float) -> bool:
         """If not, it notes what the lane is waiting for."""
         queue = lane.queue
-        while queue and not self._suits(queue.head(), lane, now):
-            queue.pop()
-        if not queue:
+        while queue:
+            if not self._suits(flow := queue.head(), lane, now):
+                queue.pop()
+            elif lane.active >= lane.window.limit:
+                lane.window.pressed = True
+                return False
+            elif gate := self._closed_gate(lane, now):
+                self._hold_up(lane, flow, gate)
+                return False
+            elif now < lane.window.resumes_at:
+                self._resting.add(lane)
+                return False
+            elif self._within_share(lane, now, flow):
+                return True
+            elif lane.urgency == Urgency.BULK or not queue.bring_forward(partial(self._within_share, lane, now)):
+                return False
+        return False
+
+    def _within_share(self, lane: Lane, now: float, flow: Flow) -> bool:
+        """An account with many small rules has many lanes, and must leave room for others as one large rule does."""
+        assert flow.standing
+        share, bulk = flow.share, lane.urgency == Urgency.BULK
+        desk = self._desks[ALL_BULK if bulk else share]
+        if desk.active >= (self._bulk_window if bulk else self._account_window):
+            desk.full_at = now
+            self._hold_up(lane, flow, desk)
             return False
-        if lane.active >= lane.window.limit:
-            lane.window.pressed = True
-            return False
-        if gate := self._closed_gate(lane, now):
-            gate.waiting.add(lane)
-            if gate is lane.outlet and self.movers > 1:
-                self.short_of_slots.set()
-            return False
-        if lane.urgency == Urgency.BULK and self.desk.active >= self._db.grid[BULK_WINDOW] * self._bulk_share:
-            self.desk.waiting.add(lane)
-            return False
-        if now < lane.window.resumes_at:
-            self._resting.add(lane)
-            return False
+        for gate in () if bulk else (lane.inlet, lane.outlet):
+            if not pacing.fits(gate.shares[share] / max(1, flow.standing.share), gate.active, gate.cap):
+                self._hold_up(lane, flow, gate)
+                return False
         return True
+
+    def _hold_up(self, lane: Lane, flow: Flow, barrier: Barrier) -> None:
+        barrier.hold_up(lane, flow.share)
+        self._barred.add(barrier)
+        if barrier is lane.outlet and self.movers > 1:
+            self.short_of_slots.set()
 
     def _suits(self, flow: Flow, lane: Lane, now: float) -> bool:
         sources = flow.route.sources
@@ -148,8 +179,8 @@ class Scheduler:
 
     def _sooner(self, lane: Lane, rivals: list[Lane], flow: Flow, size: float, now: float) -> Lane | None:
         """A rival that would carry this file and all the rest before `lane` had carried it. This ends long tails."""
-        if lane.urgency == Urgency.BULK and (ours := lane.meter.time_for(size)) and ours > TAIL:
-            rest = size + flow.length * flow.mean_size
+        if (ours := lane.meter.time_for(size)) and ours > TAIL:
+            rest = size + flow.bytes_left
             for rival in rivals:
                 if (rival.meter.time_for(rest) or math.inf) < ours and self._pace(rival, now) < math.inf:
                     return rival
@@ -172,7 +203,8 @@ class Scheduler:
             (lane.source, lane.outlet, min(allowance, source.max_outbound), source.sick_reading_since),
         ):
             held = gate.bulk if lane.urgency == Urgency.BULK else lane.active
-            if gate.paused or id_ in self._suspects or not pacing.fits(held, gate.active, cap):
+            gate.cap = min(cap, int(gate.ramp.limit))
+            if gate.paused or id_ in self._suspects or not pacing.fits(held, gate.active, gate.cap):
                 return gate
             if sick and (gate.active or now < gate.next_trial):
                 return gate
@@ -180,13 +212,15 @@ class Scheduler:
 
     def _start(self, lane: Lane, now: float) -> None:
         flow = lane.queue.head()
-        assert flow.standing
         opened, file = flow.ready.popleft()
         if leader := self.copies.get((lane.store, file)):
             leader.followers.append(opened)
         else:
             lane.queue.charge(cost_of(opened.ticket.bytes / opened.ticket.size))
-            copy = self.copies[lane.store, file] = Copy(opened, file, (lane.urgency, flow.standing.account))
+            bulk = lane.urgency == Urgency.BULK
+            desk = self._desks[ALL_BULK if bulk else flow.share]
+            heavy = bulk or now - desk.full_at < FLOOD_LASTS
+            copy = self.copies[lane.store, file] = Copy(opened, file, flow.share, desk, heavy)
             self._occupy(copy, lane, now)
             self.at_desk(copy, True)
             self._backlog.used_rules.add(flow.key.rule)
@@ -208,20 +242,20 @@ class Scheduler:
     def _count(copy: Copy, lane: Lane, change: int) -> None:
         lane.active += change
         copy.opened.flow.running += change
-        lane.inlet.shares[copy.share] += change
-        if not lane.inlet.shares[copy.share]:
-            del lane.inlet.shares[copy.share]
         for gate in (lane.inlet, lane.outlet):
             gate.active += change
+            gate.shares[copy.share] += change
+            if not gate.shares[copy.share]:
+                gate.shares.pop(copy.share)
             if lane.urgency == Urgency.BULK:
                 gate.bulk += change
 
     def at_desk(self, copy: Copy, waiting: bool) -> None:
-        if copy.share[0] == Urgency.BULK and copy.at_desk != waiting:
+        if copy.at_desk != waiting:
             copy.at_desk = waiting
-            self.desk.active += 1 if waiting else -1
+            copy.desk.active += 1 if waiting else -1
             if not waiting:
-                self.reopen(self.desk)
+                self.reopen(copy.desk, WOKEN)
 
     def free_slot(self, copy: Copy) -> None:
         if lane := copy.lane:
@@ -231,8 +265,8 @@ class Scheduler:
             if not lane.active:
                 self.busy.discard(lane)
             self.stir([lane])
-            self.reopen(lane.inlet)
-            self.reopen(lane.outlet)
+            self.reopen(lane.inlet, WOKEN)
+            self.reopen(lane.outlet, WOKEN)
 
     def choose_source(self, copy: Copy, sources: Iterable[int], size: int) -> None:
         """Moves the copy to the fastest source that has a slot, and away from the one at which it last failed."""
@@ -259,18 +293,33 @@ class Scheduler:
 
     def tick(self, now: float) -> None:
         """Wakes what waits for a time to come. Call it every TICK."""
-        self._bulk_share = pacing.restraint(self._bulk_share, now - self._ticked_at - TICK)
-        self._ticked_at = now
+        self._restrain(now)
         self.stir(self._resting)
         self._resting.clear()
-        for gate in (self.desk, *self.inlets.values(), *self.outlets.values()):
-            self.reopen(gate)
+        for gate in (*self.inlets.values(), *self.outlets.values()):
+            if gate.active or gate.reports or gate.ramp.limit > pacing.FIRST_SLOTS:
+                gate.ramp.adjust(gate.active, gate.reports)
+                gate.gait.sample(TICK, gate.active)
+                gate.reports = 0
+        while self._barred:
+            self.reopen(self._barred.pop())
         for flow in [flow for flow in self._resting_flows if flow.resumes_at <= now]:
             self._resting_flows.remove(flow)
             self._backlog.feed(flow)
 
+    def _restrain(self, now: float) -> None:
+        """Bulk work gives way as soon as ordinary work waits, and a flood of ordinary work when it waits long."""
+        late, delay = now - self._ticked_at > TICK + TOLERABLE_LAG, self.delay.take()
+        self._ticked_at, most = now, self._db.grid[BULK_WINDOW]
+        self._bulk_window = pacing.restrained(self._bulk_window, most, in_the_way=late or delay > BULK_YIELDS_AT)
+        self._account_window = pacing.restrained(
+            self._account_window, ACCOUNT_WINDOW, in_the_way=late or delay > FLOOD_YIELDS_AT
+        )
+
     def resume_gently(self, stores: set[int], now: float) -> None:
         self.recovered.update(dict.fromkeys(stores, now))
+        for store in stores:
+            self.inlets[store].ramp, self.outlets[store].ramp = Ramp(), Ramp()
         for lane in self._lanes.values():
             if lane.source in stores or lane.store in stores:
                 lane.window, lane.pace = Window(now, pacing.GENTLE_LIMIT), None
