@@ -107,7 +107,7 @@ def _judge(cluster, scenario, machines, timeline):
     if timeline:
         print(*report.timeline(ledger), "", sep="\n")
     verdicts = list(report.conditions(ledger))
-    print(*verdicts, sep="\n", flush=True)
+    print(*verdicts, *report.breaches(ledger, cluster.client, machines[0].start), sep="\n", flush=True)
     if "check" not in scenario.shape.without:
         verdicts.append(_check(cluster))
         print(verdicts[-1])

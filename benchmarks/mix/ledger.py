@@ -27,6 +27,7 @@ class Ledger:
             raise ValueError(f"There is no evidence from {', '.join(sorted(absent))}.")
         self.rules = {rule.id: rule for rule in scenario.expiring}
         self.breaches = list(self.seen.breaches)
+        self.wronged = []  # The rule and the file's name, for each breach of a rule.
         self.copies, self.deletions, self.repairs, self.big_copies = [], [], [], []
         self.left_out = 0  # Copies due in the measured time.
         self._written = defaultdict(dict)  # By store and path.
@@ -72,7 +73,10 @@ class Ledger:
         return copied, max((left for _, left in stays), default=NEVER)
 
     def _follow(self, rule, name, due, promised, verified):
+        known = len(self.breaches)
         came, left = self._stay(rule.store, name, due, rule.expires, promised)
+        if len(self.breaches) > known:
+            self.wronged.append((rule, name))
         if self.scenario.needs_hung(rule):
             self.left_out += int(due) in self.scenario.shape.window
             return

@@ -213,7 +213,7 @@ class Load:
         request = {"id": rule.id, "did": f"{rule.scope}:{rule.dataset}", "where": rule.store}
         lifetime = f"{math.ceil((rule.expires - rule.at) * 1000) / 1000}s"
         await self.post(rule.account, "/v1/rules", {"rules": [request | {"lifetime": lifetime}]}, counted)
-        self.seen.accepted.add(rule.id)
+        self.seen.accepted[rule.id] = self.now()
 
     async def add_rule(self, due, rule):
         needs_hung = self.scenario.needs_hung(rule)

@@ -53,7 +53,7 @@ def play(run_file, start, directory, parts, all_parts):
                 set_fault(hung.state, "ok")
     earlier = {row["program"]: row["restarts"] for row in rows}
     later = {row["program"]: row["restarts"] for row in (asyncio.run(list_processes(directory)) if directory else [])}
-    return Machine(cores, dict(cpu), dict(Counter(later) - Counter(earlier)), seen, evidence)
+    return Machine(start, cores, dict(cpu), dict(Counter(later) - Counter(earlier)), seen, evidence)
 
 
 def _sleep_until(moment, loads):

@@ -42,7 +42,7 @@ class Seen(Struct):
 
     uploads: list[Upload] = []
     lookups: dict[int, list[float]] = {}  # Delays, by the second in which they were due.
-    accepted: set[str] = set()  # Rules.
+    accepted: dict[str, float] = {}  # By rule: when it was acknowledged.
     ok_asked: dict[str, float] = {}  # By rule: when the question was put whose answer was OK.
     ok_at: dict[str, float] = {}  # When that answer came.
     repaired_at: dict[str, float] = {}  # By the path that was lost.
@@ -72,6 +72,7 @@ class Evidence(Struct):
 
 
 class Machine(Struct):
+    start: float  # Unix time.
     cores: int
     cpu: dict[str, float]  # Seconds within the measured time, by role.
     restarts: dict[str, int]

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from datetime import datetime
 from typing import NamedTuple
 
 from benchmarks.mix.machine import OTHERS
@@ -136,11 +137,21 @@ def timeline(ledger, step=10):
         yield f"{seconds.start:>7}{rates}       {worst}"
 
 
+def breaches(ledger, client, start):
+    """The first few, each with the catalogue's side of the story. That excuses nothing, but the catalogue will go."""
+    yield from (f"Breach: {breach:.400}" for breach in ledger.breaches[:EXAMPLES])
+    for rule, name in ledger.wronged[:EXAMPLES]:
+        yield f"{name}: rule {rule.id} was due at {rule.at:.2f} s, acknowledged at {ledger.seen.accepted[rule.id]:.2f} s"
+        for event in client.stream("GET", f"/v1/history/{rule.scope}/{name}"):
+            if event["store"] == rule.store or event["rule"] == rule.id:
+                at = datetime.fromisoformat(event["at"]).timestamp() - start
+                yield f"  {at:8.2f} s  {event['kind']}  {event['detail'] or ''}"
+
+
 def summary(ledger, machines, met):
     shape = ledger.scenario.shape
     yield ""
     yield from (f"Failed {count:,} times: {why}" for why, count in ledger.seen.failures.most_common(EXAMPLES))
-    yield from (f"Breach: {breach:.400}" for breach in ledger.breaches[:EXAMPLES])
     for machine in machines:
         yield from (f"{program} was restarted {count} times." for program, count in machine.restarts.items())
     offered = (_within((work.due for work in ledger.copies), shape.window) + ledger.left_out) / shape.duration

@@ -57,7 +57,7 @@ class Story:
         healthy = [rule for rule in scenario.expiring if not scenario.needs_hung(rule)]
         self.rule = next(rule for rule in healthy if rule.files == 1 and rule.at < 45 and rule.expires > 50)
         for rule in healthy:
-            self.seen.accepted.add(rule.id)
+            self.seen.accepted[rule.id] = rule.at
             self.seen.ok_asked[rule.id] = self.seen.ok_at[rule.id] = rule.complete + 2
             for name in map(Dataset(rule.dataset, 0, ()).file, range(1 if rule.source else rule.files)):
                 self.paths[rule.id] = path = replica_path("mix", name, 1, 2**40 + len(self.paths))
@@ -74,7 +74,7 @@ class Story:
         return next(change for change in self.changes if (change.op, change.path) == (op, self.path))
 
     def misses(self):
-        ledger = Ledger(self.scenario, [Machine(1, {}, {}, [self.seen], self.stores)])
+        ledger = Ledger(self.scenario, [Machine(0, 1, {}, {}, [self.seen], self.stores)])
         return [condition.name for condition in report.conditions(ledger) if not condition.met]
 
 
