@@ -96,6 +96,8 @@ def test_the_cluster_works_on_without_its_primary_and_one_api_machine(tmp_path):
             [primary] = [each for each in machines.values() if any(row.get("primary") for row in each.processes())]
             with primary.held("catalogue", "etcd", "watchdog"), machines["127.0.0.21"].held(*ROLES):
                 traffic.wait_for_more()
+        password = Plan.load(primary.directory).catalogue.password  # All three nodes tried to create its role.
+        assert not [log for log in home.root.rglob("*.log") if password in log.read_text()]
     finally:
         for machine in machines.values():
             machine.stop()

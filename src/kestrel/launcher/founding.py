@@ -24,6 +24,7 @@ async def create_database(admin_url: str, url: str) -> None:
     """The owner is no superuser, so its password opens the catalogue's tables but not the catalogue's machines."""
     connection = await connect_when_accepting(admin_url)
     try:
+        await connection.execute("SET log_min_error_statement = panic")  # A failed statement would log the password.
         password = await connection.fetchval("SELECT quote_literal($1::text)", urlsplit(url).password)
         for statement in (
             f"CREATE ROLE {OWNER} LOGIN PASSWORD {password} IN ROLE pg_monitor",
