@@ -1,4 +1,7 @@
-"""The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history."""
+"""The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
+
+It also brings queued work forward when the catalogue's clock has been set back.
+"""
 
 import asyncio
 from collections.abc import Coroutine
@@ -11,6 +14,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import draining
 from kestrel.catalogue.policy import rules
+from kestrel.catalogue.queues import setbacks
 from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
@@ -61,6 +65,7 @@ async def main(context: Context) -> None:
         *map(repeated, STEPS),
         context.repeat(partial(draining.advance, context.db), every=1),
         context.repeat(partial(end_moves, context.db), every=1),
+        context.repeat(partial(setbacks.recover, context.db), every=2),
         context.repeat(partial(trim_events, context.db), every=1),
         context.repeat(partial(trim_tries, context.db), every=3600),
         context.repeat(partial(trim_findings, context.db), every=3600),

@@ -14,7 +14,9 @@ CREATE INDEX tasks_rule ON tasks (rule, store, sources) WHERE rule IS NOT NULL;
 -- The columns of `model.transfers.Ticket`, and one more. The files of long backlogs are fetched when their turn is near.
 CREATE VIEW tickets AS
 SELECT id, store, rule, urgency, sources, cardinality(files) AS size, bytes, attempts, blamed,
-    extract(epoch FROM due - statement_timestamp())::float8 AS wait,
+    -- No back-off is over a minute. A longer wait, or a task from the future, comes of a clock that was set back.
+    CASE WHEN since > statement_timestamp() THEN 0
+        ELSE least(extract(epoch FROM due - statement_timestamp())::float8, 60) END AS wait,
     CASE WHEN urgency = 1 OR cardinality(files) <= 8 THEN files END AS files, written
 FROM tasks WHERE job = 'copy';
 
