@@ -10,7 +10,7 @@ import click
 
 from tests.faults import clocks, machine, report, schedule
 from tests.faults.checker import judge
-from tests.faults.deployment import read_layout, write_cluster_file
+from tests.faults.deployment import RUNS, read_layout, write_cluster_file
 from tests.faults.history import History
 from tests.faults.inflict import Inflicter
 from tests.faults.local import run_here
@@ -33,12 +33,13 @@ def _options(*decorators):
     return decorate
 
 
+TIMED = click.option("--timed", is_flag=True, help="One fault at a time, small files and no dumps, to see their cost.")
 OF_A_RUN = _options(
     click.option("--seed", required=True),
     click.option("--seconds", default=120.0),
     click.option("-k", default=1.0, help="The load, in multiples of the daily mix's uploads and look-ups."),
     click.option("--without", multiple=True, help="A kind of fault, a part, or catalogue, services or stores."),
-    click.option("--timed", is_flag=True, help="One fault at a time and no dumps, to see what each costs."),
+    TIMED,
 )
 OF_A_MACHINE = _options(
     click.argument("folder", type=PATH),
@@ -69,12 +70,14 @@ def run(folder, **options):
 @click.argument("folder", type=PATH)
 @click.option("--catalogue", required=True, help="Three hosts, with commas between.")
 @click.option("--services", required=True)
+@click.option("--lookups", required=True, help="One host, whose API is only asked questions.")
 @click.option("--stores", required=True)
 @SETTINGS
-def describe(folder, settings, **groups):
+@TIMED
+def describe(folder, settings, timed, **groups):
     """Write the cluster file for `kestrel deploy`."""
-    layout = {group: groups[group].split(",") for group in ("catalogue", "services", "stores")}
-    print(write_cluster_file(folder, layout, settings, {"postgres": 5433}))
+    layout = {group: groups[group].split(",") for group in RUNS}
+    print(write_cluster_file(folder, layout, settings, {"postgres": 5433}, timed=timed))
 
 
 @main.command()
@@ -88,10 +91,10 @@ def play(folder, record, cluster, client, seed, seconds, k, without, timed, star
     faults = (
         schedule.one_at_a_time(layout, seconds, without) if timed else schedule.draw(seed, layout, seconds, without)
     )
+    set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     users = machine.start_users(
-        here, layout, client, record, k=k, seed=seed, until=start + seconds + CALM_SECONDS, audits=not timed
+        here, layout, client, record, k=k, seed=seed, until=start + seconds + CALM_SECONDS, timed=timed
     )
-    set_clock = clocks.system_clock() if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start)
     for process in users:
         process.join()

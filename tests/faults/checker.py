@@ -118,8 +118,7 @@ def rules_come_true(h):
             rule = h.rules[id_]
             if rule.lifetime:
                 continue
-            if not (rule.did in h.postponed and h.awaits_an_upload(rule.did)):
-                yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
+            yield "P3 every rule ends OK", progress["state"] != "OK" and f"{rule}: {progress}"
             for file in (h.files[name] for name in h.files_under(rule.did, call.sent, call.answered)):
                 stores = {copy.store for copy in _sound_at_the_end(file)} & set(rule.stores)
                 damaged = any(copy.damaged < NEVER for copy in file.copies)
@@ -171,23 +170,7 @@ def locked_replicas_stay(h):
             if len(left & set(rule.stores)) < rule.copies
             if was_locked(file, copy, rule, max(since, rule.accepted))
         ]
-        excused = broken and _condemned(h, file, copy, max(rule.until for rule in broken))
-        yield "P4 a locked replica stays", broken and not excused and f"{copy} was locked by {broken[0]}"
-
-
-def _condemned(h, file, copy, wanted_until):
-    """Its store sent wrong bytes, and the copy was given up soon after.
-
-    A report or a new copy there must follow, unless its rules end too soon for that.
-    """
-    signs = [other.last_write for other in file.copies if other.store == copy.store and other is not copy]
-    signs += [c.sent for c in h.calls["suspect"] if (c.about["file"], c.about["store"]) == (file.name, copy.store)]
-    signs += [wanted_until] if wanted_until <= copy.deleted + LONGEST_STEP else []
-    for spell in _spells(h, copy.store, ("corrupt",), copy.written, copy.deleted):
-        later = [sign for sign in signs if sign >= max(spell.began, copy.written)]
-        if later and min(copy.deleted, *later) <= spell.began + spell.seconds + LONGEST_STEP:
-            return True
-    return False
+        yield "P4 a locked replica stays", broken and f"{copy} was locked by {broken[0]}"
 
 
 def _protected(h, file, moment):

@@ -24,7 +24,15 @@ def file_clock(path):
     return set_clock
 
 
-def system_clock():
-    """Only for a machine that is given over to the test."""
-    offset = time.time() - time.monotonic()
-    return lambda seconds: time.clock_settime(time.CLOCK_REALTIME, time.monotonic() + offset + seconds)
+def system_clock(folder):
+    """Only for a machine that is given over to the test. It puts right a clock that an interrupted run left wrong."""
+    folder.mkdir(parents=True, exist_ok=True)
+    error = folder / "clock-error"
+
+    def set_clock(seconds):
+        if step := seconds - (int(error.read_text()) if error.exists() else 0):
+            error.write_text(str(seconds))
+            time.clock_settime(time.CLOCK_REALTIME, time.time() + step)
+
+    set_clock(0)
+    return set_clock

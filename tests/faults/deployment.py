@@ -1,4 +1,4 @@
-"""The cluster of a run: three catalogue machines, two or more for the services, and two or more sites."""
+"""The cluster of a run: three catalogue machines, two or more for the services, one for look-ups, two or more sites."""
 
 import json
 import tomllib
@@ -6,15 +6,23 @@ import tomllib
 from tests.faults.terms import SETTINGS, TIGHT_QUOTA
 from tests.faults.user import FRIEND, OWNER, SCOPE, TIGHT
 
-RUNS = {"catalogue": ["catalogue"], "services": ["api", "daemons"], "stores": ["stores"]}
+RUNS = {"catalogue": ["catalogue"], "services": ["api", "daemons"], "lookups": ["api"], "stores": ["stores"]}
+STORE_RATE = "2MB"  # A second. A large file is then on its way for long enough to be cut off.
 
 
 def store_names(layout):
     return [*(f"DISK{number}" for number in range(max(5, 2 * len(layout["stores"])))), "TAPE"]
 
 
-def write_cluster_file(folder, layout, settings, ports):
-    grid = [f'[stores.{name}]\ntype = "{name[:4].lower()}"\nsite = "{name.lower()}"' for name in store_names(layout)]
+def _store(number, name, timed):
+    """Every third store keeps what a failed write had written, as XRootD does."""
+    lines = [f"[stores.{name}]", f'type = "{name[:4].lower()}"', f'site = "{name.lower()}"']
+    lines += [f'standin.dialect = "{"plain" if number % 3 else "xrootd-5.9"}"', f'standin.rate = "{STORE_RATE}"']
+    return "\n".join(lines[:3] if timed else lines)
+
+
+def write_cluster_file(folder, layout, settings, ports, *, timed):
+    grid = [_store(number, name, timed) for number, name in enumerate(store_names(layout))]
     grid += [f'[accounts.{OWNER}]\nscopes = ["{SCOPE}"]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{FRIEND}]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]

@@ -123,12 +123,6 @@ class History:
             for ancestor, since, until in self.above(parent):
                 yield ancestor, max(since, link.since), min(until, link.until)
 
-    def awaits_an_upload(self, did):
-        """Whether a file beneath it was begun, and never heard to be available."""
-        if did in self.files:
-            return self.files[did].verified == NEVER
-        return any(map(self.awaits_an_upload, self.children[did]))
-
     def soonest(self, start, seconds):
         """When a wait of Kestrel's may end at the earliest, given the catalogue's clocks that were wrong meanwhile."""
         end = start + seconds
@@ -142,7 +136,7 @@ class History:
     def postponed(self):
         """The collections and files that were in use while a catalogue's clock was far ahead.
 
-        A lifetime, window or retry that began then rightly ends long after the run, so their end cannot be judged.
+        A lifetime or window that began then rightly ends long after the run, so their end cannot be judged.
         """
         jumps = [f for f in self.skews if f.detail > LONGEST_WAIT]
         used = defaultdict(list)
@@ -166,12 +160,14 @@ class History:
         return copy
 
     def _follow_stores(self, on_disk):
-        logged = set()
+        logged, short = set(), set()
         for event in self.events:
             copy, file = self._copy(event.store, event.path), self.files.get(file_of(event.path))
             if event.op == "delete":
                 if event.outcome == "ok" or (event.outcome == "missing" and copy.writes):
                     copy.deleted = min(copy.deleted, event.time)
+                if event.outcome == "ok" and file and event.bytes != file.facts[0]:
+                    short.add((event.store, event.path))
             elif event.outcome in ("ok", "partial"):
                 logged.add((event.store, event.path))
                 copy.writes, copy.last_write = copy.writes + 1, event.time
@@ -182,7 +178,7 @@ class History:
         for found in on_disk:
             self._copy(found.store, found.path).on_disk = found
         for key, copy in self.copies.items():
-            if key not in logged and (file := self.files.get(file_of(copy.path))):
+            if key not in logged and key not in short and (file := self.files.get(file_of(copy.path))):
                 self._allow_for_a_kill(copy, file)
 
     def _allow_for_a_kill(self, copy, file):

@@ -11,7 +11,7 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from tests.faults import network
 from tests.faults.record import Fault
-from tests.faults.schedule import CUTS, DAEMONS, DISKS, SKEWS, SPLIT, STORE_MODES
+from tests.faults.schedule import CUTS, DAEMONS, DISKS, SKEWS, SPLIT, STALE, STORE_MODES
 from tests.support.nodes import Nodes
 
 
@@ -36,6 +36,9 @@ class Inflicter:
             time.sleep(max(wait, 0))
             rows = self._machine.processes()
             if fault.host == "primary" and not any(row.get("primary") for row in rows):
+                if fault.kind == STALE:
+                    with network.cut(self._layout["lookups"], incoming=True, outgoing=True):
+                        time.sleep(fault.seconds)
                 continue
             if prepared := self._prepare(fault, rows):
                 action, detail = prepared
@@ -58,8 +61,11 @@ class Inflicter:
 
         if fault.kind == "skew":
             return self._skewed(pick(SKEWS)), pick(SKEWS)
+        catalogue, services, lookups, stores = ([h for h in of if h != self._host] for of in self._layout.values())
+        if fault.kind == STALE:
+            return self._unsupervised(catalogue), catalogue
         if fault.kind in (*CUTS, SPLIT):
-            catalogue, services, stores = ([h for h in hosts if h != self._host] for hosts in self._layout.values())
+            services += lookups
             sides = [catalogue + services + stores, catalogue, services, *([catalogue[:1]] if self._node else [stores])]
             peers = catalogue if fault.kind == SPLIT else pick(sides)
             return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
@@ -90,6 +96,11 @@ class Inflicter:
             with suppress(ProcessLookupError):
                 os.kill(row["pid"], signal.SIGINT if row["role"] == "catalogue" else signal.SIGTERM)
         yield
+
+    @contextmanager
+    def _unsupervised(self, standbys):
+        with self._machine.paused("patroni"), network.cut(standbys, incoming=True, outgoing=True):
+            yield
 
     @contextmanager
     def _skewed(self, seconds):

@@ -13,7 +13,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
 from tests.faults import clocks, network
 from tests.faults.deployment import write_cluster_file
-from tests.faults.schedule import CUTS, SPLIT
+from tests.faults.schedule import CUTS, SPLITS
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -22,13 +22,13 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
     """Leaves the record in folder/record. Partitions need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
     net = "192.0.2" if isolated else "127.0.0"
-    layout = {"catalogue": [11, 12, 13], "services": [21, 22], "stores": [31, 32]}
+    layout = {"catalogue": [11, 12, 13], "services": [21, 22], "lookups": [23], "stores": [31, 32]}
     layout = {group: [f"{net}.{last}" for last in lasts] for group, lasts in layout.items()}
     hosts = [host for group in layout.values() for host in group]
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
-    deploy(write_cluster_file(folder, layout, settings or {}, ports), home)
-    without = [*without, *([] if isolated else [*CUTS, SPLIT]), *([] if skewed else ["skew"])]
+    deploy(write_cluster_file(folder, layout, settings or {}, ports, timed=timed), home)
+    without = [*without, *([] if isolated else [*CUTS, *SPLITS]), *([] if skewed else ["skew"])]
 
     with network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes:
 

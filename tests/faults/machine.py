@@ -15,7 +15,7 @@ from tests.faults.workload import Workload, files_under
 K_A_PROCESS = 1.5
 
 
-def start_users(machine, layout, config_file, record, *, k, seed, until, audits):
+def start_users(machine, layout, config_file, record, *, k, seed, until, timed):
     """Returns their processes. The load is shared between the sites."""
     roots = {store: machine.store_root(store) for store in machine.stores if "TAPE" not in store}
     share = k / len(layout["stores"])
@@ -24,9 +24,8 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, audits)
     def work(number):
         async def play(user):
             rng = random.Random(f"{seed}/{min(roots)}/{number}")
-            await Workload(user, rng, store_names(layout), roots).run(
-                share / count, until, audits=audits and number == 0
-            )
+            workload = Workload(user, rng, store_names(layout), roots, large_files=not timed)
+            await workload.run(share / count, until, audits=not timed and number == 0)
 
         _as_user(config_file, record, play)
 

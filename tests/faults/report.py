@@ -22,6 +22,8 @@ def print_verdict(history, verdict):
     calls = [call for calls in history.calls.values() for call in calls]
     print(f"{len(calls):,} calls, {sum(bool(call.failed_tries) for call in calls):,} of them repeated")
     print(f"At the stores: {dict(done)}. Damage: {dict(Counter(damage.how for damage in history.damage))}")
+    cut_off = sum(event.op == "copy" and event.outcome != "ok" and bool(event.bytes) for event in history.events)
+    print(f"{cut_off:,} copies were cut off after their first bytes")
     if postponed := history.postponed & history.files.keys():
         print(f"{len(postponed):,} files were in use while a catalogue's clock was hours ahead: their timers still run")
     print(f"{'cases':>9} breaches")

@@ -7,6 +7,8 @@ DAEMONS = ["evaluator", "mover", "verifier", "expirer", "reaper", "auditor"]
 SIGNALS = ["kill", "restart", "down", "pause"]
 CUTS = ["partition", "deaf", "mute"]
 SPLIT = "split brain"  # The primary is cut from its standbys until one is promoted, while clients still reach both.
+STALE = "stale primary"  # The same while its Patroni is paused, and the machine for look-ups reaches no other.
+SPLITS = [SPLIT, STALE]
 DISKS = ["old disk", "empty disk"]
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
@@ -20,7 +22,7 @@ def _each(kinds, parts):
 MENUS = {
     "catalogue": _each(SIGNALS, ["postgres", "patroni", "etcd"])
     + _each(["kill", "pause"], ["watchdog"])
-    + _each(["down", "pause", "skew", *CUTS, *DISKS, *[SPLIT] * 4], ["catalogue machine"]),
+    + _each(["down", "pause", "skew", *CUTS, *DISKS, *SPLITS * 2], ["catalogue machine"]),
     "services": _each(SIGNALS, ["api", *DAEMONS])
     + _each(["down", "pause", "skew", "skew", *CUTS], ["service machine"]),
     "stores": _each([*SIGNALS, *STORE_MODES], ["store"]) + _each(CUTS, ["store machine"]),
@@ -31,11 +33,13 @@ GAPS = {"catalogue": (3, 12), "services": (0.5, 4), "stores": (2, 8)}
 # One fault at a time, each long enough that the cluster must route around it.
 TIMED = [
     *[("services", "kill", part) for part in ["api", *DAEMONS[:-1]]],
+    *[("services", "restart", part) for part in ["api", "mover"]],
     *[("services", "pause", part) for part in ["api", "evaluator", "mover"]],
-    *[("services", kind, "service machine") for kind in ["down", "partition"]],
-    *[("catalogue", "kill", part) for part in ["postgres", "patroni", "etcd"]],
-    *[("catalogue", kind, "catalogue machine") for kind in ["down", "pause", "partition", "empty disk"]],
+    *[("services", kind, "service machine") for kind in ["down", "pause", "skew", "partition"]],
     ("stores", "kill", "store"),
+    *[("catalogue", "kill", part) for part in ["patroni", "etcd"]],
+    *[("catalogue", kind, "postgres") for kind in ["kill", "restart", "pause"]],
+    *[("catalogue", kind, "catalogue machine") for kind in ["down", "pause", "skew", *CUTS, *DISKS]],
 ]
 TIMED_SECONDS = 15
 
@@ -62,7 +66,7 @@ def draw(seed, layout, seconds, without=()):
             deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
             kind, part = deck.pop()
-            host, lasts = ("primary", SECONDS[group][1]) if kind == SPLIT else (rng.choice(hosts), lasts)
+            host, lasts = ("primary", SECONDS[group][1]) if kind in SPLITS else (rng.choice(hosts), lasts)
             if (now := at + lasts) > seconds:
                 break
             faults.append(Planned(at, lasts, kind, part, host, rng.random()))
@@ -73,6 +77,7 @@ def one_at_a_time(layout, seconds, without=()):
     faults, at = [], 20
     for group, kind, part in (entry for entry in TIMED if not set(entry) & set(without)):
         host = "primary" if group == "catalogue" else layout[group][-1]
-        faults.append(Planned(at, TIMED_SECONDS, kind, part, host, 0.0))
-        at += TIMED_SECONDS + (3 if kind == "kill" and group != "catalogue" else 8 if group != "catalogue" else 35)
+        faults.append(Planned(at, TIMED_SECONDS, kind, part, host, 0.99 if kind == "skew" else 0.0))
+        fails_over = part in ("postgres", "catalogue machine")
+        at += TIMED_SECONDS + (30 if fails_over else 1 if kind in ("kill", "restart") else 8)
     return [fault for fault in faults if fault.at + fault.seconds <= seconds]

@@ -19,6 +19,7 @@ from tests.faults.record import Call
 TRY_SECONDS = 4
 PATIENCE_SECONDS = 60
 REPEATED = (429, 502, 503, 504)
+QUESTIONS = ("look up", "files", "progress", "quotas")
 UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 
 
@@ -27,7 +28,10 @@ def path_of(url):
 
 
 class Session:
-    """Each try goes to a random API server, so an answer from one is followed by a question to another."""
+    """Each try goes to a random API server, so an answer from one is followed by a question to another.
+
+    The last server gets only questions. On a deposed primary, writes that cannot commit would use up its connections.
+    """
 
     def __init__(self, config_file, recorder):
         config = configparser.ConfigParser(interpolation=None)
@@ -82,7 +86,8 @@ class Session:
         headers = {"X-Rucio-Auth-Token": self._tokens[account]} if account in self._tokens else {}
         payload = {"data" if isinstance(body, bytes) else "json": body}
         name = secrets.token_hex(16)
-        for tries, server in enumerate(itertools.cycle(random.sample(self._servers, len(self._servers)))):
+        servers = self._servers if call.op in QUESTIONS else self._servers[:-1]
+        for tries, server in enumerate(itertools.cycle(random.sample(servers, len(servers)))):
             if call.op not in UNNUMBERED:
                 headers["X-Kestrel-Try"] = f"{name}/{tries}"
             try:

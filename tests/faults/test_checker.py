@@ -63,9 +63,9 @@ def listed_and_deleted(moment):
     return [REMOVAL, rule(10, "s", "B"), listing(moment, "B"), at_store(moment + 1, "delete", "B")]
 
 
-def condemned(moment):
+def condemned(replaced):
     wrong_bytes = Fault("corrupt", "store", "host", 8, 2, "B")
-    return [wrong_bytes, at_store(moment, "delete", "B"), at_store(moment + 1, "copy", "B", "run/0/f.1-c")]
+    return [wrong_bytes, at_store(12, "delete", "B"), at_store(replaced, "copy", "B", "run/0/f.1-c")]
 
 
 def breaches(extra):
@@ -108,8 +108,8 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", late_deletion(pending=False)),
         ("P4", listed_and_deleted(50)),
         ("P4", [rule(0, "s", "A"), at_store(8, "delete", "A")]),
-        ("P4", condemned(50)),
-        ("P4", condemned(11)[:-1]),
+        ("P4", condemned(13)),
+        ("P4", condemned(13)[:-1]),
         ("P4", [*SHORT_RULE, Fault("skew", "service machine", "host", 14, 2, 90)]),
         ("P4", [REMOVAL, at_store(9, "delete", "A"), at_store(10, "delete", "B")]),
         ("P4", [Damage(8, "A", PATHS["A"], "lost"), REMOVAL, at_store(9, "delete", "B")]),

@@ -15,13 +15,17 @@ from tests.faults.user import FRIEND, SCOPE, TIGHT
 DATASETS_A_SECOND = 2.3  # For K = 1. With 10 files each, that is the daily mix's rate of uploads.
 LOOK_UPS_A_SECOND = 100
 MOST_AT_ONCE = 1000
+SMALL = (1024, 16384)
+LARGE = (2**20 + 1, 2_000_000)  # Over `verify.read_directly`, so that their stores check them.
+LARGE_SHARE = 0.04
 
 
 class Workload:
-    def __init__(self, user, rng, stores, roots):
+    def __init__(self, user, rng, stores, roots, *, large_files):
         """`roots` are the folders of the disk stores on this machine."""
         self._user, self._rng, self._stores, self._roots = user, rng, stores, roots
         self._disks = [store for store in stores if "TAPE" not in store]
+        self._large_share = LARGE_SHARE * large_files
         self._recorder = user.session.recorder
         self._numbers, self._turns = itertools.count(), itertools.count()
         self._recent = deque(maxlen=2000)
@@ -72,7 +76,8 @@ class Workload:
         await user.look_up([name])
 
     async def _upload(self, dataset, store):
-        name, content, dice = self._name("file"), os.urandom(self._rng.randint(1024, 16384)), self._rng.random()
+        size = self._rng.randint(*LARGE if self._rng.random() < self._large_share else SMALL)
+        name, content, dice = self._name("file"), os.urandom(size), self._rng.random()
         if dice < 0.02:  # The right size, and the wrong bytes.
             await self._user.upload(name, content, store, dataset, sends=content[::-1])
         elif dice < 0.03:
@@ -156,12 +161,14 @@ class Workload:
         with suppress(FileNotFoundError):
             before = file.stat()
             self._recorder.write(Damage(time.time(), store, path, how))
-            if how == "lost":
-                return file.unlink()
-            with file.open("r+b") as opened:
-                opened.write(b"rotten")
-            if how == "quietly rotten":
-                os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+            with file.open("r+b", buffering=0) as opened:
+                if how == "lost":
+                    file.unlink()
+                else:
+                    opened.write(b"rotten")
+                if how == "quietly rotten":
+                    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+                os.fsync(opened.fileno())  # Or a power loss would heal it.
 
     # Dumps.
 
