@@ -1,12 +1,13 @@
 """Erasing is a step of its own: nothing else takes a file's last copy."""
 
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from uuid import uuid4
 
 import pytest
 
 from kestrel.catalogue.erasure import erasing, erasures
+from kestrel.catalogue.grid import draining
 from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
@@ -202,6 +203,48 @@ async def test_a_container_goes_alone_and_its_rules_locks_do_not_stay_behind(rig
 async def test_nothing_is_erased_out_of_a_monotonic_collection(rig):
     await rig.db.run(lambda tx: collections.set_status(tx, did("set"), rig.author, monotonic=True))
     assert (await erase(rig, "f")).waits_for == ["t:set, which holds it and is monotonic"]
+
+
+async def pass_time(rig, minutes):
+    await sql(rig, "UPDATE events SET at = at - $1::interval", timedelta(minutes=minutes))
+    await sql(rig, "UPDATE erasures SET due = due - $1::interval", timedelta(minutes=minutes))
+    await expirer.trim_events(rig.db)
+    await expire(rig)
+
+
+@pytest.mark.parametrize("news", ["attachment", "upload", "passing rule"])
+@pytest.mark.parametrize("history", ["90d", "1s"])
+async def test_what_happens_late_in_a_window_gets_a_whole_one(rig, news, history):
+    await rig.set("erasure.window", "1h")
+    await rig.set("history.keep", history)
+    await rig.upload("g", "A")
+    await erase(rig)
+    await pass_time(rig, 50)
+    if news == "attachment":
+        await rig.attach("set", "g")
+    elif news == "upload":
+        await rig.upload("g", "B", dataset="set")
+    else:
+        await rig.remove_rule(await rig.add_rule("set", "A"))
+    shown = (await erase(rig)).due
+    await pass_time(rig, 5)
+    await pass_time(rig, 50)
+    assert await live(rig) == {"set", "f", "g"}
+    assert shown > datetime.now(UTC) + timedelta(minutes=50)
+    await pass_time(rig, 6)
+    assert await live(rig) == ({"g"} if news == "passing rule" else set())
+
+
+async def test_a_drains_rule_does_not_save_a_file_from_its_datasets_erasure(rig):
+    await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=False, dead=False))
+    await draining.advance(rig.db)
+    assert len(await live_rules(rig)) == 1
+    await erase(rig)
+    await expire(rig)
+    assert await live(rig) == set()
+    await expirer.end_moves(rig.db)
+    await rig.evaluate()
+    assert await live_rules(rig) == set()
 
 
 def claim(rig, name):

@@ -7,13 +7,9 @@ SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FR
 JOIN collections c ON c.id = up.ancestor;
 
 -- name: restart_windows
--- A window is looked at only when it is over, so what held the erasure up meanwhile is known from the history alone.
-UPDATE erasures e SET due = freed.at + $2::interval
-FROM unnest($1::bigint[]) subject, LATERAL (
-    SELECT max(v.at) AS at FROM above(subject || ARRAY(SELECT dataset FROM contents WHERE file = subject)) up
-    JOIN events v ON v.did = up.ancestor
-    WHERE v.kind IN ('rule.removed', 'rule.expired', 'rule.erased', 'content.detached')) freed
-WHERE e.did = subject AND freed.at + $2::interval > now() RETURNING e.did;
+UPDATE erasures e SET due = restarted + $2::interval
+FROM unnest($1::bigint[]) subject, window_restart(subject) restarted
+WHERE e.did = subject AND restarted + $2::interval > now() RETURNING e.did;
 
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
@@ -25,7 +21,9 @@ DELETE FROM links WHERE parent = ANY($1) RETURNING child;
 SELECT file FROM contents WHERE dataset = $1 ORDER BY dataset, file LIMIT $2;
 
 -- name: with_rules
-SELECT did FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;
+-- A drain's rule only carries the file away, and ends by itself once the file is erased.
+SELECT did FROM rules r WHERE did = ANY($1::bigint[]) AND NOT ended
+    AND NOT EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id));
 
 -- name: yield_turn
 UPDATE erasures SET due = now() WHERE did = $1;

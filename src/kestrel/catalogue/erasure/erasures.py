@@ -76,7 +76,7 @@ async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -
         await _schedule(tx, entry, author, "erase", timedelta(0))
         if not tx.grid[DELETION_PAUSED]:
             await begin(tx, [entry.id])
-    if not (found := await describe(tx, await tx.rows(SQL.of_dids, [entry.id]))):
+    if not (found := await describe(tx, await tx.rows(SQL.of_dids, [entry.id], tx.grid[ERASURE_WINDOW]))):
         raise UnsupportedOperation(f"This request was made before, and {did} is not being erased now. Use a new id.")
     return found[0]
 
@@ -200,7 +200,7 @@ async def expiry_of(tx: Tx, ids: Collection[int]) -> dict[int, datetime]:
 async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size: int) -> list[asyncpg.Record]:
     """Rows for `describe`, in order of `id`."""
     ids = [did] if did else await tx.column(SQL.of_account if account else SQL.of_all, account, after, size)
-    return await tx.rows(SQL.of_dids, ids)
+    return await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
 
 
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Erasure]:

@@ -68,6 +68,7 @@ SELECT did FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did L
 SELECT did FROM erasures WHERE $1::int IS NULL AND did > $2 ORDER BY did LIMIT $3;
 
 -- name: of_dids
-SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause, e.stage, e.due, e.ended
+SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause, e.stage, e.ended,
+    greatest(e.due, CASE e.stage WHEN 'window' THEN window_restart(e.did) + $2::interval END) AS due
 FROM erasures e JOIN dids d ON d.id = e.did JOIN accounts a ON a.id = e.account
 WHERE e.did = ANY($1::bigint[]) ORDER BY d.id;

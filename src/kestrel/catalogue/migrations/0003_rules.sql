@@ -53,6 +53,15 @@ CREATE TABLE erasures (
 CREATE INDEX erasures_due ON erasures (stage, due);
 CREATE INDEX erasures_account ON erasures (account, did);
 
+-- The last thing that started a DID's undo window anew. A window is looked at only when it is over, so what happened
+-- meanwhile is known from the history alone.
+CREATE FUNCTION window_restart(bigint) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT max(v.at) FROM above($1 || ARRAY(SELECT dataset FROM contents WHERE file = $1)) up
+        JOIN events v ON v.did = up.ancestor
+        WHERE v.kind IN ('rule.removed', 'rule.expired', 'rule.erased', 'content.detached', 'erasure.postponed'));
+END $$;
+
 CREATE INDEX dids_owner ON dids (owner, id) WHERE kind = 'file' AND state = 'registered';
 CREATE INDEX dids_collections ON dids (scope, name) WHERE kind <> 'file';
 

@@ -51,6 +51,8 @@ async def add_files(tx: Tx, by_dataset: Mapping[int, Collection[int]], *, releas
     ]
     if rows:
         tx.defer(SQL.add_files, rows)
+        if not releasing:
+            tx.defer(SQL.postpone_erasures, [(dataset, tx.actor) for dataset, ids in by_dataset.items() if ids])
         tx.wakes.add(QUEUE)
 
 
