@@ -15,6 +15,7 @@ from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.selftest import check_store
+from kestrel.storage.tokens import url_of
 from tests.support.standins import Standins
 from tests.support.xrootd import running_xrootd
 
@@ -146,6 +147,23 @@ async def test_an_imported_name_reaches_that_very_file(driver, site, other, path
     assert (other.root / path).read_bytes() == DATA
     await driver.delete(site.store, path, soon())
     assert not file.exists()
+
+
+@pytest.mark.parametrize("name", ["a,b(1):#&", "with space", "100%25"])
+@pytest.mark.parametrize(("operation", "method"), [("read", "GET"), ("delete", "DELETE")])
+async def test_a_stores_token_for_an_imported_name_opens_nothing_else(
+    issuer, driver, site, path, name, operation, method, request
+):
+    for planted in (f"in/{name}", "in/neighbour", "outside"):
+        site.plant(f"{path}/{planted}", DATA)
+    token = await driver.session.for_path(site.store, operation, f"{path}/in/{name}", soon(), site.store)
+
+    async def opens(other):
+        url = url_of(site.store, f"{path}/{other}")
+        return (await driver.session.call(site.store, method, url, {"Authorization": token})).status < 300
+
+    unspellable = "real-xrootd" in request.node.name and not {" ", "%"}.isdisjoint(name)
+    assert [await opens(each) for each in (f"in/{name}", "in/neighbour", "outside")] == [True, unspellable, False]
 
 
 @pytest.mark.parametrize("name", ["a,b(1):#&", "with space", "100%25", "%2F"])

@@ -34,7 +34,7 @@ def test_every_token_verifies_and_never_outlives_its_time():
         ("create", ["a/b"], "storage.create:/a/b storage.read:/a/b"),
         ("delete", ["a/b"], "storage.modify:/a/b"),
         ("stage", [""], "storage.stage:/"),
-        ("read", ["a/b storage.modify:/"], "storage.read:/a"),
+        ("read", ["a/b storage.modify:/"], "storage.read:/a/b%20storage.modify%3A/"),
     ],
 )
 def test_scopes(operation, paths, scope):

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, StorageError, failure_of
 from kestrel.storage.http import Body, Http, Reply
-from kestrel.storage.tokens import Operation, Signer
+from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, url_of
 from kestrel.storage.wire import HttpError, Silent
 
 TOKEN_LIFE = 3600
@@ -89,6 +89,8 @@ class Session:
         Checking a signature costs a store as much as the request does. So paths that are asked for in one turn of the
         loop, with all else equal, share a token. It opens nothing that its bearer is not about to be given.
         """
+        if needs_decoding(path) and not await self._decodes(store, path):
+            path = nameable_folder(path)
         key = store.url, operation, int(expires), bearer.url
         shared = self._sharing.get(key)
         if not shared or sum(map(len, shared.paths)) + len(path) > _SHARED_LENGTH:
@@ -101,6 +103,12 @@ class Session:
                 del self._sharing[key]
         shared.value = shared.value or "Bearer " + self.signer().token(store, operation, shared.paths, expires)
         return shared.value
+
+    async def _decodes(self, store: Store, path: str) -> bool:
+        """Whether the store accepts a token for just this path. Only one that refuses it is given a wider one."""
+        token = self.signer().token(store, "read", [path], time.time() + TOKEN_LIFE)
+        answer = await self.call(store, "HEAD", url_of(store, path), {"Authorization": f"Bearer {token}"})
+        return answer.status not in (401, 403)
 
     async def call(
         self, store: Store, method: str, url: str, headers: Mapping[str, str], body: Body = None, patience: float = 0

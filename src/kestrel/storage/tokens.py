@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 import msgspec
 from cryptography.hazmat.primitives import serialization
@@ -26,6 +26,7 @@ _RIGHTS: dict[Operation, tuple[str, ...]] = {
     "stage": ("stage",),
 }
 _NEEDS_ESCAPING = re.compile(r"[^\w.~+=@/-]")
+_UNSPELLABLE = re.compile(r"\s|%[0-9a-fA-F]{2}")
 _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accepts a new token.
 
 
@@ -66,14 +67,7 @@ class Signer:
         self._header = msgspec.json.encode({"alg": "ES256", "typ": "JWT", "kid": key.id})
 
     def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
-        """For a store's eyes only."""
-        return self._sign(store, operation, map(_scope, paths), expires)
-
-    def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
-        """For a client, so it opens that path alone, even at a store that then refuses it."""
-        return f"{url_of(store, path)}?authz={self._sign(store, operation, _spellings(path), expires)}"
-
-    def _sign(self, store: Store, operation: Operation, scopes: Iterable[str], expires: float) -> str:
+        scopes = (scope for path in paths for scope in _spellings(path))
         issued = int(time.time()) - _CLOCK_SKEW
         claims = {
             "wlcg.ver": "1.0",
@@ -88,19 +82,28 @@ class Signer:
         }
         return es256.sign(self._header, msgspec.json.encode(claims), self._private)
 
+    def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
+        """For a client, so it opens that path alone, even at a store that then refuses it."""
+        return f"{url_of(store, path)}?authz={self.token(store, operation, [path], expires)}"
+
 
 def _spellings(path: str) -> list[str]:
     """Escaped, as the profile asks, and also as it is for XRootD, unless another store would misread that."""
     if not _NEEDS_ESCAPING.search(path):
         return [path]
-    misread = unquote(path) != path or path.split() != [path]
-    return [quote(path)] if misread else [quote(path), path]
+    return [quote(path)] if needs_decoding(path) else [quote(path), path]
 
 
-def _scope(path: str) -> str:
-    """XRootD does not decode escapes in a scope, so an imported name with a space, say, is opened by its folder."""
-    odd = _NEEDS_ESCAPING.search(path)
-    return path[: odd.start()].rpartition("/")[0] if odd else path
+def needs_decoding(path: str) -> bool:
+    """Whether a scope can name it only with escapes, which XRootD does not decode."""
+    return bool(_UNSPELLABLE.search(path))
+
+
+def nameable_folder(path: str) -> str:
+    """The deepest folder above the path that any store understands in a scope."""
+    while needs_decoding(path):
+        path = path.rpartition("/")[0]
+    return path
 
 
 def _load(key: SigningKey) -> ec.EllipticCurvePrivateKey:
