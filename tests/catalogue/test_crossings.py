@@ -84,7 +84,7 @@ async def test_a_repeated_registration_does_not_list_a_replica_that_was_deleted_
     monkeypatch.setattr(adoption, "foresee", overtaken)
     path = next(file.path(replica) for replica in file.available if replica.store == rig.store("A").id)
     again = Audit(rig).existing("f", "A", path, b"physics")
-    registering = asyncio.create_task(adopt(rig.context, rig.store("A"), [again]))
+    registering = asyncio.create_task(adopt(rig.context, rig.store("A"), [again], rig.db.run))
     await seen.wait()
     async with rig.running(reaper):
         await rig.until_on_disk("f", "B")

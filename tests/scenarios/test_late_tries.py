@@ -1,7 +1,13 @@
 """A try that its client gave up on arrives after the try that replaced it, and after the client's next call."""
 
+import http.client
+import json
 import secrets
+import ssl
+import time
+from urllib.parse import urlsplit
 
+import pytest
 import urllib3
 
 
@@ -45,3 +51,37 @@ def test_a_late_start_of_an_upload_does_not_undo_a_detachment(cluster, tmp_path)
     late = [error(0), error(1)]
     assert list(cluster.client.files("demo:second")) == []
     assert all("A later try" in str(each) for each in late)
+
+
+def test_a_late_registration_does_not_undo_a_detachment(cluster):
+    (cluster.store_root("LYON_DISK") / "adopted").write_bytes(b"a")
+    cluster.client.create_dataset("demo:third")
+    file = {"did": "demo:adopted", "path": "adopted", "bytes": 1, "adler32": "00620062", "dataset": "demo:third"}
+    registering = "POST", "/v1/registrations", {"store": "LYON_DISK", "files": [file]}, secrets.token_hex(16)
+    assert send(cluster, *registering, 1).json()[0]["error"] is None
+    cluster.client.detach("demo:third", ["demo:adopted"])
+    assert send(cluster, *registering, 0).status == 409
+    assert list(cluster.client.files("demo:third")) == []
+
+
+@pytest.mark.parametrize("write", ["attach", "lifetime"])
+def test_an_unnumbered_write_is_dropped_once_its_client_has_hung_up(cluster, tmp_path, write):
+    """As Rucio's client does when it times out. Whatever it did next, this write would come after."""
+    (tmp_path / write).write_bytes(b"physics")
+    cluster.cli("upload", tmp_path / write, "--to", "GENEVA_DISK", "--dataset", f"demo:{write}.source")
+    cluster.client.create_dataset(f"demo:{write}.set")
+    [rule] = cluster.client.rules(f"demo:{write}.source")
+    method, path, body = {
+        "attach": ("POST", f"/dids/demo/{write}.set/dids", {"dids": [{"scope": "demo", "name": write}]}),
+        "lifetime": ("PUT", f"/rules/{rule.id}", {"options": {"lifetime": 3600}}),
+    }[write]
+    tls, headers = ssl.create_default_context(cafile=cluster.ca_file), {"X-Rucio-Auth-Token": cluster.client.token()}
+    connection = http.client.HTTPSConnection(urlsplit(cluster.url).netloc, context=tls)
+    connection.request("GET", "/accounts/whoami", headers=headers)
+    connection.getresponse().read()
+    with cluster.paused("api"):
+        connection.request(method, path, json.dumps(body), headers)
+        connection.close()
+    time.sleep(2)
+    assert list(cluster.client.files(f"demo:{write}.set")) == []
+    assert cluster.client.get(f"/rules/{rule.id}")["expires_at"] is None

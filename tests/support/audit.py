@@ -87,4 +87,4 @@ class Audit:
 
     async def register(self, name, store, path, data, dataset=None):
         wanted = [self.existing(name, store, path, data, dataset)]
-        return only(await adopt(self.rig.context, self.rig.store(store), wanted))
+        return only(await adopt(self.rig.context, self.rig.store(store), wanted, self.db.run))

@@ -1,7 +1,8 @@
 """What a route's handler is given."""
 
 import re
-from collections.abc import Callable
+import socket
+from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, cast
 from uuid import UUID
 
@@ -12,7 +13,7 @@ from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.dids import Author
 from kestrel.model.accounts import Caller
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher, batched_reads
@@ -20,6 +21,8 @@ from kestrel.runner.context import Context
 
 T = TypeVar("T")
 _TRY = re.compile(r"([0-9a-f]{32})/([0-9]{1,9})")
+_ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
+HUNG_UP = "The client has hung up, so its call was dropped."
 
 
 def _current_grids(context: Context) -> Batcher[None, Grid]:
@@ -56,6 +59,17 @@ class Call:
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
         return tries.Try(UUID(match[1]), int(match[2]))
 
+    @property
+    def hung_up(self) -> bool:
+        """A client that gave up may have gone on to other calls, which this one must not undo.
+
+        The kernel is asked, because a process that was paused has not yet read the end of the connection.
+        """
+        if (transport := self.request.transport) is None or transport.is_closing():
+            return True
+        state: bytes = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        return state != _ESTABLISHED
+
     async def current_grid(self) -> Grid:
         """The grid with every change that was acknowledged before this call."""
         return await self.shared(_current_grids)(None)
@@ -79,6 +93,15 @@ class Call:
         async def unless_replaced(tx: Tx) -> T:
             if this_try:
                 await tries.enter(tx, this_try)
-            return await work(tx)
+            result = await work(tx)
+            await require_awaited(tx, [self])
+            return result
 
         return await self.context.db.run(unless_replaced, actor=self.caller.person, long=long)
+
+
+async def require_awaited(tx: Tx, calls: Iterable[Call]) -> None:
+    """Call it last, with all locks held. Whatever a client does after hanging up later then waits for this commit."""
+    await tx.flush()
+    if any(call.hung_up for call in calls):
+        raise Conflict(HUNG_UP)

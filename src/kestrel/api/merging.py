@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
-from kestrel.api.call import Call
+from kestrel.api.call import HUNG_UP, Call, require_awaited
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids, listings
-from kestrel.model.errors import KestrelError, ServiceUnavailable
+from kestrel.model.errors import Conflict, KestrelError, ServiceUnavailable
 from kestrel.model.files import File
 from kestrel.model.names import Did
 from kestrel.runner.batcher import Batcher, BatchWork, batched_reads, batched_writes
@@ -37,10 +37,16 @@ class Merged(Generic[Item, Result]):
     def _reader(self, context: Context) -> Batcher[Item, Result]:
         return batched_reads(context.db, self._work, pace=READ_PACE, eager=True)
 
-    def _writer(self, context: Context) -> Batcher[tuple[Item, tries.Try | None], Result]:
-        async def work(tx: Tx, tried: list[tuple[Item, tries.Try | None]]) -> Sequence[Result | Exception]:
-            async with tries.merged(tx, {this for _, this in tried if this}):
-                return await self._work(tx, [item for item, _ in tried])
+    def _writer(self, context: Context) -> Batcher[tuple[Item, Call, tries.Try | None], Result]:
+        async def work(tx: Tx, tried: list[tuple[Item, Call, tries.Try | None]]) -> Sequence[Result | Exception]:
+            # Those that are gone already are left out, since a refusal at the end has the whole batch tried apart.
+            awaited = {call: this for _, call, this in tried if call.request.transport}
+            if not awaited:
+                return [Conflict(HUNG_UP)] * len(tried)
+            async with tries.merged(tx, {this for this in awaited.values() if this}):
+                results = iter(await self._work(tx, [item for item, call, _ in tried if call in awaited]))
+            await require_awaited(tx, awaited)
+            return [next(results) if call in awaited else Conflict(HUNG_UP) for _, call, _ in tried]
 
         return batched_writes(context.db, work, pace=WRITE_PACE, eager=True)
 
@@ -48,7 +54,7 @@ class Merged(Generic[Item, Result]):
         if self._weigh and self._weigh(item) > MOST_MERGED:
             return self._apart(call, item)
         if self._writes:
-            return call.shared(self._writer)((item, call.numbered_try))
+            return call.shared(self._writer)((item, call, call.numbered_try))
         return call.shared(self._reader)(item)
 
     async def _apart(self, call: Call, item: Item) -> Result:

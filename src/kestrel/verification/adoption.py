@@ -1,11 +1,15 @@
 """Checks files that are said to lie at a store, and registers those that do."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from kestrel.catalogue.copies import adoption
 from kestrel.catalogue.copies.adoption import Existing
+from kestrel.catalogue.db.database import Work
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
+    Duplicate,
     FileConsistencyMismatch,
     InvalidObject,
     KestrelError,
@@ -17,24 +21,32 @@ from kestrel.runner.context import Context
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import MISSING, difference
+from kestrel.verification.overlaps import Place, one_copy
+
+Outcomes = list[bool | KestrelError]
 
 
-async def adopt(context: Context, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
+async def adopt(
+    context: Context, store: Store, wanted: list[Existing], write: Callable[[Work[Outcomes]], Awaitable[Outcomes]]
+) -> Outcomes:
     """Returns, for each, whether its replica is new. Each succeeds or is refused by itself."""
     listed = await context.db.read(lambda tx: adoption.foresee(tx, store, wanted))
     refusals = {index: outcome for index, outcome in enumerate(listed) if isinstance(outcome, KestrelError)}
     new = {index: one for index, one in enumerate(wanted) if listed[index] is False}
-    faults = await asyncio.gather(*(_fault_of(context, store, one) for one in new.values()))
+    others = await context.db.read(lambda tx: adoption.other_places(tx, (one.upload.did for one in new.values())))
+    faults = await asyncio.gather(
+        *(_fault_of(context, store, one, others.get(one.upload.did, [])) for one in new.values())
+    )
     refusals |= {index: fault for index, fault in zip(new, faults, strict=True) if fault}
     if store.tape:
         refusals |= await _not_on_tape(context, store, {i: one for i, one in new.items() if i not in refusals})
     checked = [one for index, one in enumerate(wanted) if index not in refusals]
     known = {one.path for one, outcome in zip(wanted, listed, strict=True) if outcome is True}
-    outcomes = iter(await context.db.run(lambda tx: adoption.register(tx, store, checked, known)) if checked else ())
+    outcomes = iter(await write(lambda tx: adoption.register(tx, store, checked, known)) if checked else ())
     return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
 
 
-async def _fault_of(context: Context, store: Store, one: Existing) -> KestrelError | None:
+async def _fault_of(context: Context, store: Store, one: Existing, others: list[Place]) -> KestrelError | None:
     upload, path = one
     if not is_data_path(path):
         return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
@@ -42,6 +54,10 @@ async def _fault_of(context: Context, store: Store, one: Existing) -> KestrelErr
         fault = difference(Facts(upload.bytes, upload.adler32), await context.driver.stat(store, path, upload.bytes))
     except StorageError as error:
         return UnsupportedOperation(f"{upload.did} could not be checked: {error}")
+    for other in () if fault else others:
+        with suppress(StorageError):  # Another store's outage must not stop this. The reaper asks again.
+            if not other[0].down and await one_copy(context.driver, other, (store, path)):
+                return Duplicate(f"{store.url}{path} is the replica at {other[0].name}: they are the same storage.")
     kind = ReplicaNotFound if fault == MISSING else FileConsistencyMismatch
     return kind(f"{upload.did} is not at {store.url}{path}: {fault}.") if fault else None
 

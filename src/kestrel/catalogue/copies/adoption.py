@@ -5,7 +5,7 @@ would be deleted, and these bytes are not Kestrel's to delete.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import dark
@@ -21,6 +21,7 @@ from kestrel.decisions import transitions
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, Replica, ReplicaState
+from kestrel.model.names import Did
 from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.model.stores import Store
 
@@ -37,6 +38,12 @@ async def foresee(tx: Tx, store: Store, wanted: list[Existing]) -> list[bool | K
     """
     listed = await paths.listed(tx, store.id, [one.path for one in wanted])
     return [_as_listed(one, store, *listed[one.path]) if one.path in listed else False for one in wanted]
+
+
+async def other_places(tx: Tx, names: Iterable[Did]) -> dict[Did, list[tuple[Store, str]]]:
+    """Where the files that are known already are available."""
+    found = await files.look(tx, (entry.id for entry in (await dids.find(tx, names)).values()))
+    return {file.did: [(tx.grid.stores[r.store], file.path(r)) for r in file.available] for file in found.values()}
 
 
 def _as_listed(one: Existing, store: Store, file: File, replica: Replica) -> bool | KestrelError:

@@ -17,6 +17,7 @@ ENTER = """
     ON CONFLICT (call) DO UPDATE SET number = greatest(t.number, excluded.number) RETURNING number"""
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
 FORGET = "DELETE FROM tries WHERE at < now() - $1::interval"
+KEPT_AT_LEAST = timedelta(days=7)
 REPLACED = "A later try of this call has been carried out. Nothing was changed."
 
 
@@ -45,4 +46,4 @@ async def merged(tx: Tx, these: set[Try]) -> AsyncIterator[None]:
 
 
 async def forget(tx: Tx, age: timedelta) -> None:
-    await tx.execute(FORGET, age)
+    await tx.execute(FORGET, max(age, KEPT_AT_LEAST))

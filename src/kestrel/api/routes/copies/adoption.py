@@ -85,7 +85,7 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
         return Existing(upload, file.path)
 
     given = [attempt(existing, file) for file in body.files]
-    made = iter(await adopt(call.context, store, [one for one in given if isinstance(one, Existing)]))
+    made = iter(await adopt(call.context, store, [one for one in given if isinstance(one, Existing)], call.write))
     outcomes = [one if isinstance(one, KestrelError) else next(made) for one in given]
     return [
         Adopted(file.did, outcome is True, Failure.of(outcome) if isinstance(outcome, KestrelError) else None)

@@ -106,7 +106,7 @@ async def add_replicas(call: Call, body: Registration) -> None:
     store = await call.store(body.rse)
     wanted = [(_upload(call, store, file), file.state) for file in body.files if not file.pfn]
     if lying := [_existing(call, store, file, file.pfn) for file in body.files if file.pfn]:
-        without_refusals(await adopt(call.context, store, lying))
+        without_refusals(await adopt(call.context, store, lying, call.write))
     if opening := [upload for upload, state in wanted if state == "C"]:
         await STARTS.together(call, opening)
     for upload in (upload for upload, state in wanted if state == "A"):
