@@ -4,10 +4,10 @@ import shutil
 
 import pytest
 
-from kestrel.daemons import reaper
-from kestrel.verification.markers import mark_new_stores
+from kestrel.daemons import reaper, verifier
+from kestrel.model.errors import Duplicate
 from tests.support.rig import eventually
-from tests.support.rule_steps import sql
+from tests.support.rule_steps import change_store, sql
 
 
 def alias(rig, name, folder):
@@ -18,23 +18,36 @@ def alias(rig, name, folder):
     root.symlink_to(folder)
 
 
-@pytest.mark.parametrize("folder", ["", "inner/"])
-@pytest.mark.parametrize("kept", "AB")
-async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, folder, kept):
-    await rig.set("upload.keep", "0s")
-    only_copy = rig.sites["A"].plant(f"{folder}old/f", b"physics")
-    alias(rig, "B", rig.sites["A"].root / folder)
-    await audit.register("f", "A", f"{folder}old/f", b"physics")
-    await audit.register("f", "B", "old/f", b"physics")
-    await rig.add_rule("f", kept)
-    await rig.evaluate()
-
+async def survives_the_reaper(rig, only_copy):
     async def judged():
         return not only_copy.exists() or await sql(rig, "SELECT FROM tasks WHERE error LIKE '%same storage%'")
 
     async with rig.running(reaper):
         await eventually(judged)
-    assert only_copy.exists()
+    return only_copy.exists()
+
+
+@pytest.mark.parametrize("folder", ["", "inner/"])
+@pytest.mark.parametrize("kept", "AB")
+async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, folder, kept):
+    await rig.set("upload.keep", "0s")
+    only_copy = rig.sites["A"].plant(f"{folder}old/f", b"physics")
+    rig.sites["B"].plant("old/f", b"physics")
+    await audit.register("f", "A", f"{folder}old/f", b"physics")
+    await audit.register("f", "B", "old/f", b"physics")
+    alias(rig, "B", rig.sites["A"].root / folder)
+    await rig.add_rule("f", kept)
+    await rig.evaluate()
+    assert await survives_the_reaper(rig, only_copy)
+
+
+@pytest.mark.parametrize("folder", ["", "inner/"])
+async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder):
+    rig.sites["A"].plant(f"{folder}old/f", b"physics")
+    alias(rig, "B", rig.sites["A"].root / folder)
+    await audit.register("f", "A", f"{folder}old/f", b"physics")
+    with pytest.raises(Duplicate, match="same storage"):
+        await audit.register("f", "B", "old/f", b"physics")
 
 
 async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit):
@@ -49,10 +62,36 @@ async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit):
     assert kept.exists() and not spare.exists()
 
 
-async def test_a_new_store_on_the_storage_of_another_is_switched_off(rig):
-    alias(rig, "B", rig.sites["A"].root)
-    await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'B'")
-    await rig.db.refresh_grid()
-    await mark_new_stores(rig.context)
-    switches = await sql(rig, "SELECT name, can_read OR can_write OR can_delete FROM stores ORDER BY name")
-    assert switches == [("A", True), ("B", False), ("C", True)]
+@pytest.mark.parametrize("kept", "AB")
+async def test_a_store_whose_address_now_leads_to_another_is_no_witness_for_it(rig, audit, kept):
+    await rig.set("upload.keep", "0s")
+    only_copy, _ = (rig.sites[store].plant("old/f", b"physics") for store in "AB")
+    for store in "AB":
+        await audit.register("f", store, "old/f", b"physics")
+    shutil.rmtree(rig.sites["B"].root)
+    rig.sites["B"].root.symlink_to(rig.sites["A"].root)
+    await rig.add_rule("f", kept)
+    await rig.evaluate()
+    assert await survives_the_reaper(rig, only_copy)
+
+
+@pytest.mark.parametrize("how", ["new", "read-only", "switched on again", "new address", "subfolder"])
+async def test_a_store_on_the_storage_of_another_is_switched_off(rig, how):
+    outer = rig.sites["A"].root
+
+    async def switched_off():
+        return await sql(rig, "SELECT name FROM stores WHERE NOT (can_read OR can_write OR can_delete)")
+
+    if how == "new address":
+        shutil.rmtree(rig.sites["B"].root)
+        rig.sites["B"].root.symlink_to(outer)
+    else:
+        alias(rig, "B", outer / "data" if how == "subfolder" else outer)  # A stand-in's URL ends in /data/.
+    if how in ("new", "read-only"):
+        (outer / rig.store("B").marker).rmdir()
+        await sql(rig, "UPDATE stores SET marker = NULL, can_write = $1 WHERE name = 'B'", how == "new")
+    async with rig.running(verifier):
+        assert await eventually(switched_off, 20) == [("B",)]
+        if how == "switched on again":
+            await change_store(rig, "B", can_read=True)
+            assert await eventually(switched_off, 20) == [("B",)]

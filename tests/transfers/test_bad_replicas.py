@@ -1,6 +1,5 @@
 """A store may be wrong about its own bytes, so a replica that a rule wants stays until it has been replaced."""
 
-
 import pytest
 
 from kestrel.catalogue.copies import replicas

@@ -17,6 +17,7 @@ from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_of, require_sound
 from kestrel.verification.markers import mark_new_stores
+from kestrel.verification.overlaps import Survey
 from kestrel.verification.tape import Localities
 from kestrel.verification.uploads import UploadChecker
 
@@ -147,5 +148,6 @@ async def main(context: Context) -> None:
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100, pace=0.4).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
+        context.repeat(Survey(context).step, every=1),
         context.repeat(lambda: context.db.run(scrubbing.step), every=2),
     )

@@ -66,9 +66,19 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     return stores
 
 
-async def set_markers(tx: Tx, rows: Iterable[tuple[int, str, bool]]) -> None:
-    """Each row is a store that has no marker yet, its marker, and whether to switch it off for overlapping."""
+async def set_markers(tx: Tx, rows: Iterable[tuple[int, str]]) -> None:
+    """Each row is a store that has no marker yet, and its marker."""
     await tx.for_all(SQL.set_markers, rows)
+
+
+async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None:
+    """The first of each pair was found on the storage of the second. One that has moved since is left alone."""
+    now = await hold(tx)
+    for twin, other in twins:
+        unmoved = all(now.get(store.name, store).url == store.url for store in (twin, other))
+        if unmoved and await tx.value(SQL.switch_off, twin.id):
+            detail = f"It shows the same storage as {other.name}, so it is switched off."
+            tx.events.append(Event("store.overlapping", store=twin.id, detail=detail))
 
 
 def _columns(store: Store) -> tuple[object, ...]:

@@ -23,7 +23,9 @@ SELECT store, coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint
 FROM unnest($1::bigint[]) store LEFT JOIN counters ON kind = 'stored' AND subject = store GROUP BY store;
 
 -- name: set_markers
-UPDATE stores SET marker = new.marker, can_read = can_read AND NOT overlapping,
-    can_write = can_write AND NOT overlapping, can_delete = can_delete AND NOT overlapping
-FROM unnest($1::int[], $2::text[], $3::boolean[]) new (id, marker, overlapping)
+UPDATE stores SET marker = new.marker FROM unnest($1::int[], $2::text[]) new (id, marker)
 WHERE stores.id = new.id AND stores.marker IS NULL;
+
+-- name: switch_off
+UPDATE stores SET can_read = false, can_write = false, can_delete = false
+WHERE id = $1 AND (can_read OR can_write OR can_delete) RETURNING true;
