@@ -8,7 +8,7 @@ import urllib3
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import Signer, SigningKey
-from tests.support.traffic import GRID
+from tests.support.traffic import GRID, Traffic
 
 TOKEN_LIFE = 30
 CLUSTER = {
@@ -79,6 +79,19 @@ def test_files_written_after_the_backup_are_found_again(cluster, tmp_path):
     cluster.cli("register", tmp_path / "newer.csv", "--at", "A", "--dataset", "demo:recovered")
     cluster.client.download("demo:newer", to=tmp_path / "back")
     assert [path.read_bytes() for path in (tmp_path / "back").rglob("newer")] == [content]
+    cluster.check()
+
+
+def test_a_backup_taken_under_load_is_consistent(start_cluster, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    with Traffic(cluster.directory.client_config, map(cluster.store_root, "AB"), tmp_path):
+        before = cluster.sql("SELECT uuid FROM rules")
+        cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    restored = cluster.sql("SELECT uuid FROM rules")
+    assert all(rule in restored for rule in before)
+    for rule in before:
+        assert cluster.client.wait(rule["uuid"].hex, timeout=60).state == "OK"
     cluster.check()
 
 

@@ -1,0 +1,52 @@
+"""Clients keep calling while the catalogue stands still."""
+
+import asyncio
+import ssl
+from collections import Counter
+
+import aiohttp
+import psutil
+import pytest
+
+from tests.support.traffic import GRID
+
+pytestmark = pytest.mark.slow
+AT_ONCE = 100
+CALLS = 5000
+CLUSTER = {"grid": GRID, "settings": {"api.calls_at_once": AT_ONCE}}
+
+
+async def flood(cluster, label, meanwhile):
+    """Creates datasets, with more clients than the server has room for. Returns each name's status and Retry-After."""
+    names, answers = iter(f"{label}-{number}" for number in range(CALLS)), {}
+    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=cluster.ca_file), limit=0)
+    headers = {"X-Rucio-Auth-Token": cluster.client.token()}
+
+    async def client(http):
+        for name in names:
+            async with http.post(f"{cluster.url}/dids/demo/{name}", json={"type": "DATASET"}) as response:
+                await response.read()
+                answers[name] = response.status, response.headers.get("Retry-After")
+
+    async with aiohttp.ClientSession(connector=connector, headers=headers) as http, asyncio.TaskGroup() as clients:
+        with cluster.paused("catalogue"):
+            for _ in range(2 * AT_ONCE):
+                clients.create_task(client(http))
+            await asyncio.to_thread(cluster.wait_until, lambda: len(answers) >= CALLS - AT_ONCE)
+            meanwhile()
+    return answers
+
+
+async def test_a_flood_is_refused_in_bounded_memory_and_only_what_was_acknowledged_is_kept(cluster):
+    list(cluster.client.get("/scopes"))  # The API now knows the token.
+    [api] = (psutil.Process(row["pid"]) for row in cluster.processes("api"))
+    answers, memory = {}, []
+    for label in "abc":
+        answers |= await flood(cluster, label, lambda: memory.append(api.memory_info().rss))
+
+    refusals = Counter(answer for answer in answers.values() if answer[0] != 201)
+    assert all(status in (429, 503) and retry for status, retry in refusals), refusals
+    assert memory[-1] - memory[0] < 10e6
+    accepted = {name for name, (status, _) in answers.items() if status == 201}
+    assert accepted
+    assert {row["name"] for row in cluster.sql("SELECT name FROM dids")} == accepted
