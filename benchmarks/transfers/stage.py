@@ -68,7 +68,7 @@ class TimedRules:
         self._open[self._client.add_rule(f"{SCOPE}:{dataset}", where=store, account=account).id] = label, at
 
     def _poll(self):
-        while not self._finished.wait(self._poll_every):
+        while not self._finished.wait(self._poll_every) and threading.main_thread().is_alive():
             ids = list(self._open)
             for start in range(0, len(ids), 1000):
                 states = self._client.post("/v1/rules/progress", {"ids": ids[start : start + 1000]})

@@ -1,10 +1,11 @@
 from collections import Counter
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from kestrel.decisions import balancing, pacing
-from kestrel.decisions.breakers import Evidence
+from kestrel.decisions.breakers import Evidence, Gait
 from kestrel.decisions.fairness import FairQueue
 from kestrel.model.transfers import Lease
 
@@ -35,6 +36,52 @@ def test_a_stream_of_newcomers_starves_nobody():
         served.append(queue.head())
         queue.charge(1)
     assert served.count("old") >= 5
+
+
+def test_an_account_that_cannot_start_is_passed_and_keeps_its_place():
+    queue = FairQueue()
+    for account in "abc":
+        queue.add([(account, 1), (f"rule of {account}", 1)])
+    assert not queue.bring_forward(lambda rule: False)
+    assert queue.head() == "rule of a"
+    assert queue.bring_forward(lambda rule: rule == "rule of c")
+    assert list(serve(queue, 3)) == ["rule of c", "rule of a", "rule of b"]
+
+
+def test_a_stores_slots_open_gradually_and_only_while_it_answers():
+    ramp, limits = pacing.Ramp(), []
+    for reports in [0] * 10 + [10_000] * 14:
+        ramp.adjust(int(ramp.limit), reports)
+        limits.append(ramp.limit)
+    assert limits[9] == pacing.FIRST_SLOTS
+    assert limits[13] < 200 < 1000 < limits[-1]
+    for _ in range(400):
+        ramp.adjust(1, 1)
+    assert ramp.limit == pacing.FIRST_SLOTS
+
+
+def test_only_a_delay_that_every_transaction_suffers_counts():
+    delay, taken = pacing.Delay(), []
+    for durations in ([0.005], [0.3, 0.005], [0.06, 0.055], []):
+        for seconds in durations:
+            delay.note(seconds)
+        taken.append(round(delay.take(), 3))
+    assert taken == [0, 0, 0.05, 0]
+
+
+@pytest.mark.parametrize(
+    ("files", "size", "in_flight", "crawls"),
+    [(5, 5e6, 50, True), (0, 1e9, 50, False), (2000, 2e4, 50, False), (2, 2e6, 1, False), (0, 0, 50, False)],
+    ids=["the same files, slowly", "huge files", "tiny files", "one at a time", "hung"],
+)
+def test_a_store_crawls_only_if_it_carries_a_tenth_of_the_files_and_of_the_bytes(files, size, in_flight, crawls):
+    gait = Gait()
+    gait.sample(1, 50)
+    gait.advanced(100, 100e6)
+    assert not gait.end_spell()
+    gait.sample(1, in_flight)
+    gait.advanced(files, size)
+    assert gait.end_spell() == crawls
 
 
 def limits_on_a_link(knee, epochs):

@@ -4,6 +4,7 @@ import pytest
 
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality, Tape
+from tests.support.rule_steps import add_as, new_account
 
 
 @pytest.fixture
@@ -66,6 +67,22 @@ async def test_a_small_recall_does_not_wait_for_a_large_one(start, stagings):
         await rig.until_true(lambda: stagings)
         await rig.place("small", "B")
         assert (await rig.progress(large)).ok < 600
+
+
+async def test_accounts_share_recalls_equally_however_many_rules_they_have(start, stagings):
+    rig = await start(T={"tape": TapeSpec(drive_rate=20_000, mount_delay=0.01)})
+    await rig.set("transfer.recalls", "40")
+    accounts = {"many": 1, "few": await new_account(rig, "ben", {"*": None})}
+    datasets = [*(("many", f"many{n}") for n in range(24)), *(("few", f"few{n}") for n in range(8))]
+    async with rig.running():
+        await asyncio.gather(*(archive(rig, name, 5) for _, name in datasets))
+    rules = [await add_as(rig, accounts[whose], name, "B") for whose, name in datasets]
+    await rig.evaluate()
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+    assert len(stagings) == len(datasets)
+    assert sum("few" in request[0] for request in stagings[:16]) >= 7  # By rule it would be 4, and by age none.
 
 
 async def test_the_holds_of_a_dead_mover_are_released_by_the_next(start):

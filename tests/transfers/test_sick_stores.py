@@ -4,12 +4,15 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from kestrel.daemons.mover import crawls
 from kestrel.runner.breakers import Breakers
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
+from kestrel.storage.driver import Driver
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
 WELL = "SELECT sickness IS NULL FROM stores WHERE name = $1"
+TRIPPED = "SELECT array_agg(store) FROM events WHERE kind = 'store.sick'"
 VERSIONS = "SELECT array_agg(xmin::text ORDER BY id) FROM tasks WHERE job = 'copy' AND store = $1"
 
 
@@ -142,7 +145,7 @@ async def test_a_flapping_store_must_answer_for_longer_each_time_and_its_rule_en
     assert probations[2] >= 2
 
 
-async def test_a_crawling_store_finishes_its_work_and_holds_up_nobody(start):
+async def test_a_store_that_was_always_slow_finishes_its_work_and_holds_up_nobody(start):
     rig = await start()
     await rig.fill("set", "A", 100, size=3000)
     rig.fault("B", "slow")
@@ -152,6 +155,59 @@ async def test_a_crawling_store_finishes_its_work_and_holds_up_nobody(start):
         assert (await rig.progress(crawling)).state == "REPLICATING"
         await rig.until_state(crawling)
     assert len(rig.events("B", outcome=None)) == 100
+
+
+@pytest.fixture
+def short_spells(monkeypatch):
+    monkeypatch.setattr(crawls, "SPELL", 1.5)
+
+
+async def slowed_down(rig, store):
+    """A rule from A to B, stated just as one of them slows to a crawl."""
+    await rig.fill("quick", "A", 200, size=20_000)
+    await rig.fill("set", "A", 40, size=20_000)
+    await rig.place("quick", "B")
+    await asyncio.sleep(crawls.SPELL)
+    rig.fault(store, "slow")
+    return await rig.add_rule("set", "B")
+
+
+@pytest.mark.parametrize(("store", "direction"), [("A", "reading"), ("B", "writing")])
+async def test_a_crawling_store_trips_its_breaker_until_it_is_quick_again(start, short_spells, store, direction):
+    rig = await start(B={"rate": 3e6})
+    async with rig.running():
+        rule = await slowed_down(rig, store)
+        await rig.until(SICK, store)
+        before = len(rig.events("B"))
+        await rig.until_true(lambda: len(rig.events("B")) >= before + 5)  # Its copies go on, and do not reset it.
+        assert f"{store} is failing at {direction}: it has slowed" in (await rig.progress(rule)).error
+        rig.fault(store, "ok")
+        await rig.until(WELL, store)
+        await rig.until_state(rule)
+    assert await rig.value(TRIPPED) == [rig.store(store).id]
+    assert len(rig.events("B", outcome=None)) == 240
+
+
+async def test_a_store_that_stays_slow_is_used_again_in_the_end(start, short_spells, monkeypatch):
+    monkeypatch.setattr(crawls, "NEW_NORMAL", timedelta(seconds=2))
+    rig = await start(B={"rate": 3e6})
+    async with rig.running():
+        await rig.until_state(await slowed_down(rig, "B"))
+    assert await rig.value(WELL, "B")
+    assert await rig.value(TRIPPED) == [rig.store("B").id]
+
+
+async def test_a_long_copy_on_a_slow_link_outlasts_every_timeout_and_trips_nothing(start, short_spells, monkeypatch):
+    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "stall", 3)
+    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "timeout", 3)
+    rig = await start(B={"rate": 10e6}, C={"rate": 20_000})
+    await rig.fill("quick", "A", 30, size=1_000_000)
+    await rig.fill("long", "C", 1, size=200_000)
+    async with rig.running():
+        await rig.place("quick", "B")
+        await rig.place("long", "B")
+    assert await rig.value(TRIPPED) is None
+    assert len(rig.events("B", outcome=None)) == 31
 
 
 async def test_stores_that_fail_together_are_saved_together(start):

@@ -11,6 +11,7 @@ HOLD = 6  # Epochs between experiments.
 GAIN, LOSS = 1.15, 0.9
 LONGEST_REST = 10.0
 METER_MEMORY = 30.0
+MEASURED = 0.5  # Seconds for which a link must have been busy.
 FIRST_SLOTS = 64
 LEAST_AT_DESK = 32
 RESERVE = 4
@@ -84,7 +85,7 @@ class Meter:
 
     def time_for(self, size: float) -> float | None:
         """Seconds until it has carried that much more, if it has been measured for long enough."""
-        return (self.owed + size) * self._seconds / self._bytes if self._seconds > 1 and self._bytes else None
+        return (self.owed + size) * self._seconds / self._bytes if self._seconds > MEASURED and self._bytes else None
 
 
 class Ramp:

@@ -41,8 +41,9 @@ class Write:
 
     async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link) -> None:
         while chunk := await next_chunk():
-            for start in range(0, len(chunk), link.piece):
-                piece = await link.carry(chunk[start : start + link.piece], first=not self.size)
+            step = link.piece  # It changes with the fault switch.
+            for start in range(0, len(chunk), step):
+                piece = await link.carry(chunk[start : start + step], first=not self.size)
                 self._disk.claim(len(piece))
                 rest = piece
                 while rest:

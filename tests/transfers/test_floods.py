@@ -1,0 +1,47 @@
+"""One account states many small rules at once, and others hardly notice."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from kestrel.catalogue.policy import evaluation, pending
+from kestrel.model.files import DidKind
+from tests.support.rule_steps import add_as, new_account
+
+STORES = [f"S{n}" for n in range(20)]
+
+
+@pytest.mark.parametrize("target", ["set", "container"])
+async def test_a_newcomers_rule_is_evaluated_before_most_of_a_flood(start, target):
+    rig = await start(**{name: {} for name in STORES})
+    await rig.fill("set", "A", 150)
+    await rig.fill("small", "A", 3)
+    await rig.create("container", DidKind.CONTAINER)
+    await rig.attach("container", "set")
+    await rig.evaluate()
+    ben = await new_account(rig, "ben", {"*": None})
+    flood = await asyncio.gather(*(rig.add_rule(target, store) for store in STORES))
+    step = partial(rig.db.run, partial(evaluation.evaluate, bulk=False))
+    assert await step() < pending.SMALL_AT_ONCE + pending.SMALL
+    rule = await add_as(rig, ben, "small", "B")
+    while (await rig.progress(rule)).pending:
+        await step()
+    assert sum([(await rig.progress(each)).pending for each in flood]) >= 3
+
+
+async def test_a_flood_from_one_source_leaves_slots_there_for_another_account(start):
+    rig = await start(A={"delay": 0.2}, **{name: {} for name in STORES})
+    await rig.change("A", max_outbound=10)
+    await rig.fill("small", "A", 10)
+    for store in STORES:
+        await rig.fill(store, "A", 20)
+        await rig.add_rule(store, store)
+    ben = await new_account(rig, "ben", {"*": None})
+    async with rig.running():
+        await rig.until_true(lambda: rig.events(STORES[0]))
+        await rig.until_state(await add_as(rig, ben, "small", STORES[0]))
+    ours = [event.time for event in rig.events(STORES[0]) if "small" in event.path]
+    meanwhile = [event for store in STORES for event in rig.events(store) if ours[0] < event.time < ours[-1]]
+    assert len(ours) == 10
+    assert len(meanwhile) < 60  # Taking turns by link or by rule would let about 200 pass.
