@@ -4,6 +4,7 @@ from collections import Counter
 from kestrel.catalogue.erasure import restore
 from kestrel.daemons import evaluator, mover
 from kestrel.storage.driver import Driver
+from tests.support.rule_steps import add_as, new_account, sql
 
 OPEN = "SELECT count(*) FROM replicas WHERE state = 'copying'"
 TASKS_GONE = "SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'copy')"
@@ -34,6 +35,38 @@ async def test_priority_divides_an_accounts_share(start):
             await rig.until_state(rule)
     first = [event.path for event in rig.events("B")[:300]]
     assert 10 < sum("low" in path for path in first) < 100
+
+
+async def test_accounts_share_a_store_by_weight_and_an_accounts_activities_equally(start):
+    rig = await start(B={"delay": 0.02})
+    ben = await new_account(rig, "ben", {"*": None})
+    await sql(rig, "UPDATE accounts SET share = 2 WHERE id = $1", ben)
+    await rig.change("B", max_inbound=20)
+    wishes = [("ada", 1, "Analysis"), ("lone", ben, "Analysis"), *((f"many{n}", ben, "Production") for n in range(4))]
+    rules = []
+    for name, account, activity in wishes:
+        await rig.fill(name, "A", 40 if "many" in name else 160)
+        rules.append(await add_as(rig, account, name, "B", activity=activity))
+    await rig.evaluate()
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+    first = [event.path for event in rig.events("B")[:300]]
+    assert all(80 <= sum(name in path for path in first) <= 120 for name in ("ada", "lone", "many"))
+
+
+async def test_a_store_that_is_switched_off_for_writing_gets_nothing_until_it_is_on(start):
+    rig = await start()
+    await rig.fill("set", "A", 5)
+    rule = await rig.add_rule("set", "B")
+    await rig.change("B", can_write=False)
+    async with rig.running():
+        await rig.place("set", "A")
+        await rig.until_state(rule, "STUCK")
+        assert "switched writing off" in (await rig.progress(rule)).error
+        assert rig.events("B", outcome=None) == []
+        await rig.change("B", can_write=True)
+        await rig.until_state(rule)
 
 
 async def test_caps_hold_across_movers(start, monkeypatch):

@@ -66,6 +66,38 @@ async def test_a_dead_source_is_told_from_its_destination_and_another_is_used(st
     ]
 
 
+async def test_a_copy_that_stalls_halfway_is_made_again_from_another_source(start, monkeypatch):
+    """Its source still answers pings, so only the lack of progress can end it."""
+    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "stall", 3)
+    rig = await start(C={"rate": 100_000})
+    await rig.fill("set", "A", 1, size=300_000)
+    copy, sources = Driver.copy, []
+
+    async def stalling_at_first(driver, source, source_path, destination, path, progress):
+        def stall(done):
+            progress(done)
+            if len(sources) == 1:
+                rig.fault("C", "hang")
+
+        sources.append(source.name)
+        try:
+            await copy(driver, source, source_path, destination, path, stall)
+        finally:
+            rig.fault("C", "ok")
+
+    async def answering(*_):
+        return True
+
+    async with rig.running():
+        await rig.place("set", "A", "B")
+        monkeypatch.setattr(Driver, "copy", stalling_at_first)
+        monkeypatch.setattr(Driver, "has_folder", answering)
+        await rig.place("set", "C")
+        await rig.until_true(lambda: len(rig.files_at("C")) == 1)
+    assert sorted(sources) == ["A", "B"]
+    assert await rig.value(TRIPPED) is None
+
+
 async def test_copies_wait_out_a_downtime_and_use_a_source_that_they_gained_meanwhile(start):
     rig = await start()
     await rig.fill("set", "A", 5)
@@ -127,6 +159,22 @@ async def test_unfinished_copies_leave_a_store_that_stays_down(start):
         assert (await rig.progress(pinned)).state == "STUCK"
     assert len(rig.files_at("C")) == 5
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.replaced'") == 1
+
+
+async def test_copies_do_not_leave_a_dead_store_for_one_without_quota(start):
+    rig = await start()
+    await rig.fill("set", "A", 5)
+    await rig.set("transfer.relocate_after", "1s")
+    await rig.set_quota("C", 499)
+    rig.fault("B", "down")
+    async with rig.running():
+        await rig.place("set", "A")
+        rule = await rig.add_rule("set", "B|C")
+        await rig.until("SELECT sick_writing_since < now() - interval '4 s' FROM stores WHERE name = 'B'")
+        assert (await rig.progress(rule)).state == "STUCK"
+        rig.fault("B", "ok")
+        await rig.until_state(rule)
+    assert rig.events("C", outcome=None) == []
 
 
 async def test_a_flapping_store_must_answer_for_longer_each_time_and_its_rule_ends_ok(start):
