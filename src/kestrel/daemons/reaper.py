@@ -50,8 +50,8 @@ class Reaper:
             if sum(other.store == task.store for other in file.replicas) == 1:
                 return
         # Its task came due, yet it must still be kept: the catalogue's clock may have been set back in between.
-        if file and any(replica.store == task.store for replica in sparing.spare(file)):
-            raise Later("It must be kept for now.", delay=30)
+        if file and (kept := [r.keep_until for r in sparing.spare(file) if r.store == task.store and r.keep_until]):
+            raise Later("It must be kept for now.", delay=min((min(kept) - file.seen_at).total_seconds(), 600))
 
     async def _witnesses(self, task: Task, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
@@ -70,7 +70,7 @@ class Reaper:
             if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
                 obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
                 continue
-            fresh = witness.read_at is not None and witness.read_at >= fresh_from
+            fresh = witness.read_at is not None and fresh_from <= witness.read_at <= file.seen_at
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             try:
                 if await may_be_one_copy(self._context, file, doomed, witness):

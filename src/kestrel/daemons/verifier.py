@@ -21,7 +21,9 @@ from kestrel.verification.overlaps import Survey
 from kestrel.verification.tape import Localities
 from kestrel.verification.uploads import UploadChecker
 
-SCRATCH_TIME = timedelta(days=1)  # After which a copy made by a verifier that died is cleaned up.
+# A copy that was cut short is cleaned up after this, and the time that its bytes may take.
+SCRATCH_TIME = timedelta(seconds=45)
+SCRATCH_RATE = 1e6
 LONGEST_WAIT = 3600.0
 
 
@@ -128,7 +130,8 @@ class Verifier:
 
     async def _copy_aside(self, file: File, replica: Replica) -> Replica:
         db, store = self._context.db, self._context.db.grid.stores[replica.store]
-        scratch = await db.run(lambda tx: replicas.begin_scratch(tx, file.id, store.id, SCRATCH_TIME))
+        keep_for = SCRATCH_TIME + timedelta(seconds=file.bytes / SCRATCH_RATE)
+        scratch = await db.run(lambda tx: replicas.begin_scratch(tx, file.id, store.id, keep_for))
         assert scratch
         await self._context.driver.copy(store, file.path(replica), store, file.path(scratch))
         return scratch
