@@ -141,7 +141,7 @@ def breaches(ledger, client, start):
     """The first few, each with the catalogue's side of the story. That excuses nothing, but the catalogue will go."""
     yield from (f"Breach: {breach:.400}" for breach in ledger.breaches[:EXAMPLES])
     for rule, name in ledger.wronged[:EXAMPLES]:
-        yield f"{name}: rule {rule.id} was due at {rule.at:.2f} s, acknowledged at {ledger.seen.accepted[rule.id]:.2f} s"
+        yield f"{name}: rule {rule.id} was acknowledged at {ledger.seen.accepted[rule.id]:.2f} s"
         for event in client.stream("GET", f"/v1/history/{rule.scope}/{name}"):
             if event["store"] == rule.store or event["rule"] == rule.id:
                 at = datetime.fromisoformat(event["at"]).timestamp() - start

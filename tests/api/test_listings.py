@@ -113,4 +113,4 @@ lookups._Walk.next_page = lambda self, db: read(self, None if len(self.remaining
 """
     with running_api(catalogue_url, tmp_path, failing) as root, pytest.raises(requests.RequestException):
         root("GET", "/dids/s/all/files")
-    assert "a listing was cut short" in (tmp_path / "api.log").read_text()
+    assert "an answer was cut short" in (tmp_path / "api.log").read_text()

@@ -6,8 +6,8 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from kestrel.storage.http import Http
-from kestrel.storage.wire import Silent, Unreachable
+from kestrel.net.client import Http
+from kestrel.net.wire import Silent, Unreachable
 
 OK = b"HTTP/1.1 200 OK\r\n"
 HELLO = OK + b"Content-Length: 5\r\n\r\nhello"

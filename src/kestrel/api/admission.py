@@ -2,7 +2,8 @@
 
 import time
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import AsyncGenerator, Hashable
+from contextlib import aclosing
 
 from kestrel.model.accounts import Caller
 from kestrel.model.errors import ServiceUnavailable, TooManyRequests
@@ -48,9 +49,21 @@ class Admission:
         if not caller.admin and self._allowance.used_up(caller.id):
             raise TooManyRequests(f"Account {caller.account} may make {rate:,} calls a second. Slow down.", rate=rate)
         self._allowance.spend(caller.id, 1 / rate)
-        self._running[caller.id] += 1
-        self._total += 1
+        self._count(caller, 1)
 
     def leave(self, caller: Caller) -> None:
-        self._running[caller.id] -= 1
-        self._total -= 1
+        self._count(caller, -1)
+
+    async def counted(self, caller: Caller, body: AsyncGenerator[bytes]) -> AsyncGenerator[bytes]:
+        """A call whose answer is streamed keeps its place until the end."""
+        self._count(caller, 1)
+        try:
+            async with aclosing(body):
+                async for chunk in body:
+                    yield chunk
+        finally:
+            self._count(caller, -1)
+
+    def _count(self, caller: Caller, change: int) -> None:
+        self._running[caller.id] += change
+        self._total += change

@@ -4,12 +4,11 @@ import time
 from contextlib import suppress
 from uuid import UUID
 
-from aiohttp import web
-
 from kestrel.api.oidc import Issuer
 from kestrel.catalogue.people import access
 from kestrel.model.accounts import Caller
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
+from kestrel.net.server import Request
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 
@@ -17,9 +16,8 @@ REVOCATION_POLL = 0.25
 _REMEMBERED = 200_000
 
 
-def token_of(request: web.BaseRequest) -> str:
-    headers = request.headers
-    return headers.get("X-Rucio-Auth-Token") or headers.get("Authorization", "").removeprefix("Bearer ")
+def token_of(request: Request) -> str:
+    return request.header("x-rucio-auth-token") or request.header("authorization").removeprefix("Bearer ")
 
 
 class Authenticator:
@@ -30,10 +28,10 @@ class Authenticator:
         self._known: dict[tuple[str, str | None], tuple[Caller, float]] = {}
         self._version: tuple[UUID, tuple[str, str]] | None = None
 
-    async def identify(self, request: web.BaseRequest) -> Caller:
+    async def identify(self, request: Request) -> Caller:
         token = token_of(request)
         bearer = "." in token  # Ours belong to one account, and have no dots.
-        account = request.headers.get("X-Rucio-Account") if bearer else None
+        account = request.header("x-rucio-account") or None if bearer else None
         key = token, account
         now = time.monotonic()
         known = self._known  # If a revocation replaces it meanwhile, what we learn here is not remembered.

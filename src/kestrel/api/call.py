@@ -1,12 +1,9 @@
 """What a route's handler is given."""
 
 import re
-import socket
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, cast
 from uuid import UUID
-
-from aiohttp import web
 
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Work
@@ -16,12 +13,12 @@ from kestrel.model.accounts import Caller
 from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
+from kestrel.net.server import Request
 from kestrel.runner.batcher import Batcher, batched_reads
 from kestrel.runner.context import Context
 
 T = TypeVar("T")
 _TRY = re.compile(r"([0-9a-f]{32})/([0-9]{1,9})")
-_ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
 HUNG_UP = "The client has hung up, so its call was dropped."
 
 
@@ -37,7 +34,7 @@ class Call:
 
     caller: Caller  # Unset on public routes.
 
-    def __init__(self, context: Context, shared: dict[Any, Any], request: web.BaseRequest) -> None:
+    def __init__(self, context: Context, shared: dict[Any, Any], request: Request) -> None:
         self.context = context
         self.request = request
         self._shared = shared
@@ -53,22 +50,11 @@ class Call:
 
     @property
     def numbered_try(self) -> tries.Try | None:
-        if (header := self.request.headers.get("X-Kestrel-Try")) is None:
+        if not (header := self.request.header("x-kestrel-try")):
             return None
         if not (match := _TRY.fullmatch(header)):
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
         return tries.Try(UUID(match[1]), int(match[2]))
-
-    @property
-    def hung_up(self) -> bool:
-        """A client that gave up may have gone on to other calls, which this one must not undo.
-
-        The kernel is asked, because a process that was paused has not yet read the end of the connection.
-        """
-        if (transport := self.request.transport) is None or transport.is_closing():
-            return True
-        state: bytes = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-        return state != _ESTABLISHED
 
     async def current_grid(self) -> Grid:
         """The grid with every change that was acknowledged before this call."""
@@ -101,7 +87,10 @@ class Call:
 
 
 async def require_awaited(tx: Tx, calls: Iterable[Call]) -> None:
-    """Call it last, with all locks held. Whatever a client does after hanging up later then waits for this commit."""
+    """A client that gave up may have gone on to other calls, which this one must not undo.
+
+    Call it last, with all locks held. Whatever a client does after hanging up later then waits for this commit.
+    """
     await tx.flush()
-    if any(call.hung_up for call in calls):
+    if any(call.request.hung_up for call in calls):
         raise Conflict(HUNG_UP)

@@ -1,27 +1,27 @@
 """Turns a request into a handler's typed arguments."""
 
-import asyncio
 from functools import cache
 from typing import Any
+from urllib.parse import parse_qs
 
 import msgspec
-from aiohttp import web
 
 from kestrel.api.table import Input, Route, Who
 from kestrel.model.errors import InvalidObject, RequestTooLarge, UnsupportedOperation
 from kestrel.model.units import format_size
+from kestrel.net.server import Request
+from kestrel.net.wire import Silent
 
 LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
-SILENCE = 60  # Seconds for which a body may stall.
 MOST_ITEMS = 25_000  # Files, DIDs or rules in one call.
 _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
 
-async def arguments(route: Route, request: web.BaseRequest, path_values: list[str]) -> dict[str, Any]:
+async def arguments(route: Route, request: Request, path_values: list[str]) -> dict[str, Any]:
     found: dict[str, Any] = {}
-    if "%00" in request.raw_path:
+    if "%00" in request.raw_path or "%00" in request.query:
         raise InvalidObject("The URL holds a NUL character. Nothing was changed.")
     part = "path"
     try:
@@ -31,7 +31,7 @@ async def arguments(route: Route, request: web.BaseRequest, path_values: list[st
         part = "query"
         if route.query:
             found["query"] = _query(request, route.query)
-        elif request.query_string and route.who is not Who.PUBLIC:
+        elif request.query and route.who is not Who.PUBLIC:
             _query(request, Input)
         part = "body"
         if route.body:
@@ -54,11 +54,11 @@ def refuse_options(options: object, *names: str) -> None:
             raise UnsupportedOperation(f"Kestrel does not support the option {name!r}. Nothing was changed.")
 
 
-def _query(request: web.BaseRequest, kind: Any) -> Any:
+def _query(request: Request, kind: Any) -> Any:
     lists = _list_fields(kind)
-    query = request.query
+    query = parse_qs(request.query, keep_blank_values=True)
     return msgspec.convert(
-        {key: query.getall(key) if key in lists else query[key] for key in query}, kind, strict=False
+        {key: given if key in lists else given[0] for key, given in query.items()}, kind, strict=False
     )
 
 
@@ -69,20 +69,11 @@ def _list_fields(kind: Any) -> frozenset[str]:
     return frozenset(one.encode_name for one in described.fields if isinstance(one.type, msgspec.inspect.ListType))
 
 
-async def read_body(request: web.BaseRequest, limit: int) -> bytes:
-    chunks: list[bytes] = []
-    size = 0
-    while size <= limit and (request.content_length or 0) <= limit:
-        if request.content.at_eof():
-            return b"".join(chunks)
-        chunks.append(request.content.read_nowait() or await _more(request))
-        size += len(chunks[-1])
+async def read_body(request: Request, limit: int) -> bytes:
+    if int(request.headers.get(b"content-length", 0)) <= limit:
+        try:
+            if len(body := await request.read(limit)) <= limit:
+                return body
+        except Silent as error:
+            raise InvalidObject(f"The rest of the body did not come: {error}. Nothing was changed.") from None
     raise RequestTooLarge(f"A request may have {format_size(limit)}. Send it in parts.", limit=limit)
-
-
-async def _more(request: web.BaseRequest) -> bytes:
-    try:
-        async with asyncio.timeout(SILENCE):
-            return await request.content.readany()
-    except TimeoutError:
-        raise InvalidObject(f"The rest of the body did not come within {SILENCE} s. Nothing was changed.") from None

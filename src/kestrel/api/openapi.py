@@ -5,11 +5,11 @@ from collections.abc import AsyncIterator, Sequence
 from typing import Any, get_args, get_origin
 
 import msgspec
-from aiohttp import web
 
 import kestrel
 from kestrel.api.replies import JSON, JSON_LINES, Failure
 from kestrel.api.table import Route, Who
+from kestrel.net.server import Response
 
 
 def describe(routes: Sequence[Route]) -> dict[str, Any]:
@@ -39,7 +39,7 @@ def _reply(route: Route) -> tuple[str | None, Any]:
     if get_origin(route.reply) is AsyncIterator:
         (page,) = get_args(route.reply)
         return JSON_LINES, get_args(page)[0]
-    if route.reply in (type(None), web.Response, web.StreamResponse):
+    if route.reply in (type(None), Response):
         return None, None
     return JSON, route.reply
 

@@ -5,7 +5,6 @@ import ssl
 from typing import Any
 
 import asyncpg
-from aiohttp import web
 
 from kestrel.api import inputs, replies
 from kestrel.api.admission import Admission
@@ -14,11 +13,13 @@ from kestrel.api.call import Call
 from kestrel.api.router import Router
 from kestrel.api.table import Route, Who, all_routes
 from kestrel.model.errors import InvalidObject, KestrelError
+from kestrel.net.server import Request, Response, Server
+from kestrel.net.wire import HttpError
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
 
-BACKLOG = 4096
+PATIENCE = 60  # Seconds for which a client may stall while it sends a body.
 GRACE = 2.0  # Seconds for calls in progress to finish when the process is told to stop.
 
 
@@ -26,17 +27,13 @@ async def main(context: Context) -> None:
     api = Api(context)
     host, _, port = context.config.listen.rpartition(":")
     # No access log: at thousands of calls a second it would cost more than the calls, and URLs may hold signatures.
-    runner = web.ServerRunner(web.Server(api.answer, access_log=None, auto_decompress=False), shutdown_timeout=GRACE)
-    await runner.setup()
+    server = Server(api.answer, PATIENCE)
+    await server.listen(host.strip("[]"), int(port), _tls(context), shared=True)
     try:
-        site = web.TCPSite(
-            runner, host.strip("[]"), int(port), ssl_context=_tls(context), backlog=BACKLOG, reuse_port=True
-        )
-        await site.start()
-        log.info("listening on %s", site.name)
+        log.info("listening on %s", context.config.listen)
         await api.authenticator.watch_revocations()
     finally:
-        await runner.cleanup()
+        await server.close(GRACE)
 
 
 def _tls(context: Context) -> ssl.SSLContext | None:
@@ -56,7 +53,7 @@ class Api:
         self._router = Router(all_routes())
         self._shared: dict[Any, Any] = {}
 
-    async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def answer(self, request: Request) -> Response:
         try:
             return await self._admit(request)
         except KestrelError as error:
@@ -65,14 +62,14 @@ class Api:
             log.warning("the catalogue refused a value in %s %s", request.method, request.path, exc_info=error)
             reason = "A number or a text in the request is too large for the catalogue. Nothing was changed."
             return replies.error_reply(InvalidObject(reason))
-        except ConnectionError:
-            return web.Response(status=400)  # The client has gone.
+        except HttpError:
+            raise  # The client has gone.
         except Exception:
             log.exception("%s %s failed", request.method, request.path)
             return replies.error_reply(KestrelError("Kestrel met an error of its own. The API's log has the details."))
 
-    async def _admit(self, request: web.BaseRequest) -> web.StreamResponse:
-        route, path_values = self._router.find(request.method, request.raw_path.partition("?")[0])
+    async def _admit(self, request: Request) -> Response:
+        route, path_values = self._router.find(request.method, request.raw_path)
         call = Call(self._context, self._shared, request)
         if route.who is Who.PUBLIC:
             return await self._serve(route, call, path_values)
@@ -81,19 +78,19 @@ class Api:
             caller.require_admin()
         self._admission.enter(caller)
         try:
-            return await self._serve(route, call, path_values)
+            response = await self._serve(route, call, path_values)
         finally:
             self._admission.leave(caller)
+        if isinstance(response.body, bytes):
+            return response
+        return response._replace(body=self._admission.counted(caller, response.body))
 
     @staticmethod
-    async def _serve(route: Route, call: Call, path_values: list[str]) -> web.StreamResponse:
-        request = call.request
-        if "Expect" in request.headers:  # curl waits a second for this before it sends a large body.
-            await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        outcome = route.handler(call, **await inputs.arguments(route, request, path_values))
+    async def _serve(route: Route, call: Call, path_values: list[str]) -> Response:
+        outcome = route.handler(call, **await inputs.arguments(route, call.request, path_values))
         if route.streams:
-            return await replies.stream_lines(request, outcome)
+            return await replies.stream_lines(outcome)
         result = await outcome
-        if isinstance(result, web.StreamResponse):
+        if isinstance(result, Response):
             return result
-        return web.Response(status=route.status) if result is None else replies.json_reply(result, route.status)
+        return Response(route.status) if result is None else replies.json_reply(result, route.status)

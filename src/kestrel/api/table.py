@@ -51,7 +51,7 @@ _ROUTES: dict[tuple[str, str], Route] = {}
 def route(method: str, path: str, who: Who, *, status: int = 200, reply: Any = None) -> Callable[[Handler], Handler]:
     """Serves `async def handler(call, PATH_PARAMETERS..., query: Q, body: B) -> R`, all read from its annotations.
 
-    R is sent as JSON, unless it is None or an aiohttp response. An async generator yields pages, which are sent as one
+    R is sent as JSON, unless it is None or a Response. An async generator yields pages, which are sent as one
     JSON value a line. `reply` describes the answer of a handler that builds its own response.
     """
 

@@ -2,19 +2,16 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
-import resource
 import signal
 import socket
 from collections.abc import Callable, Coroutine
 
-import uvloop
-
 from kestrel.catalogue.queues import workers
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.node import NodeConfig
+from kestrel.net.loop import run_loop
 from kestrel.runner.context import Context
 from kestrel.runner.logs import start_logging
 
@@ -25,13 +22,8 @@ Main = Callable[[Context], Coroutine[None, None, None]]
 
 def run(role: str, main: Main, config: NodeConfig) -> None:
     start_logging(role)
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    # A batch makes tens of thousands of short-lived objects, which the default threshold would scan again and again.
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 20)
     with contextlib.suppress(asyncio.CancelledError):
-        uvloop.run(_serve(role, main, config))
+        run_loop(_serve(role, main, config))
 
 
 async def _serve(role: str, main: Main, config: NodeConfig) -> None:

@@ -7,8 +7,8 @@ from urllib.parse import unquote
 import jwt
 import msgspec
 
+from kestrel.net.client import Http
 from kestrel.storage import es256
-from kestrel.storage.http import Http
 from kestrel.storage.issuer_keys import IssuerKeys
 
 _REMEMBERED = 20_000

@@ -4,16 +4,16 @@ import asyncio
 import errno
 from urllib.parse import parse_qs
 
+from kestrel.net.client import Http
+from kestrel.net.server import Request, Response, text
 from kestrel.standin.access import Access, Denied, Grant
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import count_unanswered, get_fault, install_switch
-from kestrel.standin.http import Request, Response, text
 from kestrel.standin.library import Library
 from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX, StoreSpec
 from kestrel.standin.tape_api import API, TapeApi
 from kestrel.standin.webdav import WebDav
-from kestrel.storage.http import Http
 from kestrel.storage.issuer_keys import IssuerUnreachable
 from kestrel.storage.tape import DISCOVERY
 
@@ -86,7 +86,7 @@ class Front:
             return text(405, f"{request.method} is not supported")
         # The stock client repeats a redirected PUT with no body.
         if self._spec.dialect.redirects and request.method != "PUT" and "server" not in parse_qs(request.query):
-            target = f"{request.target}{'&' if request.query else '?'}server=1"
+            target = f"{request.raw_path}?{request.query and request.query + '&'}server=1"
             return Response(302 if request.method == "GET" else 307, headers={"Location": target})
         return await method(request, path, await self._grant(request))
 

@@ -4,12 +4,12 @@ import asyncio
 import time
 from collections.abc import AsyncGenerator, Mapping
 
+from kestrel.net.client import Http, Reply
+from kestrel.net.server import Request, Response, text
+from kestrel.net.wire import HttpError
 from kestrel.standin.disk import Disk
-from kestrel.standin.http import Request, Response, text
 from kestrel.standin.link import Link
 from kestrel.standin.writing import Write
-from kestrel.storage.http import Http, Reply
-from kestrel.storage.wire import HttpError
 
 _SOURCE_TIMEOUT = 60
 _FIRST_MARKER = 0.25  # A copy that is over sooner gets its whole answer in one packet.

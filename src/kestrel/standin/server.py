@@ -2,33 +2,28 @@
 
 import asyncio
 import contextlib
-import gc
-import resource
 import signal
 import ssl
-from functools import partial
 
-import uvloop
-
+from kestrel.net.client import Http
+from kestrel.net.loop import run_loop
+from kestrel.net.server import Server
 from kestrel.standin.access import Access
 from kestrel.standin.front import Front
-from kestrel.standin.http import Connection
 from kestrel.standin.spec import StandinSpec
-from kestrel.storage.http import Http
+
+PATIENCE = 300
 
 
 def serve(spec: StandinSpec) -> None:
     """Runs until SIGTERM or SIGINT."""
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 20)
-    uvloop.run(_serve(spec))
+    run_loop(_serve(spec))
 
 
 async def _serve(spec: StandinSpec) -> None:
     tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     tls.load_cert_chain(spec.cert_file, spec.key_file)
+    tls.num_tickets = 0  # No client of a store resumes a session.
     # Where a system prefers P-384, handshakes would dominate a large grid's CPU time.
     with contextlib.suppress(ssl.SSLError):  # Debian 12's Python does not know the name.
         tls.set_ecdh_curve("X25519")
@@ -38,18 +33,10 @@ async def _serve(spec: StandinSpec) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
-    listeners = [
-        await loop.create_server(
-            partial(Connection, Front(store, spec.url(store), access, http).handle),
-            spec.bind or spec.host,
-            store.port,
-            ssl=tls,
-            backlog=4096,
-            reuse_port=store.processes > 1,
-        )
-        for store in spec.stores
-    ]
+    servers = [Server(Front(store, spec.url(store), access, http).handle, PATIENCE) for store in spec.stores]
+    for server, store in zip(servers, spec.stores, strict=True):
+        await server.listen(spec.bind or spec.host, store.port, tls, shared=store.processes > 1)
     await stop.wait()
-    for listener in listeners:
-        listener.close()
+    for server in servers:
+        await server.close()
     await http.close()

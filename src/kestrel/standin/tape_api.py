@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from kestrel.net.server import Request, Response
 from kestrel.standin.access import Grant
 from kestrel.standin.disk import Disk
-from kestrel.standin.http import Request, Response
 from kestrel.standin.library import Library, Recall
 from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX

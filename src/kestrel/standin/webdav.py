@@ -6,15 +6,15 @@ from collections.abc import AsyncGenerator
 from itertools import islice
 from typing import BinaryIO
 
+from kestrel.net.client import Http
+from kestrel.net.server import Request, Response, text
 from kestrel.standin import listings
 from kestrel.standin.access import Denied, Grant
 from kestrel.standin.disk import Disk, Found
-from kestrel.standin.http import Request, Response, text
 from kestrel.standin.library import Library
 from kestrel.standin.link import Link
 from kestrel.standin.pull import Pull
 from kestrel.standin.writing import Write
-from kestrel.storage.http import Http
 
 _ANY_RIGHT = ("read", "create", "modify", "stage")
 

@@ -8,8 +8,8 @@ from typing import Any
 import jwt
 import msgspec
 
-from kestrel.storage.http import Http
-from kestrel.storage.wire import HttpError
+from kestrel.net.client import Http
+from kestrel.net.wire import HttpError
 
 KEYS_LIFE = 600  # A withdrawn key is noticed this many seconds later, at worst.
 _REFETCH_AFTER = 0.25  # Unknown key ids must not flood the issuer.

@@ -7,10 +7,10 @@ from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 from kestrel.model.stores import Store
+from kestrel.net.client import Body, Http, Reply
+from kestrel.net.wire import HttpError, Silent
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.http import Body, Http, Reply
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, url_of
-from kestrel.storage.wire import HttpError, Silent
 
 TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300

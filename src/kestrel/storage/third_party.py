@@ -6,11 +6,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from kestrel.model.stores import Store
+from kestrel.net.client import Reply
+from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.http import Reply
 from kestrel.storage.session import TOKEN_LIFE, Answer, Session, answer_of, no_answer
 from kestrel.storage.tokens import url_of
-from kestrel.storage.wire import HttpError, NoConnection, Silent
 
 _MARKER = b"Stripe Bytes Transferred:"
 _LONGEST_LINE = 1 << 16

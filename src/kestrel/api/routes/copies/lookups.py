@@ -8,7 +8,6 @@ from typing import Annotated, Literal
 from xml.sax.saxutils import escape, quoteattr
 
 import msgspec
-from aiohttp import web
 
 from kestrel.api import replies, sources
 from kestrel.api.call import Call
@@ -20,6 +19,7 @@ from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.copies.lookups import Listed
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.names import parse_did
+from kestrel.net.server import Response
 
 METALINK = "application/metalink4+xml"
 _STATES = {
@@ -93,10 +93,10 @@ class Download(msgspec.Struct):
 
 
 @route("POST", "/replicas/list", Who.USER, reply=AsyncIterator[list[FileReplicas]])
-async def list_replicas(call: Call, body: ReplicaQuery) -> web.StreamResponse:
+async def list_replicas(call: Call, body: ReplicaQuery) -> Response:
     """Stores are listed best first. URLs are signed if `signature_lifetime` is given or metalink is asked for."""
     _refuse_unsupported(body)
-    metalink = METALINK in call.request.headers.get("Accept", "")
+    metalink = METALINK in call.request.header("accept")
     found = await sources.find(call, (one.did for one in body.dids))
     chooser = Chooser(
         call,
@@ -111,9 +111,9 @@ async def list_replicas(call: Call, body: ReplicaQuery) -> web.StreamResponse:
     if body.nrandom:
         found = await _sample(call, found, body.nrandom)
     if metalink:
-        return await replies.stream(call.request, METALINK, _metalink(chooser, found))
+        return await replies.stream(METALINK, _metalink(chooser, found))
     pages = ([_line(chooser, body, *chosen) for chosen in page] async for page in chooser.pages(found))
-    return await replies.stream_lines(call.request, pages)
+    return await replies.stream_lines(pages)
 
 
 @route("POST", "/v1/downloads", Who.USER)

@@ -7,7 +7,6 @@ from typing import Annotated, Literal
 from uuid import UUID
 
 import msgspec
-from aiohttp import web
 
 from kestrel.api.call import Call
 from kestrel.api.claims import Claims, require_writer
@@ -33,6 +32,7 @@ from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.names import Did, checked_did, parse_adler32, parse_did
 from kestrel.model.settings import UPLOAD_WINDOW
 from kestrel.model.stores import Store
+from kestrel.net.server import Response, text
 from kestrel.storage.tokens import url_of
 from kestrel.verification.adoption import adopt
 
@@ -205,21 +205,21 @@ async def _path(call: Call, store: Store, did: Did, writing: bool) -> str:
 
 
 @route("GET", "/credentials/signurl", Who.OWNER)
-async def sign_url(call: Call, query: Signing) -> web.Response:
+async def sign_url(call: Call, query: Signing) -> Response:
     """Anyone may read an available replica. Only its writer may read or write an open upload. Nobody may delete."""
     if query.op == "delete":
         raise AccessDenied("Kestrel never signs a URL for deleting.")
     try:
         store, file, replica = await replica_at(call, query.url)
     except ReplicaNotFound:
-        return web.Response(text=await _sign_early_path(call, query))
+        return text(200, await _sign_early_path(call, query))
     if replica.state is ReplicaState.UPLOADING:
         await require_writer(call, file.scope, file)
         if query.op == "write":
-            return web.Response(text=signed_for_writing(call, file, replica))
+            return text(200, signed_for_writing(call, file, replica))
     elif query.op == "write" or replica.state is not ReplicaState.AVAILABLE:
         raise AccessDenied(f"This replica of {file.did} is {replica.state}, so no URL is signed to {query.op} it.")
-    return web.Response(text=signed_for_reading(call, store, file.path(replica), query.lifetime))
+    return text(200, signed_for_reading(call, store, file.path(replica), query.lifetime))
 
 
 async def _sign_early_path(call: Call, query: Signing) -> str:

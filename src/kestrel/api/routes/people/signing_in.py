@@ -4,7 +4,6 @@ from datetime import datetime
 from typing import Annotated
 
 import msgspec
-from aiohttp import web
 
 from kestrel.api.admission import Allowance
 from kestrel.api.authentication import token_of
@@ -16,6 +15,7 @@ from kestrel.catalogue.people import access, passwords
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable, TooManyRequests
 from kestrel.model.settings import API_TOKEN_LIFE
 from kestrel.model.units import parse_duration
+from kestrel.net.server import Response
 from kestrel.runner.context import Context
 
 FAILURES_A_MINUTE = 20  # For one user name from one address.
@@ -86,17 +86,14 @@ async def log_in(call: Call, body: Credentials) -> Token:
 
 
 @route("GET", "/auth/userpass", Who.PUBLIC)
-async def log_in_with_headers(call: Call) -> web.Response:
+async def log_in_with_headers(call: Call) -> Response:
     """Takes X-Rucio-Username, X-Rucio-Password and X-Rucio-Account, and answers with X-Rucio-Auth-Token."""
-    username, password, account = (_header(call, name) for name in ("Username", "Password", "Account"))
+    username, password, account = (
+        call.request.header(f"x-rucio-{name}") for name in ("username", "password", "account")
+    )
     token = await _sign_in(call, username, password.encode(), account or None)
     expires = str(rucio_date(token.expires_at))
-    return web.Response(headers={"X-Rucio-Auth-Token": token.token, "X-Rucio-Auth-Token-Expires": expires})
-
-
-def _header(call: Call, name: str) -> str:
-    # Rucio's client writes headers in Latin-1, and aiohttp has read them as UTF-8.
-    return call.request.headers.get(f"X-Rucio-{name}", "").encode(errors="surrogateescape").decode("latin-1")
+    return Response(headers={"X-Rucio-Auth-Token": token.token, "X-Rucio-Auth-Token-Expires": expires})
 
 
 @route("POST", "/v1/logout", Who.USER)

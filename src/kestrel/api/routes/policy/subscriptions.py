@@ -5,7 +5,6 @@ from functools import partial
 from typing import Any, Literal
 
 import msgspec
-from aiohttp import web
 
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
@@ -18,6 +17,7 @@ from kestrel.catalogue.policy import rule_listings, subscriptions
 from kestrel.catalogue.policy.subscriptions import Standing
 from kestrel.model.errors import InvalidObject, SubscriptionNotFound
 from kestrel.model.subscriptions import Template
+from kestrel.net.server import Response, text
 
 DAY = 86400
 
@@ -72,14 +72,14 @@ class SubscriptionInfo(msgspec.Struct, kw_only=True):
 
 
 @route("POST", "/subscriptions/{account}/{name}", Who.ADMIN, status=201, reply=str)
-async def add_subscription(call: Call, account: str, name: str, body: Order) -> web.Response:
+async def add_subscription(call: Call, account: str, name: str, body: Order) -> Response:
     """With `retroactive`, it is also applied to the collections that exist. The answer is its id, as bare text."""
     fields = body.options.fields()
 
     async def work(tx: Tx) -> int:
         return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
 
-    return web.Response(status=201, text=f"{await call.write(work):032x}")
+    return text(201, f"{await call.write(work):032x}")
 
 
 @route("PUT", "/subscriptions/{account}/{name}", Who.ADMIN, status=201)

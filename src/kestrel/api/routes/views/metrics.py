@@ -3,7 +3,6 @@
 import asyncio
 import time
 
-from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from kestrel.api.call import Call
@@ -11,6 +10,7 @@ from kestrel.api.gauges import Gauges
 from kestrel.api.table import Who, route
 from kestrel.catalogue.views import measures
 from kestrel.model.errors import ServiceUnavailable
+from kestrel.net.server import Response
 from kestrel.runner.context import Context
 
 PATIENCE = 8.0  # Prometheus gives up after ten seconds.
@@ -42,6 +42,6 @@ class Exposition:
 
 
 @route("GET", "/metrics", Who.PUBLIC, reply=str)
-async def metrics(call: Call) -> web.Response:
+async def metrics(call: Call) -> Response:
     """The whole cluster's, whichever process answers. They name stores, but no account or file."""
-    return web.Response(body=await call.shared(Exposition).text(), headers={"Content-Type": CONTENT_TYPE_LATEST})
+    return Response(body=await call.shared(Exposition).text(), headers={"Content-Type": CONTENT_TYPE_LATEST})

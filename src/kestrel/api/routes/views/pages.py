@@ -3,12 +3,11 @@
 from functools import cache
 from pathlib import Path
 
-from aiohttp import web
-
 import kestrel
 from kestrel.api.call import Call
 from kestrel.api.table import Who, route
 from kestrel.model.errors import NotFound
+from kestrel.net.server import Response
 
 FOLDER = Path(kestrel.__file__).parent / "dashboard" / "static"
 TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
@@ -28,19 +27,19 @@ def _files() -> dict[str, Path]:
 
 @route("GET", "/", Who.PUBLIC)
 @route("GET", "/ui", Who.PUBLIC)
-async def front_page(call: Call) -> web.Response:
+async def front_page(call: Call) -> Response:
     if not call.request.path.endswith("/ui/"):
-        return web.Response(status=302, headers={"Location": "ui/"})
+        return Response(302, headers={"Location": "ui/"})
     return await page_file(call, "index.html")
 
 
 @route("GET", "/ui/{name}", Who.PUBLIC)
-async def page_file(call: Call, name: str) -> web.Response:
+async def page_file(call: Call, name: str) -> Response:
     if not (path := _files().get(name)):
         raise NotFound("The dashboard has no such file.")
-    return web.Response(body=path.read_bytes(), content_type=TYPES[path.suffix], charset="utf-8", headers=HEADERS)
+    return Response(200, path.read_bytes(), HEADERS | {"Content-Type": f"{TYPES[path.suffix]}; charset=utf-8"})
 
 
 @route("GET", "/ui/views/{name}", Who.PUBLIC)
-async def view_file(call: Call, name: str) -> web.Response:
+async def view_file(call: Call, name: str) -> Response:
     return await page_file(call, f"views/{name}")

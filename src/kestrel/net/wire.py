@@ -1,4 +1,4 @@
-"""One HTTP/1.1 connection, as both the driver and the stand-ins use it. httptools (llhttp) does the parsing."""
+"""One HTTP/1.1 connection, as both clients and servers use it. httptools (llhttp) does the parsing."""
 
 import asyncio
 from collections.abc import Callable, Mapping
@@ -6,7 +6,7 @@ from typing import cast
 
 import httptools
 
-_LONGEST_HEAD = 1 << 20
+_LONGEST_HEAD = 1 << 17
 _PAUSED = 1.0  # Seconds by which a timer is late.
 _MOST_BUFFERED = 1 << 20
 
@@ -38,7 +38,8 @@ class Message:
         self.complete = False
 
     def header(self, lower_case_name: str) -> str:
-        return self.headers.get(lower_case_name.encode(), b"").decode("latin-1")
+        value = self.headers.get(lower_case_name.encode())
+        return value.decode("latin-1") if value else ""
 
     async def chunk(self) -> bytes:
         """The next piece of the body; empty at its end."""
@@ -51,6 +52,8 @@ class Message:
 
     async def read(self, limit: int) -> bytes:
         """The body, cut off once it passes `limit` bytes."""
+        if self.complete and len(self.pieces) < 2:
+            return self.pieces.pop() if self.pieces else b""
         body = bytearray()
         while len(body) <= limit and (chunk := await self.chunk()):
             body += chunk
@@ -69,21 +72,22 @@ class Wire(asyncio.Protocol):
         self.in_head = True
         self._loop = asyncio.get_running_loop()
         self._waiter: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._deadline = self._timer_due = self._timeout = 0.0
         self._head_bytes = 0
         self._reading = self._writable = True
         self._cause = "the connection broke"
 
-    async def wait(self, timeout: float) -> None:
-        """Until something happens on the connection."""
+    def wait(self, timeout: float) -> asyncio.Future[None]:
+        """Until something happens on the connection. A timer costs as much as a request, so one serves many waits."""
         if not self.open:
             raise Unreachable(self._cause)
         self.resume()
         self._waiter = self._loop.create_future()
-        timer = self._loop.call_later(timeout, self._time_out, self._loop.time(), timeout)
-        try:
-            await self._waiter
-        finally:
-            timer.cancel()
+        self._timeout, self._deadline = timeout, self._loop.time() + timeout
+        if not self._timer or self._deadline < self._timer_due:
+            self._set_timer()
+        return self._waiter
 
     def resume(self) -> None:
         if self.open and not self._reading:
@@ -101,29 +105,45 @@ class Wire(asyncio.Protocol):
         self.open = False
         self.transport.abort()
 
-    def _wake(self) -> None:
+    def refuse(self, cause: str) -> None:
+        self._cause = f"the peer does not speak HTTP/1.1 ({cause})"
+        self.abort()
+
+    def wake(self) -> None:
         if self._waiter and not self._waiter.done():
             self._waiter.set_result(None)
 
-    def _time_out(self, since: float, timeout: float) -> None:
-        if self._loop.time() - since > timeout + _PAUSED:
-            self._wake()  # This process was paused, so the answer may be lying unread. That is not the peer's fault.
-        elif self._waiter and not self._waiter.done():
-            self._waiter.set_exception(Silent(f"no answer in {timeout:.3g} s"))
+    def _set_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer, self._timer_due = self._loop.call_at(self._deadline, self._time_out), self._deadline
+
+    def _time_out(self) -> None:
+        self._timer = None
+        if not self._waiter or self._waiter.done():
+            return
+        if self._deadline > self._timer_due:
+            self._set_timer()
+        elif self._loop.time() > self._deadline + _PAUSED:
+            self.wake()  # This process was paused, so the answer may be lying unread. That is not the peer's fault.
+        else:
+            self._waiter.set_exception(Silent(f"no answer in {self._timeout:.3g} s"))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, error: Exception | None) -> None:
         self.open = False
-        self._wake()
+        if self._timer:
+            self._timer.cancel()
+        self.wake()
 
     def pause_writing(self) -> None:
         self._writable = False
 
     def resume_writing(self) -> None:
         self._writable = True
-        self._wake()
+        self.wake()
 
     def data_received(self, data: bytes) -> None:
         try:
@@ -132,9 +152,8 @@ class Wire(asyncio.Protocol):
             if self._head_bytes > _LONGEST_HEAD:
                 raise httptools.HttpParserError("the headers are too long")
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            self._cause = f"the peer does not speak HTTP/1.1 ({error})"
-            self.abort()
-        self._wake()
+            self.refuse(str(error.__context__ or error))
+        self.wake()
 
     def end_head(self) -> None:
         self.in_head, self._head_bytes = False, 0

@@ -9,7 +9,7 @@ from urllib.parse import urljoin, urlsplit
 
 import httptools
 
-from kestrel.storage.wire import Message, NoConnection, Unreachable, Wire, head
+from kestrel.net.wire import Message, NoConnection, Unreachable, Wire, head
 
 Body = bytes | Callable[[], AsyncIterable[bytes]] | None  # A callable, because a redirect needs the bytes again.
 

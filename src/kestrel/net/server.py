@@ -1,0 +1,191 @@
+"""The HTTP server of the API and the stand-ins."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections import deque
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
+from contextlib import aclosing
+from http import HTTPStatus
+from typing import NamedTuple
+from urllib.parse import unquote
+
+import httptools
+
+from kestrel.net.wire import HttpError, Message, Wire, head
+
+BACKLOG = 4096
+IDLE_LIFE = 3600  # Longer than any client's, which could not tell whether its last request had been read.
+READER_PATIENCE = 7 * 86400  # The reader of a listing may stop to download what it has read so far.
+MOST_PIPELINED = 16
+_STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
+_ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
+_log = logging.getLogger(__name__)
+
+
+class Request(Message):
+    method = ""
+    target = b""
+    raw_path = query = ""  # As they were sent.
+    keep_alive = takes_chunks = True
+    names_as_sent: list[bytes]
+
+    @property
+    def path(self) -> str:
+        return unquote(self.raw_path)
+
+    @property
+    def remote(self) -> str | None:
+        address = self.wire.transport.get_extra_info("peername")
+        return address[0] if address else None
+
+    @property
+    def hung_up(self) -> bool:
+        """The kernel is asked, because a process that was paused has not yet read the end of the connection."""
+        transport = self.wire.transport
+        if not self.wire.open or transport.is_closing():
+            return True
+        state: bytes = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        return state != _ESTABLISHED
+
+
+class Response(NamedTuple):
+    """A streamed body is sent in chunks unless the headers give its length. If it raises, the connection is cut."""
+
+    status: int = 200
+    body: bytes | AsyncGenerator[bytes] = b""
+    headers: Mapping[str, str] = {}
+    then_close: bool = False
+
+
+Handler = Callable[[Request], Awaitable[Response]]
+
+
+def text(status: int, words: str) -> Response:
+    return Response(status, words.encode(errors="replace"), {"Content-Type": "text/plain; charset=utf-8"})
+
+
+class Server:
+    """A client may stall for `patience` seconds within the body of a request."""
+
+    def __init__(self, handler: Handler, patience: float) -> None:
+        self.handler, self.patience = handler, patience
+        self.connections: set[_Connection] = set()
+
+    async def listen(self, host: str, port: int, tls: ssl.SSLContext | None, *, shared: bool) -> None:
+        self._listener = await asyncio.get_running_loop().create_server(
+            lambda: _Connection(self), host, port, ssl=tls, backlog=BACKLOG, reuse_port=shared
+        )
+
+    async def close(self, grace: float = 0) -> None:
+        """Requests in progress have `grace` seconds to be answered."""
+        self._listener.close()
+        for connection in self.connections:
+            connection.finish()
+        if self.connections:
+            await asyncio.wait([connection.serving for connection in self.connections], timeout=grace)
+
+
+class _Connection(Wire):
+    message: Request
+
+    def __init__(self, server: Server) -> None:
+        super().__init__()
+        self._server = server
+        self._parser = httptools.HttpRequestParser(self)
+        self.feed = self._parser.feed_data
+        self._requests: deque[Request] = deque()  # The first is being answered.
+        self._finishing = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self.serving = asyncio.create_task(self._serve())
+        self._server.connections.add(self)
+
+    def finish(self) -> None:
+        self._finishing = True
+        self.wake()
+
+    def refuse(self, cause: str) -> None:
+        if not self._requests:  # Else it would pass for the answer to an earlier request.
+            self.transport.write(_whole(text(400, f"This is not HTTP/1.1: {cause}.")))
+        super().refuse(cause)
+
+    def on_message_begin(self) -> None:
+        if len(self._requests) >= MOST_PIPELINED:
+            raise ValueError("too many requests at once")
+        self.message = request = Request(self, self._server.patience)
+        request.names_as_sent = []
+
+    def on_url(self, piece: bytes) -> None:
+        self.message.target += piece
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.message.names_as_sent.append(name)
+        Wire.on_header(self, name, value)
+
+    def on_headers_complete(self) -> None:
+        self.end_head()
+        request, parser = self.message, self._parser
+        request.method = parser.get_method().decode()
+        request.takes_chunks = parser.get_http_version() == "1.1"
+        request.keep_alive = request.takes_chunks and parser.should_keep_alive()
+        request.raw_path, _, request.query = request.target.decode(errors="replace").partition("?")
+        self._requests.append(request)
+
+    def on_message_complete(self) -> None:
+        self.message.complete = self.in_head = True
+
+    async def _serve(self) -> None:
+        try:
+            while not self._finishing:
+                if self._requests:
+                    await self._answer(self._requests[0])
+                    self._requests.popleft()
+                else:
+                    await self.wait(IDLE_LIFE)
+            self.transport.close()
+        except (HttpError, ConnectionError, TimeoutError):
+            self.abort()
+        except Exception:
+            _log.exception("an answer was cut short")
+            self.abort()
+        finally:
+            self._server.connections.remove(self)
+
+    async def _answer(self, request: Request) -> None:
+        if b"expect" in request.headers:
+            await self.send(b"HTTP/1.1 100 Continue\r\n\r\n", READER_PATIENCE)
+        response = await self._server.handler(request)
+        if isinstance(response.body, bytes):
+            await self.send(_whole(response, bodiless=request.method == "HEAD"), READER_PATIENCE)
+        else:
+            await self._stream(request, response, response.body)
+        if not request.complete:  # Most clients read no answer until they have sent the whole body.
+            async with asyncio.timeout(request.timeout):
+                while await request.chunk():
+                    pass
+        self._finishing |= response.then_close or not request.keep_alive
+
+    async def _stream(self, request: Request, response: Response, body: AsyncGenerator[bytes]) -> None:
+        headers = response.headers
+        chunked = request.takes_chunks and "Content-Length" not in headers
+        if chunked:
+            headers = {**headers, "Transfer-Encoding": "chunked"}
+        start = head(_STATUS_LINES[response.status], headers)
+        async with aclosing(body):
+            async for piece in body:
+                if piece:  # An empty chunk would end the body.
+                    framed = b"%x\r\n%b\r\n" % (len(piece), piece) if chunked else piece
+                    await self.send(start + framed, READER_PATIENCE)
+                    start = b""
+        if end := start + (b"0\r\n\r\n" if chunked else b""):
+            await self.send(end, READER_PATIENCE)
+
+
+def _whole(response: Response, *, bodiless: bool = False) -> bytes:
+    status, body, headers, _ = response
+    assert isinstance(body, bytes)
+    start = head(_STATUS_LINES[status], {"Content-Length": str(len(body)), **headers})
+    return start if bodiless else start + body
