@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import sys
+import zlib
 
 GRID = """
 [stores.HOME]
@@ -45,6 +46,20 @@ def test_a_folder_comes_back_as_it_went(cluster, run):
     assert (rule["where"], rule["copies"]) == ("HOME", 1)
     assert cluster.json("download", run.did, "--to", run.out)["downloaded"] == 12
     assert read(run.out) == run.contents
+
+
+def test_an_edit_that_keeps_the_size_and_the_adler32_is_not_taken_for_the_same_file(cluster, tmp_path):
+    first, edited = b"cut=121\n", b"cut=202\n"
+    assert zlib.adler32(first) == zlib.adler32(edited)
+    (path := tmp_path / "cuts").write_bytes(first)
+    cluster.cli("upload", path, "--to", "HOME", "--dataset", "demo:selection")
+    path.write_bytes(edited)
+    for store in ("HOME", "AWAY"):
+        again = cluster.cli("upload", path, "--to", store, "--dataset", "demo:selection", "--no-rule", check=False)
+        assert again.returncode == 1 and "another MD5" in again.stderr
+    assert "A different file" in cluster.cli("download", "demo:cuts", "--to", tmp_path, check=False).stderr
+    cluster.cli("download", "demo:cuts", "--to", tmp_path, "--overwrite")
+    assert path.read_bytes() == first
 
 
 def test_repeating_moves_only_what_is_missing(cluster, run):

@@ -122,9 +122,8 @@ class Client(Transport):
         """Fetches every file beneath the DIDs, only from the stores `where`, and from those near `site` first."""
         from kestrel.client.crew import Crew
         from kestrel.client.download import Download
-        from kestrel.client.stores import Facts
 
-        files = {_did(file.did): Facts(file.bytes, int(file.adler32, 16)) for did in dids for file in self.files(did)}
+        files = {_did(file.did): file for did in dids for file in self.files(did)}
         Path(to).mkdir(parents=True, exist_ok=True)
         crew = Crew(workers, watcher)
         return Download(self, crew, files, Path(to), where=where, site=site, overwrite=overwrite).run()
@@ -147,14 +146,14 @@ class Client(Transport):
 
     def files(self, did: Name) -> Iterator[File]:
         for file in self.stream("GET", route("dids", *_did(did), "files")):
-            yield File(f"{file['scope']}:{file['name']}", file["bytes"], file["adler32"])
+            yield File(f"{file['scope']}:{file['name']}", file["bytes"], file["adler32"], file["md5"])
 
     def replicas(self, *dids: Name, where: str | None = None, all_states: bool = False) -> Iterator[FileReplicas]:
         """Each file beneath the DIDs, with its available replicas or else with all of them."""
         body = {"dids": [_did(did)._asdict() for did in dids], "all_states": all_states, "rse_expression": where}
         for file in self.stream("POST", "/replicas/list", body):
             states = file.get("states") or dict.fromkeys(file["rses"], "AVAILABLE")
-            yield FileReplicas(f"{file['scope']}:{file['name']}", file["bytes"], file["adler32"], states)
+            yield FileReplicas(f"{file['scope']}:{file['name']}", file["bytes"], file["adler32"], file["md5"], states)
 
     def add_rule(
         self,

@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.client.crew import Crew, Meter
 from kestrel.client.naming import local_paths
-from kestrel.client.records import Downloaded
+from kestrel.client.records import Downloaded, File
 from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, facts_of
 from kestrel.client.transport import Transport
 from kestrel.model.errors import KestrelError
@@ -31,14 +31,16 @@ class Download:
         self,
         api: Transport,
         crew: Crew,
-        files: Mapping[Did, Facts],
+        files: Mapping[Did, File],
         folder: Path,
         *,
         where: str | None,
         site: str | None,
         overwrite: bool,
     ) -> None:
-        self._api, self._crew, self._files, self._overwrite = api, crew, files, overwrite
+        self._api, self._crew, self._overwrite = api, crew, overwrite
+        self._files = {did: Facts(file.bytes, int(file.adler32, 16)) for did, file in files.items()}
+        self._md5s = {did: file.md5 for did, file in files.items()}
         self._preference = {"where": where, "site": site}
         self._stores = Stores(api.profile.ca_file)
         self._result = Downloaded({did: folder / path for did, path in local_paths(files).items()})
@@ -62,7 +64,7 @@ class Download:
     def _is_wanted(self, did: Did) -> bool:
         path, facts = self._result.paths[did], self._files[did]
         try:
-            if path.stat().st_size == facts.size and facts_of(path, lambda _: self._crew.advance()) == facts:
+            if path.stat().st_size == facts.size and self._is_there(did, path):
                 self._result.skipped.append(did)
                 self._crew.advance(1, facts.size)
             elif self._overwrite:
@@ -74,6 +76,10 @@ class Download:
         except OSError as error:
             self._result.failed[did] = f"Cannot save it: {error.strerror}."
         return False
+
+    def _is_there(self, did: Did, path: Path) -> bool:
+        facts, md5 = facts_of(path, lambda _: self._crew.advance())
+        return facts == self._files[did] and self._md5s[did] in (None, md5)
 
     def _try(self, wanted: list[Did]) -> list[Did]:
         """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""

@@ -17,6 +17,7 @@ class File(Struct):
     did: str
     bytes: int
     adler32: str
+    md5: str | None  # As its uploader gave it.
 
 
 class FileReplicas(File):

@@ -3,6 +3,7 @@
 It uses libcurl, which works outside Python's global lock, so that threads really do move files side by side.
 """
 
+import hashlib
 import ssl
 import threading
 import zlib
@@ -56,12 +57,14 @@ class _Tally:
         self._moved(len(chunk))
 
 
-def facts_of(path: Path, read: Moved) -> Facts:
-    tally = _Tally(read)
+def facts_of(path: Path, read: Moved) -> tuple[Facts, str]:
+    """With the MD5, which tells apart two versions of a file that have the same adler32."""
+    tally, md5 = _Tally(read), hashlib.md5(usedforsecurity=False)
     with path.open("rb", buffering=0) as file:
         while chunk := file.read(CHUNK):
             tally.add(chunk)
-    return tally.facts
+            md5.update(chunk)
+    return tally.facts, md5.hexdigest()
 
 
 class _Exchange:

@@ -41,10 +41,10 @@ class Upload:
         return self._result
 
     def _upload(self, batch: list[Did]) -> None:
-        facts = {}
+        facts, md5s = {}, {}
         for did in batch:
             try:
-                facts[did] = facts_of(self._files[did], lambda _: self._crew.advance())
+                facts[did], md5s[did] = facts_of(self._files[did], lambda _: self._crew.advance())
             except OSError as error:
                 self._result.failed[did] = f"Cannot read it: {error.strerror}."
         failures: dict[Did, str] = {}
@@ -52,13 +52,16 @@ class Upload:
             if not facts:
                 break
             time.sleep(0.5 * attempt)
-            failures = self._try(facts)
+            failures = self._try(facts, md5s)
             facts = {did: facts[did] for did in failures}
         self._result.failed |= failures
 
-    def _try(self, facts: Mapping[Did, Facts]) -> dict[Did, str]:
+    def _try(self, facts: Mapping[Did, Facts], md5s: Mapping[Did, str]) -> dict[Did, str]:
         """Returns the failures that another try might mend."""
-        wanted = [{"did": str(did), "bytes": size, "adler32": f"{sum_:08x}"} for did, (size, sum_) in facts.items()]
+        wanted = [
+            {"did": str(did), "bytes": size, "adler32": f"{sum_:08x}", "md5": md5s[did]}
+            for did, (size, sum_) in facts.items()
+        ]
         tickets = self._api.post("/v1/uploads", {"store": self._store, "dataset": str(self._dataset), "files": wanted})
         written, failures, meters = {}, {}, {}
         for did, ticket in zip(facts, tickets, strict=True):

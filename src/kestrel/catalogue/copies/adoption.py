@@ -64,14 +64,15 @@ async def register(
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
     outcomes: dict[int, bool | KestrelError] = {}
-    async with files.hold(tx, (id_ for id_, _ in known.values())) as held:
+    async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
             held.add_new(file)
         fit: dict[int, File] = {}
         for index, (upload, path) in enumerate(checked):
             try:
                 dids.check_scope(owners, upload.did.scope, upload.author)
-                file = created.get(upload.did) or uploads.existing(held, upload.did, *known[upload.did])
+                file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
+                uploads.check_same(file, upload, known[upload.did].md5 if upload.did in known else None)
                 _check(tx, file, upload, datasets)
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
@@ -94,7 +95,6 @@ async def register(
 
 def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:
     uploads.check(tx, upload, datasets, is_new=False)
-    uploads.check_same(file, upload)
     if upload.dataset and datasets[upload.dataset].id not in file.datasets:
         collections.check_open(datasets[upload.dataset])
 

@@ -55,6 +55,12 @@ class Attempt(NamedTuple):
     replica: Replica
 
 
+class Known(NamedTuple):
+    id: int
+    kind: str
+    md5: bytes | None
+
+
 async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     """Registers each file if it is new, puts it in its dataset, and opens a new path at the store."""
     datasets = await dids.find_steady(tx, {upload.dataset for upload in uploads if upload.dataset})
@@ -74,14 +80,15 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     new = {u.did: u for index, u in reversed(list(enumerate(uploads))) if index not in outcomes and u.did not in known}
     created = await register(tx, new)
     added: dict[int, list[int]] = defaultdict(list)
-    async with files.hold(tx, (id_ for id_, _ in known.values())) as held:
+    async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
             held.add_new(file)
         for index, upload in enumerate(uploads):
             if index in outcomes:
                 continue
             try:
-                file = created.get(upload.did) or existing(held, upload.did, *known[upload.did])
+                file = created.get(upload.did) or existing(held, upload.did, known[upload.did])
+                check_same(file, upload, (known.get(upload.did) or new[upload.did]).md5)
                 room = None if upload.did in created else (budgets[upload.author.account], free)
                 outcomes[index] = _open(tx, file, upload, datasets, added, room)
             except KestrelError as refusal:
@@ -90,9 +97,9 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     return [outcomes[index] for index in range(len(uploads))]
 
 
-async def known_names(tx: Tx, names: Iterable[Did]) -> dict[Did, tuple[int, str]]:
-    """The id and kind of each name that is taken."""
-    return {Did(scope, name): (id_, kind) for id_, scope, name, kind in await tx.for_all(SQL.known, set(names))}
+async def known_names(tx: Tx, names: Iterable[Did]) -> dict[Did, Known]:
+    """Those that are taken."""
+    return {Did(scope, name): Known(*rest) for scope, name, *rest in await tx.for_all(SQL.known, set(names))}
 
 
 def check(tx: Tx, upload: Upload, datasets: Entries, *, is_new: bool) -> None:
@@ -138,7 +145,8 @@ async def register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
     return created
 
 
-def existing(held: files.Held, did: Did, id_: int, kind: str) -> File:
+def existing(held: files.Held, did: Did, known: Known) -> File:
+    id_, kind, _ = known
     if kind != DidKind.FILE:
         raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {kind}.")
     if id_ not in held or held[id_].state is DidState.ABANDONED:
@@ -148,11 +156,15 @@ def existing(held: files.Held, did: Did, id_: int, kind: str) -> File:
     return held[id_]
 
 
-def check_same(file: File, upload: Upload) -> None:
+def check_same(file: File, upload: Upload, md5: bytes | None = None) -> None:
     if (file.bytes, file.adler32) != (upload.bytes, upload.adler32):
         raise FileConsistencyMismatch(
             f"{file.did} exists with {file.bytes} bytes and adler32 {file.adler32:08x}, "
             f"but this file has {upload.bytes} bytes and {upload.adler32:08x}. Choose another name."
+        )
+    if md5 and upload.md5 and md5 != upload.md5:  # A small edit can leave the adler32 as it was.
+        raise FileConsistencyMismatch(
+            f"{file.did} exists with another MD5, so its content differs. Choose another name."
         )
 
 
@@ -164,7 +176,6 @@ def _open(
     added: dict[int, list[int]],
     room: tuple[Budget, dict[int, int]] | None,
 ) -> Attempt:
-    check_same(file, upload)
     store = tx.grid.store_named(upload.store)
     dataset = datasets[upload.dataset] if upload.dataset else None
     if dataset and dataset.id not in file.datasets:
