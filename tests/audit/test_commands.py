@@ -51,7 +51,9 @@ def test_dumps_are_collected_from_the_store(cluster, tmp_path):
     cluster.wait_until(lambda: audit_of(cluster, "MUMBAI_DISK")["losses"] == {"lost": 1})
     cluster.cli("settings", "set", "audit.every=never")
     assert [loss["did"] for loss in cluster.json("audit", "lost", "--store", "MUMBAI_DISK")] == ["demo:sole0"]
-    refused = cluster.cli("audit", "write-off", "demo:sole0", "demo:sole1", check=False)
+    unasked = cluster.cli("audit", "write-off", "demo:sole0", input="", check=False)
+    assert unasked.returncode == 2 and "--yes" in unasked.stderr
+    refused = cluster.cli("audit", "write-off", "demo:sole0", "demo:sole1", "--yes", check=False)
     assert refused.returncode == 1 and "demo:sole1 is not lost" in refused.stderr
     assert [str(file.did) for file in cluster.client.files("demo:sole")] == ["demo:sole1", "demo:sole2"]
 

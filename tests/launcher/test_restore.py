@@ -5,7 +5,8 @@ import time
 import pytest
 import urllib3
 
-from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.client import Client
+from kestrel.model.errors import CannotAuthenticate, DataIdentifierNotFound
 from kestrel.model.stores import Store
 from kestrel.storage.tokens import Signer, SigningKey
 from tests.support.traffic import GRID, Traffic
@@ -93,6 +94,16 @@ def test_a_backup_taken_under_load_is_consistent(start_cluster, tmp_path):
     for rule in before:
         assert cluster.client.wait(rule["uuid"].hex, timeout=60).state == "OK"
     cluster.check()
+
+
+def test_a_restore_does_not_bring_a_revoked_token_back(cluster, tmp_path):
+    token = cluster.client.post("/v1/tokens", {"accounts": ["root"]})["tokens"]["root"]
+    cluster.cli("backup", tmp_path / "backup")
+    with Client.at(cluster.url, token=token, ca_file=cluster.ca_file) as holder:
+        holder.post("/v1/logout")
+        cluster.cli("restore", tmp_path / "backup", "--yes")
+        with pytest.raises(CannotAuthenticate):
+            holder.whoami()
 
 
 def test_a_damaged_backup_changes_nothing(cluster, tmp_path):

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from kestrel.model.errors import CannotAuthenticate
+from kestrel.model.errors import CannotAuthenticate, InvalidObject
 
 
 def readable_at(site, data):
@@ -127,7 +127,7 @@ def test_a_dead_store_can_be_removed_once_its_sole_copies_are_written_off(site, 
     site.wait_until(
         lambda: [(one["cause"], one["example"]) for one in groups(site, "BURNT")] == [("lost", *sole.files)]
     )
-    site.cli("audit", "write-off", *sole.files)
+    site.cli("audit", "write-off", *sole.files, "--yes")
     site.cli("store", "drain", "BURNT", "--status", "--wait")
     assert site.client.wait(copied.rule, timeout=60).state == "OK"
     site.cli("store", "remove", "BURNT")
@@ -173,6 +173,10 @@ def test_an_heir_gets_everything_and_the_leaver_nothing(site, upload):
     time.sleep(1)  # Long enough for a copy or deletion to have begun.
     assert len(site.store_log("HOME")) == writes
     upload("HOME", client=omar, scope="mei")
+
+    for stale in ('[accounts.mei]\nscopes = ["mei"]', '[accounts.higgs]\nmembers = ["mei"]'):
+        with pytest.raises(InvalidObject, match="mei has been retired"):
+            site.client.post("/v1/apply", {"grid": stale})
 
 
 @pytest.mark.parametrize(

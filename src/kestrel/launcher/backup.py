@@ -78,6 +78,7 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
         assert plan.founding
         await access.set_password(tx, ROOT, await passwords.hashed(plan.founding.root_password))
         await settings.change(tx, {TOKEN_ISSUER.key: plan.founding.contents.settings[TOKEN_ISSUER.key]})
+        await access.revoke_all(tx)  # Some may have been revoked since the backup.
         await feed.restart(tx)
         known = plan.standins.keys() & (await stores.hold(tx)).keys()
         await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})

@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
-from kestrel.catalogue.people import access, accounts, scopes
+from kestrel.catalogue.people import access, accounts, handover, scopes
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Membership
 from kestrel.model.errors import InvalidObject
@@ -23,6 +23,11 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
     await tx.execute("SAVEPOINT applying")
     index = await _apply_stores(tx, grid)
     await accounts.save(tx, {name: entry.changes() for name, entry in grid.accounts.items()})
+    if retired := await handover.retired_among(tx, [*grid.accounts, *(one.identity for one in _memberships(grid))]):
+        raise InvalidObject(
+            f"{retired[0]} has been retired, and this grid file would give back their rights. Take them out of it, "
+            "or make their account active first. Nothing was changed."
+        )
     await access.add_members(tx, _memberships(grid), dry_run=dry_run)
     await scopes.assign(tx, _scope_owners(grid))
     await limits.set_limits(tx, _limits(grid), index)

@@ -15,6 +15,9 @@ CREATE TABLE memberships (
 );
 CREATE INDEX ON memberships (account);
 
+-- The names of a retired account and of its people. No grid file may name them unless the account is active again.
+CREATE TABLE leavers (name text NOT NULL, account integer NOT NULL REFERENCES accounts, PRIMARY KEY (name, account));
+
 CREATE TABLE tokens (
     digest     bytea PRIMARY KEY,  -- SHA-256, so that a copy of the catalogue holds no usable token.
     account    integer NOT NULL REFERENCES accounts,

@@ -72,6 +72,10 @@ async def revoke(tx: Tx, token: str) -> None:
     await tx.execute(SQL.revoke, _digest(token))
 
 
+async def revoke_all(tx: Tx) -> None:
+    await tx.execute(SQL.revoke_all)
+
+
 async def set_password(tx: Tx, identity: str, password_hash: str) -> None:
     """Revokes the identity's tokens too."""
     id_ = None if is_oidc(identity) else await tx.value(SQL.set_passwords, [identity], [password_hash])

@@ -29,6 +29,9 @@ DELETE FROM tokens WHERE digest = ANY(ARRAY(
 -- name: revoke
 DELETE FROM tokens WHERE digest = $1;
 
+-- name: revoke_all
+DELETE FROM tokens;
+
 -- name: revoke_identity
 DELETE FROM tokens WHERE identity = $1;
 

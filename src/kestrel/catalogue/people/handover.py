@@ -3,7 +3,7 @@
 Each step commits by itself and moves only what the leaver still has, so an interrupted handover is simply repeated.
 """
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from typing import Literal, NamedTuple
 
@@ -87,9 +87,15 @@ async def shut_out(tx: Tx, who: Parties) -> list[Item]:
     memberships = await _memberships(tx, who.leaver)
     for identity, name in memberships:
         await access.remove_member(tx, identity, name)
+    await tx.execute(SQL.note_leavers, who.leaver.id, [who.leaver.name, *(identity for identity, _ in memberships)])
     await tx.execute(SQL.revoke_tokens, who.leaver.id)
     tx.events.append(Event("account.retired", detail=f"{who.leaver.name}, to {who.heir.name}"))
     return [Item("membership", detail=f"{identity} in {name}") for identity, name in memberships]
+
+
+async def retired_among(tx: Tx, names: Iterable[str]) -> list[str]:
+    """Of these accounts and identities."""
+    return await tx.column(SQL.retired_among, list(names))
 
 
 async def _new_limits(tx: Tx, who: Parties) -> dict[str, int | None]:

@@ -5,6 +5,13 @@ WHERE m.account = $1 AND own.kind = 'user' AND (i.name = own.name OR NOT EXISTS 
     SELECT FROM memberships o JOIN accounts a ON a.id = o.account
     WHERE o.identity = i.id AND a.id <> $1 AND (a.kind = 'user' OR a.name = i.name))) ORDER BY 1;
 
+-- name: note_leavers
+INSERT INTO leavers SELECT unnest($2::text[]), $1 ON CONFLICT DO NOTHING;
+
+-- name: retired_among
+SELECT l.name FROM leavers l JOIN accounts a ON a.id = l.account
+WHERE l.name = ANY($1::text[]) AND a.status <> 'active' ORDER BY 1;
+
 -- name: revoke_tokens
 DELETE FROM tokens WHERE account = $1;
 

@@ -17,12 +17,14 @@ from kestrel.model.findings import Declaration, Loss, SoleCopy
 from kestrel.model.names import Did
 
 AT_ONCE = 1000
-yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask. Nothing is asked without a terminal.")
+yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask. A script needs it for what cannot be undone.")
 
 
-def _confirm(question: str, yes: bool) -> None:
+def _confirm(question: str, yes: bool, *, final: bool = False) -> None:
     if not yes and sys.stdin.isatty():
         click.confirm(question, abort=True, err=True)
+    elif not yes and final:
+        raise click.UsageError(f"{question} There is no terminal to ask at, so add --yes. Nothing was changed.")
 
 
 def _fail_if_any(complaints: Iterable[str]) -> None:
@@ -47,7 +49,7 @@ def lost(account: str | None, store: str | None) -> None:
 def write_off(dids: tuple[Did, ...], from_file: IO[str] | None, yes: bool) -> None:
     """Give up lost files for good. They leave their datasets, so that their rules can be satisfied."""
     names = [str(did) for did in dids_given(dids, from_file)]
-    _confirm(f"Write off {output.plural(len(names), 'file')}? This cannot be undone.", yes)
+    _confirm(f"Write off {output.plural(len(names), 'file')}? This cannot be undone.", yes, final=True)
     client = connect()
     answers = [
         answer
@@ -64,7 +66,7 @@ def write_off(dids: tuple[Did, ...], from_file: IO[str] | None, yes: bool) -> No
 def approve(store: str, yes: bool) -> None:
     """Let the dark files that are held at a store be deleted. To see them: kestrel audit dark STORE --state held"""
     if held := audits_of(store)[0].dark.get(DarkState.HELD, 0):
-        _confirm(f"Delete {output.plural(held, 'dark file')} at {store}?", yes)
+        _confirm(f"Delete {output.plural(held, 'dark file')} at {store}?", yes, final=True)
         connect().call("POST", route("v1", "audit", store, "approve"), {"files": held}, timeout=600)
     output.show({"store": store, "approved": held}, f"Approved the deletion of {output.plural(held, 'dark file')}.")
 
