@@ -87,7 +87,7 @@ def _run(cluster, shape, run_file, loads, timeline):
     print(f"{loads} load processes warm up for {shape.window.start} s, then {shape.duration} s are measured.\n")
     start = time.time() + 7 + len(run.scenario.background) / 100_000  # They have to start and read the run.
     played = machine.play(run_file, start, cluster.directory, range(loads), loads)
-    return _judge(cluster, run.scenario, [played], timeline)
+    return judge_run(cluster, run.scenario, [played], timeline)
 
 
 def _prepare(cluster, shape, run_file):
@@ -102,7 +102,7 @@ def _prepare(cluster, shape, run_file):
     return run
 
 
-def _judge(cluster, scenario, machines, timeline):
+def judge_run(cluster, scenario, machines, timeline):
     ledger = Ledger(scenario, machines)
     if timeline:
         print(*report.timeline(ledger), "", sep="\n")
@@ -162,7 +162,7 @@ def judge(context, shared):
     _, existing, timeline = context.obj
     machines = [records.read(records.Machine, file) for file in shared.rglob("*.machine")]
     scenario = records.read(records.Run, shared / "run").scenario
-    context.exit(not _judge(_cluster_at(existing), scenario, machines, timeline))
+    context.exit(not judge_run(_cluster_at(existing), scenario, machines, timeline))
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ from kestrel.standin.log import read_log
 OTHERS = "other work"
 
 
-def play(run_file, start, directory, parts, all_parts):
+def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda: None):
     """`directory` is that of the cluster's processes on this machine, or None. `parts` are its load processes."""
     scenario, cores = records.read(Run, run_file).scenario, len(os.sched_getaffinity(0))
     window, plan = scenario.shape.window, directory and Plan.load(directory)
@@ -41,11 +41,12 @@ def play(run_file, start, directory, parts, all_parts):
                 set_fault(hung.state, "hang")
             rows = asyncio.run(list_processes(directory)) if directory else []
             _sleep_until(start + window.start, loads)
-            before = _cpu_by_role(rows)
+            before = cpu_by_role(rows)
             _sleep_until(start + window.stop, loads)
-            cpu = _cpu_by_role(rows) - before
+            cpu = cpu_by_role(rows) - before
             _sleep_until(start + scenario.shape.end + 1, loads)
             seen = [msgspec.msgpack.decode(each.result(), type=Seen) for each in loads]
+            await_other_loads()  # One that lags may yet be promised a copy, which the evidence must then show.
             gathering = {name: pool.submit(_gather, spec, start) for name, spec in specs.items()}
             evidence = {name: msgspec.msgpack.decode(each.result(), type=Evidence) for name, each in gathering.items()}
         finally:
@@ -72,7 +73,7 @@ async def _lose(losses, specs):
             await disks[store].delete(loss.path)
 
 
-def _cpu_by_role(rows):
+def cpu_by_role(rows):
     roles = {row["pid"]: row["role"] for row in rows if row["pid"] and row["role"] != "supervisor"}
     roles |= {child.pid: "load" for child in multiprocessing.active_children()}
     cpu = Counter()

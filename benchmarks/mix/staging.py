@@ -33,6 +33,13 @@ def load_processes(shape):
     return _processes(shape, K_A_LOAD)
 
 
+def store_table(rank, in_flight, standin):
+    return (
+        f'[stores.S{rank:04d}]\nsite = "site{rank}"\ncontinent = "{CONTINENTS[rank % 4]}"\n'
+        f"max_inbound = {in_flight}\nmax_outbound = {in_flight}\nstandin = {{ {standin} }}\n"
+    )
+
+
 def layout(shape):
     """The settings and the grid file of a cluster for this shape. Busy stores get processes of their own."""
     weights = [1 / rank for rank in range(1, shape.stores + 1)]
@@ -40,11 +47,7 @@ def layout(shape):
     counts = [math.ceil(standins * weight / sum(weights)) for weight in weights]
     for rank in (0, 1, 3):
         counts[rank] += shape.k > K_A_STANDIN  # For the big rule's copies.
-    grid = "".join(
-        f'[stores.S{rank:04d}]\nsite = "site{rank}"\ncontinent = "{CONTINENTS[rank % 4]}"\n'
-        f"max_inbound = {IN_FLIGHT}\nmax_outbound = {IN_FLIGHT}\nstandin = {{ processes = {count} }}\n"
-        for rank, count in enumerate(counts, 1)
-    )
+    grid = "".join(store_table(rank, IN_FLIGHT, f"processes = {count}") for rank, count in enumerate(counts, 1))
     memory = min(max(2000 * (shape.files + shape.big), 2**30), psutil.virtual_memory().total // 4)
     settings = {f"processes.{role}": _processes(shape, k_each) for role, k_each in K_A_PROCESS.items()} | {
         "catalogue.memory": f"{memory >> 20}MiB",

@@ -136,11 +136,12 @@ def _grow(cluster, cage, shape, memory):
 @click.option("--duration", default=300, help="Measured seconds of the mix at each size.")
 @click.option("--lifetime", default=Shape().lifetime, help="Of a rule, in seconds.")
 @click.option("--soak", default=1800, help="Seconds.")
+@click.option("--soak-k", default=10.0)
 @click.option("--big", default=Shape().big, help="Files under the soak's big rule.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--folder", type=FOLDER, help="Put the cluster in FOLDER/cluster, and keep its logs in FOLDER/logs.")
 @click.option("--stores-folder", type=EXISTING, help="Put the stores' files under this folder.")
-def main(files, rules, memory, cgroup, sizes, soak, settings, folder, stores_folder, **given):
+def main(files, rules, memory, cgroup, sizes, soak, soak_k, settings, folder, stores_folder, **given):
     full = Shape(files=files, dataset_size=max(1, files // rules), **given)
     settings = {"catalogue.memory": f"{memory >> 21}MiB"} | dict(settings)
     try:
@@ -151,7 +152,8 @@ def main(files, rules, memory, cgroup, sizes, soak, settings, folder, stores_fol
                 _play(cluster, cage, _lookups_of(run), "Look-ups alone")
                 _play(cluster, cage, run, "The mix")
             if soak:
-                _play(cluster, cage, _grow(cluster, cage, replace(full, duration=soak), memory), "The soak")
+                run = _grow(cluster, cage, replace(full, k=soak_k, duration=soak), memory)
+                _play(cluster, cage, run, "The soak")
     finally:
         with suppress(FileNotFoundError):
             cgroup.rmdir()

@@ -1,0 +1,213 @@
+"""Runs the mix on a new cluster of many machines, with a storm and a failover if asked.
+
+`describe` writes a folder. Copy it to the same path on every machine, and run `join` on all of them at once.
+"""
+
+import shutil
+import signal
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import click
+import msgspec
+from msgspec.structs import replace
+
+from benchmarks.mix import machine, records, staging
+from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
+from benchmarks.mix.scenario import Shape
+from benchmarks.scale import digest, exchange
+from benchmarks.scale.storm import Storm
+from kestrel.cli.arguments import PAIR
+from kestrel.launcher.deployment import deploy
+from kestrel.launcher.directory import Directory
+from tests.support.cluster import Cluster, wait_until
+
+PORT = 8700
+ABSENCE = 30  # Seconds for which the primary's machine stays down.
+
+
+class Fleet(msgspec.Struct):
+    shape: Shape
+    catalogue: list[str]
+    services: list[str]
+    loads: list[str]  # The first one prepares and judges the run.
+    stores: list[str]
+    load_processes: int  # On each of `loads`.
+    idle: int
+    storm: int | None
+    failover: int | None
+
+    @property
+    def hosts(self):
+        return [*self.catalogue, *self.services, *self.loads, *self.stores]
+
+    @property
+    def exchange(self):
+        return f"{self.loads[0]}:{PORT}"
+
+
+def _hosts(name, meaning):
+    return click.option(f"--{name}", required=True, type=lambda text: text.split(","), metavar="HOST,...", help=meaning)
+
+
+@click.group(help=__doc__, context_settings={"show_default": True})
+def main():
+    pass
+
+
+@main.command()
+@click.argument("site", type=FOLDER)
+@_hosts("catalogue", "Three machines.")
+@_hosts("services", "Machines for the API and the daemons.")
+@_hosts("loads", "Machines that send the load.")
+@_hosts("stores", "Machines for stand-ins, which are dealt to them in turn, the busiest first.")
+@click.option("--shape", "sizes", type=PAIR, multiple=True, help="KEY=NUMBER, as in the mix's options: k=40.")
+@click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for every machine.")
+@click.option("--load-processes", default=4, help="On each machine of --loads.")
+@click.option("--store-processes", default=1, help="For the busiest store. The others have fewer, by their share.")
+@click.option("--in-flight", default=4000, help="Copies at a store, each way.")
+@click.option("--rate", help="Of each store's link, such as 12MB.")
+@click.option("--idle", default=0, help="Seconds for which the idle cluster is watched first.")
+@click.option("--storm", type=int, help="The second of the run at which it begins.")
+@click.option("--failover", type=int, help="The second of the run at which the primary's machine is killed.")
+def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
+    """Write SITE, a new folder with all that the machines need."""
+    fleet = Fleet(msgspec.convert(dict(sizes), Shape, strict=False), **given)
+    site.mkdir(parents=True)
+    (site / "fleet.json").write_bytes(msgspec.json.encode(fleet))
+    link = f', rate = "{rate}"' if rate else ""
+    # The second and the fourth are the big rule's sources.
+    counts = [
+        max(1, round(store_processes / (rank - (rank in (2, 4)) / 2))) for rank in range(1, fleet.shape.stores + 1)
+    ]
+    tables = (staging.store_table(rank, in_flight, f"processes = {n}{link}") for rank, n in enumerate(counts, 1))
+    (site / "grid.toml").write_text("".join(tables))
+    shared = {"standin.sync": "false", "standin.synthetic": "true"} | dict(settings)
+    groups = {'"catalogue"': fleet.catalogue, '"api", "daemons"': fleet.services, '"stores"': fleet.stores}
+    (site / "cluster.toml").write_text(
+        'grid = "grid.toml"\n[settings]\n'
+        + "".join(f'{key} = "{value}"\n' for key, value in shared.items())
+        + "".join(f"[[machines]]\nhosts = {hosts}\nruns = [{runs}]\n" for runs, hosts in groups.items())
+    )
+    deploy(site / "cluster.toml", Directory(site))
+
+
+@main.command()
+@click.argument("site", type=EXISTING)
+@click.argument("host")
+@click.argument("folder", type=FOLDER)
+def join(site, host, folder):
+    """Be HOST for one run, with its data in FOLDER, which is new. The first machine of --loads prints the report."""
+    fleet, home = msgspec.json.decode((site / "fleet.json").read_bytes(), type=Fleet), Directory(site)
+    if host in fleet.hosts:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        # A load machine starts nothing. It has a service machine's plan only to reach the catalogue.
+        shutil.copytree(home.machine(fleet.services[0] if host in fleet.loads else host).root, folder)
+        shutil.copy(home.client_config, folder)
+        with ThreadPoolExecutor(1) as thread:
+            leading = thread.submit(_lead, fleet, Cluster(folder)) if host == fleet.loads[0] else None
+            _follow(fleet, host, Cluster(folder))
+        raise SystemExit(leading and not leading.result())
+
+
+def _follow(fleet, host, cluster):
+    own, told = digest.Digest(), cluster.dir / "run"
+    hosting = host not in fleet.loads
+    if hosting:
+        cluster.start()
+    exchange.call(fleet.exchange, f"{host}.up", b"up")
+    told.write_bytes(exchange.call(fleet.exchange, "outline" if hosting else "run"))
+    start = float(exchange.call(fleet.exchange, "start"))
+    if hosting and fleet.idle:
+        own.time_idleness(cluster, fleet.idle)
+    all_parts = range(len(fleet.loads) * fleet.load_processes)
+    parts = () if hosting else all_parts[fleet.loads.index(host) :: len(fleet.loads)]
+    with ThreadPoolExecutor(2) as threads:
+        sidelines = [threads.submit(_at, start + fleet.shape.window.stop, own.weigh, cluster)] if hosting else []
+        if fleet.failover and host in fleet.catalogue:
+            sidelines.append(threads.submit(_at, start + fleet.failover, _kill_if_primary, cluster))
+        await_loads = partial(exchange.call, fleet.exchange, "quiet") if host in fleet.stores else lambda: None
+        played = machine.play(told, start, cluster.directory if hosting else None, parts, len(all_parts), await_loads)
+        for each in sidelines:
+            each.result()
+    own.read_logs(cluster)
+    records.save(played, cluster.dir / "record")
+    exchange.call(fleet.exchange, f"{host}.digest", msgspec.json.encode(own))
+    exchange.call(fleet.exchange, f"{host}.machine", (cluster.dir / "record").read_bytes())
+    if host in fleet.catalogue + fleet.services:
+        exchange.call(fleet.exchange, "judged")
+
+
+def _at(moment, act, cluster):
+    time.sleep(max(0, moment - time.time()))
+    act(cluster)
+
+
+def _kill_if_primary(cluster):
+    if any(row["primary"] for row in cluster.processes("catalogue")):
+        with cluster.held(*(row["name"] for row in cluster.processes())):
+            time.sleep(ABSENCE)
+
+
+def _lead(fleet, cluster):
+    (shared := cluster.dir / "shared").mkdir()
+    exchange.serve(shared, fleet.exchange)
+    _await_all(fleet.hosts, shared, "up", 400)
+    print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
+    run = staging.prepare(cluster, fleet.shape)
+    scenario, window = run.scenario, fleet.shape.window
+    storm = fleet.storm and Storm(cluster, scenario)
+    outline = replace(run, tokens={}, scenario=replace(scenario, archive=[], popular=[], rules=[], streams=[]))
+    for name, record in (("run", run), ("outline", outline)):
+        with tempfile.NamedTemporaryFile() as file:
+            records.save(record, Path(file.name))
+            exchange.publish(shared / name, Path(file.name).read_bytes())
+    start = time.time() + fleet.idle + 20 + len(fleet.hosts) / 40
+    exchange.publish(shared / "start", str(start).encode())
+    print(f"K = {fleet.shape.k:g} on {len(fleet.hosts):,} machines starts at {time.ctime(start)}.", flush=True)
+    with ThreadPoolExecutor(1) as thread:
+        raging = storm and thread.submit(storm.rage, start, fleet.storm)
+        waits = digest.waits(cluster, start + window.start, start + window.stop)
+    _await_all(fleet.loads, shared, "machine", 120)
+    exchange.publish(shared / "quiet", b"quiet")
+    _await_all(fleet.hosts, shared, "machine", 120)
+    machines = {host: records.read(records.Machine, shared / f"{host}.machine") for host in fleet.hosts}
+    try:
+        met = judge_run(cluster, scenario, list(machines.values()), timeline=True)
+        if storm:
+            raging.result()
+            print(verdict := storm.verdict(machines.values()))
+            met &= verdict.met
+        digests = [msgspec.json.decode(file.read_bytes(), type=digest.Digest) for file in shared.glob("*.digest")]
+        print(*_busiest(machines, fleet.shape), *waits, *digest.together(digests), sep="\n", flush=True)
+    finally:
+        exchange.publish(shared / "judged", b"judged")
+        time.sleep(4)  # For the others to hear of it.
+    return met
+
+
+def _await_all(hosts, shared, suffix, seconds):
+    def missing():
+        return [host for host in hosts if not (shared / f"{host}.{suffix}").exists()]
+
+    with suppress(AssertionError):
+        wait_until(lambda: not missing(), seconds, every=1)
+    if absent := missing():
+        raise click.ClickException(f"{len(absent)} machines sent no {suffix!r}: {' '.join(absent[:20])}")
+
+
+def _busiest(machines, shape):
+    busy = {host: sum(each.cpu.values()) / each.cores / shape.duration for host, each in machines.items()}
+    yield "\nThe busiest machines:"
+    for host in sorted(busy, key=busy.get, reverse=True)[:16]:
+        roles = sorted(machines[host].cpu.items(), key=lambda item: -item[1])[:4]
+        cores = ", ".join(f"{role} {seconds / shape.duration:.1f}" for role, seconds in roles)
+        yield f"{busy[host]:>9.0%}  {host}, of {machines[host].cores} cores: {cores}"
+
+
+if __name__ == "__main__":
+    main()
