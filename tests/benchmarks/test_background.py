@@ -2,7 +2,6 @@
 
 from benchmarks import background
 from benchmarks.background import Dataset
-from kestrel.catalogue.audit import check
 
 CLUSTER = {"settings": {"standin.synthetic": "true"}}
 
@@ -15,7 +14,7 @@ def test_loaded_datasets_pass_the_check_and_leave_the_ids_usable(cluster):
     ]
     background.load(cluster.database_url, "old", datasets, container="all")
     background.load(cluster.database_url, "old", [Dataset("later", 3, ("LYON_DISK",))])
-    assert not [name for name, statement in vars(check.SQL).items() if cluster.sql(statement)]
+    cluster.check()
     files = {store["name"]: store["files"] for store in cluster.client.get("/v1/stores")}
     assert (files["GENEVA_DISK"], files["LYON_DISK"]) == (background.CHUNK + 7, background.CHUNK + 10)
     assert cluster.sql("SELECT count(*) FROM links") == [{"count": 3}]

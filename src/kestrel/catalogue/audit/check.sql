@@ -1,70 +1,106 @@
--- name: every_counter_equals_a_recount
-WITH present AS MATERIALIZED (SELECT file, store FROM replicas WHERE state = 'available'),
-copies AS MATERIALIZED (SELECT file, count(*) AS copies, min(store) AS store FROM present GROUP BY file),
-counted (kind, subject, part, file) AS (
-    SELECT 'content', dataset, 0, file FROM contents
-    UNION ALL SELECT 'present', dataset, store, file FROM contents JOIN present USING (file)
-    UNION ALL SELECT 'usage', account, store, file FROM locks WHERE store > 0
+-- name: cuts
+WITH RECURSIVE cuts (id) AS (
+    SELECT (SELECT id FROM dids ORDER BY id OFFSET $1 LIMIT 1)
+    UNION ALL SELECT (SELECT id FROM dids WHERE id >= cuts.id ORDER BY id OFFSET $1 LIMIT 1) FROM cuts WHERE id IS NOT NULL)
+SELECT id FROM cuts WHERE id IS NOT NULL
+
+-- name: in_range
+-- Stands before each statement below, and narrows its per-file tables to the ids from $1 up to $2.
+WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id >= $1::bigint AND id < $2::bigint),
+replicas AS NOT MATERIALIZED (SELECT * FROM replicas WHERE file >= $1 AND file < $2),
+locks AS NOT MATERIALIZED (SELECT * FROM locks WHERE file >= $1 AND file < $2),
+contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file >= $1 AND file < $2),
+queued AS NOT MATERIALIZED (
+    SELECT job, store, rule, file FROM tasks, unnest(tasks.files) file
+    WHERE $1 <= ANY(tasks.files) AND $2 > ANY(tasks.files) AND file >= $1 AND file < $2),
+covering AS (
+    SELECT r.id AS rule, r.clauses, up.did AS dataset
+    FROM above(ARRAY(SELECT DISTINCT dataset FROM contents)) up,
+        LATERAL (SELECT id, clauses FROM rules WHERE did = up.ancestor AND NOT ended OFFSET 0) r),
+direct AS (
+    SELECT r.id AS rule, clauses, did FROM rules r JOIN files f ON f.id = did AND kind = 'file'
+    WHERE did >= $1 AND did < $2 AND NOT ended)
+
+-- name: surpluses
+-- The counters whose subjects are in the range, less what the range's files add to any counter.
+WITH placed AS MATERIALIZED (SELECT file, store, r.state, bytes FROM replicas r JOIN files f ON f.id = r.file),
+present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
+summary AS MATERIALIZED (
+    SELECT id AS file, bytes, owner, store, copies, copies IS NULL AND state = 'registered' AS lost, kind
+    FROM files f LEFT JOIN (SELECT file, count(*) AS copies, min(store) AS store FROM present GROUP BY file) c ON c.file = f.id),
+locked AS (
+    SELECT rule, account, l.store, count(*) AS files, sum(f.bytes) AS bytes,
+        CASE WHEN l.store < 0 THEN 3 WHEN p.file IS NOT NULL THEN 0 WHEN lost THEN 2 ELSE 1 END AS status
+    FROM locks l JOIN summary f USING (file) LEFT JOIN present p ON (p.file, p.store) = (l.file, l.store)
+    GROUP BY rule, account, l.store, status),
+held AS (
+    SELECT owner, store, count(*) AS files, sum(bytes) AS bytes FROM summary f
+    WHERE copies = 1 AND NOT EXISTS (SELECT FROM locks l WHERE l.file = f.file AND l.store > 0) GROUP BY owner, store),
+recount (kind, subject, part, files, bytes) AS (
+    SELECT 'content', dataset, 0, count(*), sum(bytes) FROM contents JOIN summary USING (file) GROUP BY dataset
+    UNION ALL SELECT 'present', dataset, store, count(*), sum(bytes) FROM contents JOIN present USING (file) GROUP BY 2, 3
     UNION ALL SELECT 'stored', store,
-        CASE WHEN state = 'available' THEN 0 WHEN state IN ('uploading', 'copying', 'archiving') THEN 1 ELSE 2 END, file
-        FROM replicas
-    UNION ALL SELECT 'rule', l.rule,
-        CASE WHEN l.store < 0 THEN 3 WHEN p.file IS NOT NULL THEN 0
-             WHEN c.file IS NULL AND f.state = 'registered' THEN 2 ELSE 1 END, l.file
-        FROM locks l JOIN dids f ON f.id = l.file LEFT JOIN present p USING (file, store) LEFT JOIN copies c USING (file)
-    UNION ALL SELECT 'held', f.owner, c.store, c.file FROM copies c JOIN dids f ON f.id = c.file
-        WHERE copies = 1 AND NOT EXISTS (SELECT FROM locks l WHERE l.file = c.file AND l.store > 0)
-    UNION ALL SELECT 'lost', owner, 0, id FROM dids f
-        WHERE kind = 'file' AND state = 'registered' AND NOT EXISTS (SELECT FROM copies c WHERE c.file = f.id)),
-recount AS (
-    SELECT c.kind::counter_kind, subject, part, count(*) AS files, sum(f.bytes) AS bytes
-    FROM counted c JOIN dids f ON f.id = c.file GROUP BY c.kind, subject, part),
-whole AS (
-    SELECT * FROM recount UNION ALL
-    SELECT 'charged', subject, (kind = 'held')::int, sum(files), sum(bytes) FROM recount
-    WHERE kind IN ('usage', 'held') GROUP BY kind, subject)
-SELECT kind, subject, part, t.files, t.bytes, r.files AS recounted_files, r.bytes AS recounted_bytes
-FROM totals t FULL JOIN whole r USING (kind, subject, part)
-WHERE (coalesce(t.files, 0), coalesce(t.bytes, 0)) <> (coalesce(r.files, 0), coalesce(r.bytes, 0));
+        CASE WHEN state = 'available' THEN 0 WHEN state IN ('uploading', 'copying', 'archiving') THEN 1 ELSE 2 END,
+        count(*), sum(bytes) FROM placed GROUP BY store, state
+    UNION ALL SELECT 'rule', rule, status, files, bytes FROM locked
+    UNION ALL SELECT 'usage', account, store, files, bytes FROM locked WHERE store > 0
+    UNION ALL SELECT 'charged', account, 0, files, bytes FROM locked WHERE store > 0
+    UNION ALL SELECT 'held', owner, store, files, bytes FROM held
+    UNION ALL SELECT 'charged', owner, 1, files, bytes FROM held
+    UNION ALL SELECT 'lost', owner, 0, count(*), sum(bytes) FROM summary WHERE lost AND kind = 'file' GROUP BY owner)
+SELECT kind, subject, part, sum(files)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
+    SELECT kind::text, subject, part, files, bytes FROM counters
+    WHERE kind = ANY(enum_range(NULL::counter_kind)) AND subject >= $1 AND subject < $2
+    UNION ALL SELECT kind, subject, part, -files, -bytes FROM recount) both_sides
+GROUP BY 1, 2, 3 HAVING sum(files) <> 0 OR sum(bytes) <> 0
+
+-- Each statement from here on is named for an invariant, and lists its breaches.
 
 -- name: no_last_copy_was_deleted
-SELECT scope, name FROM dids f WHERE kind = 'file' AND state = 'registered'
-    AND NOT EXISTS (SELECT FROM replicas r WHERE r.file = f.id AND r.state IN ('available', 'bad'));
+SELECT scope, name FROM files f WHERE kind = 'file' AND state = 'registered'
+    AND NOT EXISTS (SELECT FROM replicas r WHERE r.file = f.id AND r.state IN ('available', 'bad'))
 
 -- name: only_registered_files_are_available
-SELECT file, store FROM replicas r LEFT JOIN dids f ON f.id = r.file
-WHERE f.id IS NULL OR (r.state = 'available' AND (f.state <> 'registered' OR r.verified_at IS NULL));
+SELECT file, store FROM replicas r LEFT JOIN files f ON f.id = r.file
+WHERE f.id IS NULL OR (r.state = 'available' AND (f.state <> 'registered' OR r.verified_at IS NULL))
 
 -- name: a_store_has_one_available_replica_of_a_file
-SELECT file, store FROM replicas WHERE state = 'available' GROUP BY file, store HAVING count(*) > 1;
+SELECT file, store FROM replicas WHERE state = 'available' GROUP BY file, store HAVING count(*) > 1
 
 -- name: datasets_hold_live_files
 SELECT dataset, file FROM contents c
-WHERE NOT EXISTS (SELECT FROM names f WHERE f.id = c.file AND f.kind = 'file')
-    OR NOT EXISTS (SELECT FROM collections d WHERE d.id = c.dataset);
+WHERE NOT EXISTS (SELECT FROM files f WHERE f.id = c.file AND f.kind = 'file' AND f.state IN ('provisional', 'registered'))
+UNION SELECT dataset, file FROM contents WHERE dataset IN (
+    SELECT dataset FROM (SELECT DISTINCT dataset FROM contents OFFSET 0) c
+    WHERE (SELECT id FROM collections WHERE id = c.dataset) IS NULL OFFSET 0)
 
 -- name: every_file_under_a_rule_has_its_locks_or_is_pending
-WITH covered AS (SELECT r.id AS rule, r.clauses, b.did FROM rules r, beneath(r.did) b WHERE NOT r.ended),
-settled AS (
+WITH unsettled AS (
+    SELECT rule FROM pending WHERE rule IS NOT NULL
+    UNION SELECT r.id FROM above(ARRAY(SELECT DISTINCT did FROM pending WHERE rule IS NULL)) up,
+        LATERAL (SELECT id FROM rules WHERE did = up.ancestor AND NOT ended OFFSET 0) r),
+settled AS MATERIALIZED (
     SELECT rule, did, (SELECT sum((clause ->> 'copies')::int) FROM jsonb_array_elements(clauses) clause) AS copies
-    FROM covered WHERE rule NOT IN (
-        SELECT rule FROM pending WHERE rule IS NOT NULL
-        UNION SELECT c.rule FROM covered c JOIN pending p ON p.did = c.did AND p.rule IS NULL)),
+    FROM (TABLE covering UNION ALL TABLE direct) r (rule, clauses, did)
+    WHERE NOT EXISTS (SELECT FROM unsettled u WHERE u.rule = r.rule)),
 owed AS (
     SELECT rule, file, copies FROM settled JOIN contents ON dataset = did
-    UNION ALL SELECT rule, id, copies FROM settled JOIN names ON id = did AND kind = 'file')
+    UNION ALL SELECT rule, id, copies FROM settled JOIN files ON id = did
+    WHERE kind = 'file' AND state IN ('provisional', 'registered'))
 SELECT rule, file, copies, coalesce(made, 0) AS made FROM owed
 LEFT JOIN (SELECT file, rule, count(*) AS made FROM locks WHERE NOT leaving GROUP BY 1, 2) l USING (file, rule)
-WHERE coalesce(made, 0) < copies;
+WHERE coalesce(made, 0) < copies
 
 -- name: every_lock_has_a_live_rule_or_is_pending
-WITH covered AS MATERIALIZED (SELECT r.id AS rule, b.did FROM rules r, beneath(r.did) b WHERE NOT r.ended),
-owed AS (SELECT rule, file FROM covered JOIN contents ON dataset = did UNION ALL SELECT rule, did FROM covered)
+WITH owed AS (SELECT rule, file FROM covering JOIN contents USING (dataset) UNION ALL SELECT rule, did FROM direct),
+awaited AS (
+    SELECT unnest(p.files) AS file FROM pending p WHERE rule IS NULL
+    UNION ALL SELECT file FROM contents WHERE dataset IN (
+        SELECT b.did FROM pending p, beneath(p.did) b WHERE p.rule IS NULL AND p.files IS NULL))
 SELECT l.rule, l.file FROM locks l
 WHERE NOT EXISTS (SELECT FROM owed o WHERE (o.rule, o.file) = (l.rule, l.file))
     AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = l.rule)
-    AND NOT EXISTS (SELECT FROM pending p WHERE p.rule IS NULL AND CASE WHEN p.files IS NOT NULL THEN l.file = ANY(p.files)
-        ELSE EXISTS (SELECT FROM beneath(p.did) b JOIN contents c ON c.dataset = b.did WHERE c.file = l.file) END);
+    AND NOT EXISTS (SELECT FROM awaited a WHERE a.file = l.file)
 
 -- name: every_missing_copy_is_queued
 SELECT l.rule, l.file, l.store FROM locks l
@@ -72,12 +108,12 @@ WHERE l.store > 0
     AND NOT EXISTS (SELECT FROM replicas r
                     WHERE (r.file, r.store) = (l.file, l.store) AND r.state IN ('available', 'archiving'))
     AND EXISTS (SELECT FROM replicas r WHERE r.file = l.file AND r.state = 'available')
-EXCEPT SELECT rule, unnest(files), store FROM tasks WHERE job = 'copy';
+EXCEPT SELECT rule, file, store FROM queued WHERE job = 'copy'
 
 -- name: every_unfinished_replica_is_queued
 SELECT file, store, CASE state WHEN 'uploading' THEN 'upload' WHEN 'copying' THEN 'copy' ELSE 'archive' END AS job
 FROM replicas WHERE state IN ('uploading', 'copying', 'archiving')
-EXCEPT SELECT unnest(files), store, job::text FROM tasks;
+EXCEPT SELECT file, store, job::text FROM queued
 
 -- name: every_spare_replica_is_queued
 WITH unmet AS MATERIALIZED (
@@ -91,11 +127,12 @@ unwanted AS (
     UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND cached_at IS NULL
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM unmet u WHERE u.file = r.file))
-SELECT file, store FROM unwanted r JOIN dids f ON f.id = r.file
+SELECT file, store FROM unwanted r JOIN files f ON f.id = r.file
 WHERE f.state IN ('erased', 'abandoned') OR EXISTS (
     SELECT FROM replicas o WHERE o.file = r.file AND o.incarnation <> r.incarnation AND o.state = 'available')
-EXCEPT SELECT unnest(files), store FROM tasks WHERE job = 'reap';
+EXCEPT SELECT file, store FROM queued WHERE job = 'reap'
 
 -- name: every_reservation_awaits_pending_work
-SELECT rule, store, bytes FROM reservations
-WHERE rule NOT IN (SELECT rule FROM pending WHERE rule IS NOT NULL UNION SELECT unnest(rules) FROM stirred);
+SELECT rule, store, bytes FROM reservations r WHERE rule >= $1 AND rule < $2
+    AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule)
+    AND NOT EXISTS (SELECT FROM (SELECT unnest(rules) FROM stirred) s (rule) WHERE s.rule = r.rule)

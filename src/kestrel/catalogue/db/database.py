@@ -60,10 +60,14 @@ class Database:
             return result
 
     @asynccontextmanager
-    async def snapshot(self) -> AsyncIterator[Tx]:
-        """One unchanging view for long reads, with no retry. It holds back vacuum, so prefer pages of short reads."""
+    async def snapshot(self, same_as: str | None = None) -> AsyncIterator[Tx]:
+        """One unchanging view for long reads, with no retry. It holds back vacuum, so prefer pages of short reads.
+
+        `same_as` is the name under which another has exported its view.
+        """
+        shared = f"; SET TRANSACTION SNAPSHOT '{same_as}'" if same_as else ""
         async with self._reaching(LONG_DEADLINE) as connection:
-            await self._begin(connection, UNPINNED.format("ISOLATION LEVEL REPEATABLE READ"))
+            await self._begin(connection, UNPINNED.format(f"ISOLATION LEVEL REPEATABLE READ{shared}"))
             yield Tx(connection, self.grid, self.name)
             await connection.execute(f"{FENCE}; COMMIT; RESET transaction_timeout")
 
