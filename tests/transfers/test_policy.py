@@ -64,9 +64,12 @@ def test_only_a_delay_that_every_transaction_suffers_counts():
     delay, taken = pacing.Delay(), []
     for durations in ([0.005], [0.3, 0.005], [0.06, 0.055], []):
         for seconds in durations:
-            delay.note(seconds)
-        taken.append(round(delay.take(), 3))
+            delay.began(0)
+            delay.ended(0, seconds)
+        taken.append(round(delay.take(1), 3))
     assert taken == [0, 0, 0.05, 0]
+    delay.began(1)
+    assert round(delay.take(1.505), 3) == 0.5  # None has finished at all.
 
 
 @pytest.mark.parametrize(

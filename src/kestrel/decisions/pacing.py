@@ -110,15 +110,20 @@ class Delay:
 
     def __init__(self) -> None:
         self._least = self._least_lately = math.inf
+        self._open: list[float] = []  # When each unfinished transaction began.
 
-    def note(self, seconds: float) -> None:
-        self._least_lately = min(self._least_lately, seconds)
+    def began(self, now: float) -> None:
+        self._open.append(now)
 
-    def take(self) -> float:
+    def ended(self, began: float, now: float) -> None:
+        self._open.remove(began)
+        self._least_lately = min(self._least_lately, now - began)
+
+    def take(self, now: float) -> float:
         """Since the last call. It goes by the quickest, as one slow transaction is chance and no sign of a queue."""
         lately, self._least_lately = self._least_lately, math.inf
         if lately == math.inf:
-            return 0
+            return max(0, now - self._open[0] - self._least) if self._open else 0
         self._least = min(self._least * 1.0005, lately)  # It creeps up, in case the catalogue has moved further away.
         return lately - self._least
 

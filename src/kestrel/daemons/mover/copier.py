@@ -33,13 +33,13 @@ SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 class _Books:
     """Heavy work has transactions of its own, so that a small rule's are short."""
 
-    def __init__(self, context: Context, recording_pace: float, delay: Delay | None = None) -> None:
+    def __init__(self, context: Context, recording_pace: float, delay: Delay) -> None:
         async def begin(requests: list[Request]) -> list[Transfer | NoRoom | Later | None]:
-            began = time.monotonic()
-            outcomes = await context.db.run(lambda tx: transfers.begin(tx, context.worker, requests))
-            if delay:
-                delay.note(time.monotonic() - began)
-            return outcomes
+            delay.began(began := time.monotonic())
+            try:
+                return await context.db.run(lambda tx: transfers.begin(tx, context.worker, requests))
+            finally:
+                delay.ended(began, time.monotonic())
 
         self.begin: Batcher[Request, Transfer | NoRoom | None] = Batcher(begin, pace=0.03)
         self.record = batched_writes(context.db, replicas.record, pace=recording_pace)
@@ -48,7 +48,7 @@ class _Books:
 class Copier:
     def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
         self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
-        self._quick, self._heavy = _Books(context, 0.1, scheduler.delay), _Books(context, 0.06)
+        self._quick, self._heavy = _Books(context, 0.1, scheduler.delay), _Books(context, 0.06, Delay())
         self._suspect = batched_writes(context.db, replicas.suspect, pace=0.05)
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.

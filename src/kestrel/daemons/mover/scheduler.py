@@ -309,7 +309,7 @@ class Scheduler:
 
     def _restrain(self, now: float) -> None:
         """Bulk work gives way as soon as ordinary work waits, and a flood of ordinary work when it waits long."""
-        late, delay = now - self._ticked_at > TICK + TOLERABLE_LAG, self.delay.take()
+        late, delay = now - self._ticked_at > TICK + TOLERABLE_LAG, self.delay.take(now)
         self._ticked_at, most = now, self._db.grid[BULK_WINDOW]
         self._bulk_window = pacing.restrained(self._bulk_window, most, in_the_way=late or delay > BULK_YIELDS_AT)
         self._account_window = pacing.restrained(
