@@ -95,7 +95,7 @@ def play(folder, record, cluster, client, seed, seconds, k, without, timed, star
     users = machine.start_users(
         here, layout, client, record, k=k, seed=seed, until=start + seconds + CALM_SECONDS, timed=timed
     )
-    Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start)
+    Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start, timed=timed)
     for process in users:
         process.join()
     sys.exit(any(process.exitcode for process in users))

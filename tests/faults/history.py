@@ -8,7 +8,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, StoreEvent
+from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, Rejoined, StoreEvent
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
 TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
@@ -76,6 +76,7 @@ class History:
         for call in sorted((line for line in lines if isinstance(line, Call)), key=lambda call: call.sent):
             self.calls[call.op].append(call)
         self.faults = [line for line in lines if isinstance(line, Fault)]
+        self.rejoined = {line.fault_began: line.seconds for line in lines if isinstance(line, Rejoined)}
         self.skews = [fault for fault in self.faults if (fault.kind, fault.part) == ("skew", "catalogue machine")]
         self.damage = [line for line in lines if isinstance(line, Damage)]
         self.events = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)

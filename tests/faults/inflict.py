@@ -9,10 +9,13 @@ from contextlib import contextmanager, suppress
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
-from tests.faults import network
-from tests.faults.record import Fault
-from tests.faults.schedule import CUTS, DAEMONS, DISKS, SKEWS, SPLIT, STALE, STORE_MODES
+from kestrel.launcher.roster import Roster
+from tests.faults import network, power
+from tests.faults.record import Fault, Rejoined
+from tests.faults.schedule import CUTS, DAEMONS, DISKS, POWER, SKEWS, SPLIT, STALE, STORE_MODES
 from tests.support.nodes import Nodes
+
+REJOIN_SECONDS = 180
 
 
 class Inflicter:
@@ -23,10 +26,10 @@ class Inflicter:
         self._node = dict(zip(layout["catalogue"], NODE_NAMES, strict=True)).get(self._host)
         self._has_old_disk = False
 
-    def run(self, faults, start):
+    def run(self, faults, start, *, timed):
         self._heal()
         zero = time.monotonic() + start - time.time()  # The wall clock is among the things that go wrong.
-        mine = [fault for fault in faults if fault.host in (self._host, self._node and "primary")]
+        mine = [fault for fault in faults if fault.host in (self._host, *["primary", "catalogue"] * bool(self._node))]
         for fault in mine:
             if not self._has_old_disk and any(each.kind == "old disk" for each in mine) and self._redundant():
                 Nodes(self._machine).copy_disk(self._node)
@@ -47,6 +50,11 @@ class Inflicter:
                 self._recorder.write(Fault(fault.kind, fault.part, self._host, start + began - zero, seconds, detail))
                 with action:
                     time.sleep(max(began + seconds - time.monotonic(), 0))
+                if timed and self._node and self._redundant(REJOIN_SECONDS):
+                    self._recorder.write(Rejoined(start + began - zero, time.monotonic() - began - seconds))
+        assert not self._node or self._redundant(REJOIN_SECONDS), (
+            "The catalogue's three nodes did not get back in step."
+        )
 
     def _heal(self):
         """A power loss may have cut an earlier run short in mid-fault."""
@@ -69,6 +77,10 @@ class Inflicter:
             sides = [catalogue + services + stores, catalogue, services, *([catalogue[:1]] if self._node else [stores])]
             peers = catalogue if fault.kind == SPLIT else pick(sides)
             return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
+        if fault.kind in POWER:
+            destroyed, everyone = fault.kind == "destroyed", catalogue + services + lookups + stores
+            possible = Roster.load(self._machine.directory).find_supervisor() and (not destroyed or self._redundant())
+            return possible and (self._without_power(everyone, destroyed), self._node)
         if fault.kind in DISKS:
             possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()
             return possible and (self._other_disk(fault.kind), self._node)
@@ -103,6 +115,13 @@ class Inflicter:
             yield
 
     @contextmanager
+    def _without_power(self, peers, destroyed):
+        """The network goes first, since a dead machine closes no connection."""
+        self._has_old_disk = False
+        with network.cut(peers, incoming=True, outgoing=True), power.off(self._machine.directory, destroyed=destroyed):
+            yield
+
+    @contextmanager
     def _skewed(self, seconds):
         self._set_clock(seconds)
         try:
@@ -110,11 +129,11 @@ class Inflicter:
         finally:
             self._set_clock(0)
 
-    def _redundant(self):
+    def _redundant(self, patience=2):
         """The promises allow for the loss of one catalogue disk at a time."""
         node = Plan.load(self._machine.directory).catalogue.node(self._machine.directory, self._node)
         with suppress(TimeoutError):
-            return asyncio.run(asyncio.wait_for(wait_until_redundant(node, NODE_NAMES), 2))
+            return asyncio.run(asyncio.wait_for(wait_until_redundant(node, NODE_NAMES), patience))
 
     @contextmanager
     def _other_disk(self, kind):

@@ -11,15 +11,13 @@ from pathlib import Path
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
-from tests.faults import clocks, network
+from tests.faults import clocks, network, power
 from tests.faults.deployment import write_cluster_file
-from tests.faults.schedule import CUTS, SPLITS
-
-REPOSITORY = Path(__file__).parents[2]
+from tests.faults.schedule import CUTS, POWER, SPLITS
 
 
 def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False, patience=240, plant=None):
-    """Leaves the record in folder/record. Partitions need root, and clock skew a C compiler."""
+    """Leaves the record in folder/record. Partitions and power losses need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
     net = "192.0.2" if isolated else "127.0.0"
     layout = {"catalogue": [11, 12, 13], "services": [21, 22], "lookups": [23], "stores": [31, 32]}
@@ -29,6 +27,10 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
     home = Directory(folder / "home")
     deploy(write_cluster_file(folder, layout, settings or {}, ports, timed=timed), home)
     without = [*without, *([] if isolated else [*CUTS, *SPLITS]), *([] if skewed else ["skew"])]
+    without += [] if (own_disks := isolated and power.available()) else POWER
+    for host in hosts:  # The logs outlive the machines' disks.
+        (logs := folder / "logs" / host).mkdir(parents=True)
+        (home.machine(host).root / "logs").symlink_to(logs)
 
     with network.machines(hosts) if isolated else nullcontext(dict.fromkeys(hosts, ())) as prefixes:
 
@@ -36,7 +38,7 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
             started = [
                 subprocess.Popen(
                     [*prefixes[host], sys.executable, "-m", *map(str, arguments(host, home.machine(host).root))],
-                    cwd=REPOSITORY,
+                    cwd=network.REPOSITORY,
                     env=os.environ | environment(host),
                     stdout=subprocess.DEVNULL,
                 )
@@ -58,15 +60,14 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
             planted = {"PYTHONPATH": os.pathsep.join(path), "PLANTED_BUG": plant} if plant else {}
             return planted | (clocks.preloaded(folder, host) if skewed else {})
 
+        everywhere(layout["catalogue"] if own_disks else [], lambda _, root: ["tests.faults.power", root])
         try:
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
-            options = [f"--start={time.time() + 3}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
+            options = [f"--start={time.time() + 8}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
             step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
             step("census", layout["stores"], f"--patience={patience}")
             step("gather", layout["stores"])
         finally:
             everywhere(hosts, lambda _, root: ["kestrel", "down", "--dir", root])
-            for host in hosts:
-                shutil.copytree(home.machine(host).root / "logs", folder / "logs" / host)
     return folder / "record"

@@ -1,4 +1,4 @@
-"""Separate machines on one: each gets a network namespace, on a bridge that leads nowhere else. It needs root."""
+"""Separate machines on one: each has its own mounts and network, on a bridge that leads nowhere else. Needs root."""
 
 import os
 import subprocess
@@ -7,12 +7,13 @@ from pathlib import Path
 
 from tests.support.cluster import wait_until
 
+REPOSITORY = Path(__file__).parents[2]
 _DEVICE = "kestrel0"
 _NOBODY = "02:00:00:00:00:01"
 
 
 def available():
-    probe = ["unshare", "--net", "ip", "link", "add", "name", "one", "type", "veth", "peer", "name", "two"]
+    probe = ["unshare", "--net", "--mount", "ip", "link", "add", "name", "one", "type", "veth", "peer", "name", "two"]
     with suppress(OSError):
         return os.geteuid() == 0 and subprocess.run(probe, capture_output=True).returncode == 0
     return False
@@ -25,10 +26,9 @@ def _ip(prefix, *commands):
 @contextmanager
 def _namespace():
     """Yields the process that holds it open, and the prefix that runs a command in it."""
-    with subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE) as holder:
-        link = Path(f"/proc/{holder.pid}/ns/net")
-        wait_until(lambda: link.readlink() != Path("/proc/self/ns/net").readlink())
-        yield holder.pid, ["nsenter", f"--net={link}"]
+    with subprocess.Popen(["unshare", "--net", "--mount", "cat"], stdin=subprocess.PIPE, cwd=REPOSITORY) as holder:
+        wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "cat\n")
+        yield holder.pid, ["nsenter", f"--target={holder.pid}", "--net", "--mount", "--wd"]
 
 
 @contextmanager

@@ -40,6 +40,13 @@ class Fault(msgspec.Struct, tag="fault"):
     detail: Any = None
 
 
+class Rejoined(msgspec.Struct, tag="rejoined"):
+    """How long after a fault's end the catalogue could lose another node."""
+
+    fault_began: float
+    seconds: float
+
+
 class Damage(msgspec.Struct, tag="damage"):
     """The test changed a store's disk behind its back: `lost`, `rotten`, `quietly rotten` or `dark`."""
 
@@ -69,7 +76,7 @@ class OnDisk(msgspec.Struct, tag="disk"):
     modified: float
 
 
-Line = Call | Fault | Damage | StoreEvent | OnDisk
+Line = Call | Fault | Rejoined | Damage | StoreEvent | OnDisk
 
 
 class Recorder:

@@ -5,6 +5,7 @@ from itertools import pairwise
 from statistics import mean
 
 from tests.faults.record import NEVER
+from tests.faults.schedule import BLACKOUT
 
 WRITES = ("upload", "add rule", "create")
 LATE_SECONDS = 2
@@ -14,8 +15,9 @@ LATE_SHARE = 0.1
 def print_verdict(history, verdict):
     parts = defaultdict(Counter)
     for fault in history.faults:
-        parts[fault.kind][fault.part] += 1
-    print(f"{len(history.faults)} faults")
+        if fault.kind != BLACKOUT or fault.detail == "catalogue-1":  # Each of the three machines records it.
+            parts[fault.kind][fault.part] += 1
+    print(f"{sum(counts.total() for counts in parts.values())} faults")
     for kind, counts in sorted(parts.items()):
         print(f"{counts.total():>9} {kind}: {', '.join(f'{part} {count}' for part, count in sorted(counts.items()))}")
     done = Counter(event.op for event in history.events if event.outcome == "ok")
@@ -42,12 +44,15 @@ def print_costs(history):
     faults = sorted(history.faults, key=lambda fault: fault.began)
     span = max(acknowledged) - min(acknowledged)
     print(f"Each second: {len(history.calls['upload']) / span:.0f} uploads, {len(copied) / span:.0f} copies")
-    print("| Fault | No write acknowledged | Slowest call | No copy finished | Late copies until |")
+    print(
+        "| Fault | No write acknowledged | Slowest call | No copy finished | Late copies until | In step again after |"
+    )
     for fault, following in pairwise([*faults, None]):
         start, end = fault.began, fault.began + fault.seconds
         slowest = max(call.answered - call.sent for call in calls if start - 1 <= call.sent < end)
         behind = [second + 1 - start for second in late if start <= second < (following.began if following else end)]
         figures = [_silence(acknowledged, start, end), slowest, _silence(copied, start, end), max(behind, default=0)]
+        figures += [history.rejoined[start]] if start in history.rejoined else []
         print(f"| {fault.kind} {fault.part} |", *(f"{figure:.1f} s |" for figure in figures))
 
 

@@ -10,6 +10,8 @@ SPLIT = "split brain"  # The primary is cut from its standbys until one is promo
 STALE = "stale primary"  # The same while its Patroni is paused, and the machine for look-ups reaches no other.
 SPLITS = [SPLIT, STALE]
 DISKS = ["old disk", "empty disk"]
+BLACKOUT = "blackout"  # All three catalogue machines lose power at once.
+POWER = ["power loss", BLACKOUT, "destroyed"]
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
 
@@ -22,12 +24,13 @@ def _each(kinds, parts):
 MENUS = {
     "catalogue": _each(SIGNALS, ["postgres", "patroni", "etcd"])
     + _each(["kill", "pause"], ["watchdog"])
-    + _each(["down", "pause", "skew", *CUTS, *DISKS, *SPLITS * 2], ["catalogue machine"]),
+    + _each(["down", "pause", "skew", *CUTS, *DISKS, *SPLITS * 2, *POWER], ["catalogue machine"]),
     "services": _each(SIGNALS, ["api", *DAEMONS])
     + _each(["down", "pause", "skew", "skew", *CUTS], ["service machine"]),
     "stores": _each([*SIGNALS, *STORE_MODES], ["store"]) + _each(CUTS, ["store machine"]),
 }
 SECONDS = {"catalogue": (2, 12), "services": (1, 7), "stores": (1, 6)}
+BOOT_SECONDS = 15  # Without this rest, few writes would be acknowledged between one power loss and the next fault.
 GAPS = {"catalogue": (3, 12), "services": (0.5, 4), "stores": (2, 8)}
 
 # One fault at a time, each long enough that the cluster must route around it.
@@ -39,7 +42,7 @@ TIMED = [
     ("stores", "kill", "store"),
     *[("catalogue", "kill", part) for part in ["patroni", "etcd"]],
     *[("catalogue", kind, "postgres") for kind in ["kill", "restart", "pause"]],
-    *[("catalogue", kind, "catalogue machine") for kind in ["down", "pause", "skew", *CUTS, *DISKS]],
+    *[("catalogue", kind, "catalogue machine") for kind in ["down", "pause", "skew", *CUTS, *DISKS, *POWER[::2]]],
 ]
 TIMED_SECONDS = 15
 
@@ -50,7 +53,7 @@ class Planned:
     seconds: float
     kind: str
     part: str
-    host: str  # Or "primary", for whichever catalogue machine then is.
+    host: str  # Or "primary", for whichever catalogue machine then is, or "catalogue" for all three.
     dice: float  # Picks among the processes, peers or amounts.
 
 
@@ -67,9 +70,11 @@ def draw(seed, layout, seconds, without=()):
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
             kind, part = deck.pop()
             host, lasts = ("primary", SECONDS[group][1]) if kind in SPLITS else (rng.choice(hosts), lasts)
+            host = "catalogue" if kind == BLACKOUT else host
             if (now := at + lasts) > seconds:
                 break
             faults.append(Planned(at, lasts, kind, part, host, rng.random()))
+            now += BOOT_SECONDS * (kind in POWER)
     return sorted(faults, key=lambda fault: fault.at)
 
 
