@@ -32,7 +32,8 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
     asyncio.run(_lose(scenario.losses, specs))
     if time.time() > start:
         raise ValueError("The time to start has passed.")
-    with ProcessPoolExecutor(max(len(parts), cores // 2, 1), multiprocessing.get_context("spawn")) as pool:
+    # Linux may share time between sessions first. In one session, the load processes would count as one program.
+    with ProcessPoolExecutor(max(len(parts), cores // 2, 1), multiprocessing.get_context("spawn"), os.setsid) as pool:
         loads = [pool.submit(load.play, run_file, start, part, all_parts) for part in parts]
         try:
             # By then it has copies that will be due for deletion, and transfers in flight.
@@ -49,6 +50,10 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
             await_other_loads()  # One that lags may yet be promised a copy, which the evidence must then show.
             gathering = {name: pool.submit(_gather, spec, start) for name, spec in specs.items()}
             evidence = {name: msgspec.msgpack.decode(each.result(), type=Evidence) for name, each in gathering.items()}
+        except BaseException:
+            for child in multiprocessing.active_children():  # Ctrl-C does not reach their sessions.
+                child.terminate()
+            raise
         finally:
             if hung:
                 set_fault(hung.state, "ok")

@@ -19,7 +19,7 @@ from tests.support.cluster import Cluster, wait_until
 
 CONTINENTS = ("europe", "north-america", "asia", "south-america")
 # The K that one process of each kind is given.
-K_A_PROCESS = {"api": 8, "evaluator": 34, "mover": 20, "verifier": 100, "reaper": 25}
+K_A_PROCESS = {"api": 12.5, "evaluator": 34, "mover": 20, "verifier": 100, "reaper": 25}
 K_A_STANDIN, K_A_LOAD = 8, 15
 IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
 K_A_CORE = 4  # More processes than this calls for would only take turns.
@@ -110,6 +110,7 @@ def prepare(cluster, shape):
     )
     client.call("POST", "/v1/apply", {"grid": grid}, timeout=600)
     _load_background(cluster.database_url, scenario)
+    cluster.sql("CHECKPOINT")  # Or the bulk load would be written out during the measured time.
     # A loss is believed only at a store that has its marker.
     wait_until(lambda: not cluster.sql("SELECT 1 FROM stores WHERE marker IS NULL AND can_write"), 120, every=1)
     tokens = client.post("/v1/tokens", {"accounts": list(quotas)})["tokens"]

@@ -75,3 +75,18 @@ async def test_a_later_schema_is_refused(two, database_url):
     await connection.close()
     with pytest.raises(UnknownSchema, match="9999_future"):
         await two[0].read(paused)
+
+
+async def test_a_read_whose_last_statement_carries_the_fence_commits_it_and_sees_a_new_grid(rig):
+    query = "SELECT pg_current_xact_id_if_assigned() AS fenced_by FROM unnest($1::int[]);"
+
+    async def work(tx):
+        return tx.grid.version, await tx.last_rows(query, [1])
+
+    await rig.db.refresh_grid()
+    old, rows = await rig.db.read(work)
+    assert rows[0]["fenced_by"] is not None
+
+    await rig.db.peek(lambda tx: tx.execute("UPDATE grid_version SET version = version + 1"))
+    new, rows = await rig.db.read(work)
+    assert (new, len(rows)) == (old + 1, 1)

@@ -21,7 +21,7 @@ Result = TypeVar("Result")
 
 # A batch costs far more than an item in it, so each waits for a share of what its callers can bear.
 READ_PACE = 0.01
-WRITE_PACE = 0.12
+WRITE_PACE = 0.2
 MOST_MERGED = 100  # A larger call goes by itself, so that it does not hold up the small ones.
 A_TURN = 500  # Items of a large call in one transaction.
 
@@ -30,12 +30,17 @@ class Merged(Generic[Item, Result]):
     """Work on a list of items that gives a result or a refusal for each. `weigh` counts the names in an item."""
 
     def __init__(
-        self, work: BatchWork[Item, Result], *, writes: bool, weigh: Callable[[Item], int] | None = None
+        self,
+        work: BatchWork[Item, Result],
+        *,
+        writes: bool,
+        weigh: Callable[[Item], int] | None = None,
+        read_pace: float = READ_PACE,
     ) -> None:
-        self._work, self._writes, self._weigh = work, writes, weigh
+        self._work, self._writes, self._weigh, self._read_pace = work, writes, weigh, read_pace
 
     def _reader(self, context: Context) -> Batcher[Item, Result]:
-        return batched_reads(context.db, self._work, pace=READ_PACE, eager=True)
+        return batched_reads(context.db, self._work, pace=self._read_pace, eager=True)
 
     def _writer(self, context: Context) -> Batcher[tuple[Item, Call, tries.Try | None], Result]:
         async def work(tx: Tx, tried: list[tuple[Item, Call, tries.Try | None]]) -> Sequence[Result | Exception]:
@@ -105,7 +110,7 @@ def without_refusals(outcomes: Iterable[Result | Exception]) -> list[Result]:
     return results
 
 
-async def _files(tx: Tx, ids: list[int]) -> list[File | None]:
+async def files_by_id(tx: Tx, ids: list[int]) -> list[File | None]:
     found = await files.look(tx, ids)
     return [found.get(id_) for id_ in ids]
 
@@ -129,6 +134,6 @@ def attempt(function: Callable[[Item], Result], item: Item) -> Result | KestrelE
         return refusal
 
 
-FILES: Merged[int, File | None] = Merged(_files, writes=False)
+FILES: Merged[int, File | None] = Merged(files_by_id, writes=False)
 ENTRIES: Merged[Did, dids.Entry] = Merged(_entries, writes=False)
 DESCRIPTIONS: Merged[Did, listings.Description] = Merged(_descriptions, writes=False)

@@ -17,6 +17,8 @@ _REDIRECTS = (301, 302, 303, 307, 308)
 _MOST_REDIRECTS = 8
 _IDLE_LIFE = 60
 _CONNECT_TIMEOUT = 10
+_SHORTEST_WAIT = 0.03  # Seconds for which a request waits for a busy connection, once there are a few.
+_A_FEW = 8
 _HANDSHAKES = 2  # At once, to one origin.
 _LONGEST_WAIT = 0.25  # Seconds after which a request opens a connection in any case, as it must to a distant store.
 
@@ -94,7 +96,12 @@ class _Connection(Wire):
     def on_message_complete(self) -> None:
         self.message.complete = not self.in_head
 
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self.pool.size += 1
+
     def connection_lost(self, error: Exception | None) -> None:
+        self.pool.size -= 1
         headers = self.message.headers
         if self.open and not (error or self.in_head or b"content-length" in headers or b"transfer-encoding" in headers):
             self.message.complete = True  # Such a body ends with the connection.
@@ -106,17 +113,18 @@ class _Pool:
 
     def __init__(self) -> None:
         self.idle: list[_Connection] = []
-        self.handshakes = 0
+        self.handshakes = self.size = 0
         self._waiting: deque[asyncio.Future[None]] = deque()
 
     async def take(self) -> _Connection | None:
         """None if the caller should open one."""
-        until = time.monotonic() + _LONGEST_WAIT
+        since = time.monotonic()
         while True:
             while self.idle:
                 if (connection := self.idle.pop()).open:
                     return connection
-            if self.handshakes < _HANDSHAKES or (left := until - time.monotonic()) < 0.002:
+            patience = _LONGEST_WAIT if self.handshakes >= _HANDSHAKES else _SHORTEST_WAIT * (self.size >= _A_FEW)
+            if (left := since + patience - time.monotonic()) < 0.002:
                 return None
             loop = asyncio.get_running_loop()
             self._waiting.append(turn := loop.create_future())

@@ -1,11 +1,9 @@
 """The event loop of every server process."""
 
-import asyncio
 import gc
 import resource
 from collections.abc import Coroutine
 
-import aiofastnet
 import uvloop
 
 
@@ -15,5 +13,4 @@ def run_loop(main: Coroutine[None, None, None]) -> None:
     # A batch makes tens of thousands of short-lived objects, which the default threshold would scan again and again.
     gc.freeze()
     gc.set_threshold(50_000, 20, 20)
-    with asyncio.Runner(loop_factory=aiofastnet.loop_factory(uvloop.new_event_loop)) as runner:
-        runner.run(main)
+    uvloop.run(main)

@@ -2,10 +2,12 @@
 
 import asyncio
 import errno
-from urllib.parse import parse_qs
+import re
+from urllib.parse import parse_qs, unquote
 
 from kestrel.net.client import Http
-from kestrel.net.server import Request, Response, text
+from kestrel.net.server import IDLE_LIFE, Request, Response, text
+from kestrel.net.wire import Wire
 from kestrel.standin.access import Access, Denied, Grant
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import count_unanswered, get_fault, install_switch
@@ -18,6 +20,7 @@ from kestrel.storage.issuer_keys import IssuerUnreachable
 from kestrel.storage.tape import DISCOVERY
 
 SLOW_DELAY = 1.0
+_AUTHZ = re.compile(r"(?:^|&)authz=([^&]+)")
 _CHANGES = ("PUT", "COPY", "DELETE")
 _STATUS_BY_ERRNO = {
     errno.ENOSPC: 507,
@@ -38,6 +41,8 @@ class Front:
         library = Library(spec.tape, self._disk) if spec.tape else None
         self._tape = TapeApi(library, self._disk, url) if library else None
         self._webdav = WebDav(self._disk, library, http)
+        self._hung: set[Wire] = set()
+        self._watcher: asyncio.Task[None] | None = None
 
     async def handle(self, request: Request) -> Response:
         try:
@@ -61,26 +66,41 @@ class Front:
             return text(_STATUS_BY_ERRNO.get(error.errno or 0, 500), error.strerror or "")
 
     async def _arrive(self, request: Request) -> None:
-        pause = 0.05
         if (mode := get_fault(self._spec.state)) in ("down", "hang"):
             count_unanswered(self._spec.state)
-        while mode == "hang" and request.wire.open:
-            await asyncio.sleep(pause)
+        while mode == "hang":
+            await self._hang(request.wire)
             mode = get_fault(self._spec.state)
-            pause = min(pause * 1.2, 1)
-        if mode in ("down", "hang"):
+        if mode == "down":
             raise ConnectionAbortedError
         if mode == "unmounted":
             raise FileNotFoundError
         if delay := self._spec.delay + (SLOW_DELAY if mode == "slow" else 0):
             await asyncio.sleep(delay)
 
+    async def _hang(self, wire: Wire) -> None:
+        """Until the switch changes or the client gives up. One watcher serves the thousands that may be waiting."""
+        if not self._watcher or self._watcher.done():
+            self._watcher = asyncio.create_task(self._watch_switch())
+        self._hung.add(wire)
+        try:
+            await wire.wait(IDLE_LIFE)
+        finally:
+            self._hung.remove(wire)
+
+    async def _watch_switch(self) -> None:
+        while self._hung and get_fault(self._spec.state) == "hang":
+            await asyncio.sleep(0.1)
+        for wire in self._hung:
+            wire.wake()
+
     async def _route(self, request: Request) -> Response:
-        if request.path == DISCOVERY:
+        url_path = request.path
+        if url_path == DISCOVERY:
             return self._tape.discovery() if self._tape else text(404, "this store has no tape")
-        if self._tape and request.path.startswith(API):
+        if self._tape and url_path.startswith(API):
             return await self._tape.handle(request, await self._grant(request))
-        path = inside_root(request.path)
+        path = inside_root(url_path)
         method = self._webdav.methods.get(request.method)
         if not method:
             return text(405, f"{request.method} is not supported")
@@ -92,6 +112,6 @@ class Front:
 
     async def _grant(self, request: Request) -> Grant:
         token = request.header("authorization")
-        if request.query:
-            token = parse_qs(request.query).get("authz", [token])[0]
+        if in_query := _AUTHZ.search(request.query):
+            token = unquote(in_query[1])
         return await self._access.check(token.removeprefix("Bearer "), self._url)

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable
 from itertools import islice
 from typing import BinaryIO
 
@@ -56,6 +56,10 @@ class WebDav:
             headers.setdefault("Digest", "adler32=0badc0de")
         if not found.size:
             return Response(headers=headers)
+        if found.size <= self._outbound.piece:
+            with self._disk.open(path, found) as file:
+                whole = await self._next_piece(file, found.size, first=True)
+            return Response(200, whole, headers, then_close=len(whole) < found.size)
         return Response(200, self._content(self._disk.open(path, found), found.size), headers)
 
     async def put(self, request: Request, path: str, grant: Grant) -> Response:
@@ -123,10 +127,13 @@ class WebDav:
         left = size
         with file:
             while left:
-                if not (piece := file.read(min(left, self._outbound.piece))):
-                    raise ConnectionAbortedError("the file was cut short while it was being sent")
-                yield await self._outbound.carry(piece, first=left == size)
+                yield (piece := await self._next_piece(file, min(left, self._outbound.piece), first=left == size))
                 left -= len(piece)
+
+    def _next_piece(self, file: BinaryIO, size: int, *, first: bool) -> Awaitable[bytes]:
+        if not (piece := file.read(size)):
+            raise ConnectionAbortedError("the file was cut short while it was being sent")
+        return self._outbound.carry(piece, first)
 
     async def _dump(self) -> AsyncGenerator[bytes]:
         lines = listings.dump_lines(self._disk)

@@ -15,7 +15,7 @@ from kestrel.verification.checks import MISSING, fault_of, require_sound
 class UploadChecker:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._conclude = batched_writes(context.db, uploads.conclude, pace=0.12, eager=True)
+        self._conclude = batched_writes(context.db, uploads.conclude, pace=0.15, eager=True)
         self._look = looker(context)
 
     async def claimed(self, file: File, replica: Replica, person: str | None) -> File:

@@ -46,7 +46,9 @@ async def by_name(tx: Tx, calls: list[list[Did]]) -> list[Found]:
     """What each call's names stand for. A name that stands for nothing is left out."""
     found = [Found(tx.grid, [], {}) for _ in calls]
     askers = [answer for answer, names in zip(found, calls, strict=True) for _ in names]
-    for position, kind, *columns in await tx.for_all(SQL.named, (name for names in calls for name in names)):
+    asked = [name for names in calls for name in names]
+    rows = await tx.last_rows(SQL.named, [did.scope for did in asked], [did.name for did in asked])
+    for position, kind, *columns in rows:
         if kind == "file":
             askers[position - 1].files.append(Listed(*columns))
         else:

@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from functools import cache
 from typing import TypeVar
 
 import asyncpg
@@ -33,6 +34,28 @@ UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transacti
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError)
 
 
+class _Reading(Tx):
+    fenced = False  # By its latest statement.
+
+    async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        self.fenced = False
+        return await super().rows(statement, *arguments)
+
+    async def last_rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        if rows := await self.rows(_with_fence(statement, len(arguments)), *arguments, self.grid.version):
+            self.fenced = True
+        return rows  # If there are none because the grid has changed, the whole read is repeated.
+
+
+@cache
+def _with_fence(statement: str, parameters: int) -> str:
+    """It gives rows only if it commits the fence, and if one more parameter is the grid's version."""
+    current = f"{FENCE} FROM grid_version WHERE version = ${parameters + 1}"
+    return (
+        f"SELECT * FROM ({statement.strip().removesuffix(';')}) answer WHERE (SELECT f IS NOT NULL FROM ({current}) f)"
+    )
+
+
 class Database:
     def __init__(self, url: str, name: str = "kestrel", size: int = 10) -> None:
         self.name = name
@@ -53,7 +76,10 @@ class Database:
         return await self._persist(lambda: self._read(work))
 
     async def peek(self, work: Work[T]) -> T:
-        """Runs statements with no transaction and no fence. For hints only: nothing may be promised on the result."""
+        """Runs statements with no transaction and no fence, so each write commits by itself.
+
+        For hints, claims and heartbeats: nothing may be promised on the result.
+        """
         async with self._reaching(DEADLINE) as connection:
             result = await work(tx := Tx(connection, self.grid, self.name))
             await tx.flush()
@@ -129,7 +155,7 @@ class Database:
 
     async def _read(self, work: Work[T]) -> T | Exception:
         async with self.pool.borrow(DEADLINE) as connection:
-            tx = Tx(connection, self.grid, self.name)
+            tx = _Reading(connection, self.grid, self.name)
             outcome: T | Exception
             try:
                 outcome = await work(tx)
@@ -139,7 +165,7 @@ class Database:
                 if await self._is_current(connection, "", tx.grid):
                     raise
                 outcome = Retry()
-            if await self._is_current(connection, FENCE, tx.grid):
+            if tx.fenced or await self._is_current(connection, FENCE, tx.grid):
                 return outcome
             await self._load_grid(connection, tx.grid)
             return Retry("the stores or settings keep changing")

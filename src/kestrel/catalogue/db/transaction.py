@@ -48,6 +48,10 @@ class Tx:
             await self._write_deferred()
         return await self.connection.fetch(statement, *arguments)
 
+    async def last_rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
+        """Like `rows`, for a query in no order that ends its work. In a read, the fence then travels with it."""
+        return await self.rows(statement, *arguments)
+
     async def row(self, statement: str, *arguments: object) -> asyncpg.Record | None:
         return next(iter(await self.rows(statement, *arguments)), None)
 

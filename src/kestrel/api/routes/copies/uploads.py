@@ -8,7 +8,7 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.claims import Claims, require_writer
 from kestrel.api.inputs import MANY
-from kestrel.api.merging import FILES, Merged, attempt, refusal_or_result
+from kestrel.api.merging import WRITE_PACE, Merged, attempt, files_by_id, refusal_or_result
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import uploads
@@ -16,12 +16,13 @@ from kestrel.catalogue.copies.uploads import Attempt, Upload
 from kestrel.model.errors import KestrelError, ReplicaNotFound
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.names import parse_adler32, parse_did
-from kestrel.runner.worker import looker
 
 Md5 = Annotated[str, msgspec.Meta(pattern="^[0-9a-fA-F]{32}$")]
 AttemptId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,15}-[0-9a-f]{16}$")]
 Size = Annotated[int, msgspec.Meta(ge=0, le=uploads.LARGEST_FILE)]
 STARTS: Merged[Upload, Attempt] = Merged(uploads.start, writes=True)
+# Those that are read together are then checked and admitted together.
+_FINISHING: Merged[int, File | None] = Merged(files_by_id, writes=False, read_pace=WRITE_PACE)
 
 
 class NewFile(Input):
@@ -99,10 +100,7 @@ async def _finish(call: Call, id_: str) -> Finished:
 
 
 async def _is_available(call: Call, file_id: int, incarnation: int) -> bool:
-    # Usually the upload is open, and the answer will come from a later, fenced, transaction.
-    file = await call.shared(looker)(file_id)
-    if not (file and any(r.incarnation == incarnation and r.state is ReplicaState.UPLOADING for r in file.replicas)):
-        file = await FILES.one(call, file_id)
+    file = await _FINISHING.one(call, file_id)
     if file:
         await require_writer(call, file.scope, file)
     replica = next((one for one in file.replicas if one.incarnation == incarnation), None) if file else None
