@@ -1,5 +1,8 @@
 """The reaper: deletes spare replicas and leftovers, each after another copy has just passed its check."""
 
+import time
+from datetime import datetime
+
 from kestrel.catalogue.copies import deletion, replicas
 from kestrel.catalogue.copies.deletion import Intent
 from kestrel.catalogue.copies.replicas import Observation, Verdict
@@ -30,6 +33,7 @@ class Reaper:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._look = looker(context)
+        self._outages: dict[int, tuple[datetime, float]] = {}  # By store: when it began, and when we learnt of it.
         self._locality = Localities(context)
         self._commit = batched_writes(context.db, deletion.commit, pace=0.15)
         self._record = batched_writes(context.db, replicas.record, pace=0.15)
@@ -53,6 +57,12 @@ class Reaper:
         if file and (kept := [r.keep_until for r in sparing.spare(file) if r.store == task.store and r.keep_until]):
             raise Later("It must be kept for now.", delay=min((min(kept) - file.seen_at).total_seconds(), 600))
 
+    def _wait_for(self, store: int, sick_since: datetime) -> float:
+        """Grows with the outage, which is timed here because the catalogue's clock may have jumped since it began."""
+        if store not in self._outages or self._outages[store][0] != sick_since:
+            self._outages[store] = sick_since, time.monotonic()
+        return max(2, min(600, (time.monotonic() - self._outages[store][1]) / 3))
+
     async def _witnesses(self, task: Task, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
         grid = self._context.db.grid
@@ -64,7 +74,7 @@ class Reaper:
         for witness in sparing.witnesses(file, doomed, grid):
             store = grid.stores[witness.store]
             if store.down and store.sick_reading_since:
-                wait = max(2, min(600, (file.seen_at - store.sick_reading_since).total_seconds() / 3))
+                wait = self._wait_for(store.id, store.sick_reading_since)
                 obstacle = Later(f"Its witness at {store.name} is down.", delay=wait, blamed=store.id)
                 continue
             if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
