@@ -184,7 +184,11 @@ def _protected(h, file, moment):
 
 
 def last_copies_stay(h):
+    # A PUT that its client gave up on may go on to finish after Kestrel has found it short and refused it.
+    given_up = {(call.about["store"], call.about["path"]) for call in h.calls["put"] if not call.done}
     for file, copy in _deletions(h):
+        if (copy.store, copy.path) in given_up and copy.deleted + h.slack < file.verified:
+            continue
         if file.verified < NEVER and _protected(h, file, copy.deleted):
             moment = copy.deleted
             others = [c for c in file.copies if c.written <= moment + h.slack and moment < min(c.deleted, c.damaged)]

@@ -30,8 +30,8 @@ class Inflicter:
         self._heal()
         zero = time.monotonic() + start - time.time()  # The wall clock is among the things that go wrong.
         mine = [fault for fault in faults if fault.host in (self._host, *["primary", "catalogue"] * bool(self._node))]
-        for fault in mine:
-            if not self._has_old_disk and any(each.kind == "old disk" for each in mine) and self._redundant():
+        for number, fault in enumerate(mine):
+            if not self._has_old_disk and "old disk" in (each.kind for each in mine[number:]) and self._redundant():
                 Nodes(self._machine).copy_disk(self._node)
                 self._has_old_disk = True
             if (wait := zero + fault.at - time.monotonic()) < -1:

@@ -82,7 +82,8 @@ def one_at_a_time(layout, seconds, without=()):
     faults, at = [], 20
     for group, kind, part in (entry for entry in TIMED if not set(entry) & set(without)):
         host = "primary" if group == "catalogue" else layout[group][-1]
-        faults.append(Planned(at, TIMED_SECONDS, kind, part, host, 0.99 if kind == "skew" else 0.0))
         fails_over = part in ("postgres", "catalogue machine")
-        at += TIMED_SECONDS + (30 if fails_over else 1 if kind in ("kill", "restart") else 8)
+        lasts, rest = (TIMED_SECONDS, 30) if fails_over else (9, 1) if kind in SIGNALS[:2] else (TIMED_SECONDS, 5)
+        faults.append(Planned(at, lasts, kind, part, host, 0.99 if kind == "skew" else 0.0))
+        at += lasts + rest
     return [fault for fault in faults if fault.at + fault.seconds <= seconds]

@@ -68,6 +68,12 @@ def condemned(replaced):
     return [wrong_bytes, at_store(12, "delete", "B"), at_store(replaced, "copy", "B", "run/0/f.1-c")]
 
 
+def earlier_upload(status):
+    """It was deleted before the file's first copy was verified."""
+    put = Call("put", "put", {"file": "f", "store": "A", "path": (path := "run/0/f.1-early")}, -9, status=status)
+    return [put, at_store(-3, "put", "A", path), at_store(-2, "delete", "A", path)]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -82,6 +88,7 @@ def breaches(extra):
         late_deletion(pending=True),
         listed_and_deleted(11),
         condemned(11),
+        earlier_upload(status=0),
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
@@ -105,6 +112,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P3", [call(9, "progress", {"r": {"state": "STUCK", "pending": False}}, rules=["r"], final=True)]),
         ("P4", [at_store(8, "delete", "B")]),
         ("P4", SHORT_RULE),
+        ("P4", earlier_upload(status=201)),
         ("P4", late_deletion(pending=False)),
         ("P4", listed_and_deleted(50)),
         ("P4", [rule(0, "s", "A"), at_store(8, "delete", "A")]),
