@@ -92,7 +92,8 @@ def _play(cluster, cage, run, title):
             played = machine.play(Path(file.name), start, cluster.directory, range(loads), loads)
     ledger = Ledger(run.scenario, [played])
     verdicts = list(report.conditions(ledger))
-    print(*verdicts, *report.summary(ledger, [played], all(each.met for each in verdicts)), sep="\n")
+    print(*verdicts, *report.breaches(ledger, cluster.client, start), sep="\n")
+    print(*report.summary(ledger, [played], all(each.met for each in verdicts)), sep="\n")
     print(*_costs(shape, samples, played), sep="\n", flush=True)
 
 
