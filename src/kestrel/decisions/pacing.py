@@ -13,7 +13,6 @@ LONGEST_REST = 10.0
 METER_MEMORY = 30.0
 MEASURED = 0.5  # Seconds for which a link must have been busy.
 FIRST_SLOTS = 64
-LEAST_AT_DESK = 32
 RESERVE = 4
 PATIENCE = 4
 
@@ -128,9 +127,9 @@ class Delay:
         return lately - self._least
 
 
-def restrained(limit: float, most: int, *, in_the_way: bool) -> float:
+def restrained(limit: float, least: int, most: int, *, in_the_way: bool) -> float:
     """The next bound on heavy work that awaits the catalogue. It gives way quickly, but never altogether."""
-    return min(most, max(LEAST_AT_DESK, limit / 2 if in_the_way else limit * 1.1))
+    return min(most, max(least, limit / 2 if in_the_way else limit * 1.1))
 
 
 def fits(held: float, in_use: int, cap: int) -> bool:

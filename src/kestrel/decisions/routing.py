@@ -8,6 +8,8 @@ from typing import NamedTuple
 from kestrel.model.grid import Grid
 from kestrel.model.transfers import Standing
 
+MOST_SOURCES = 32  # Each costs the mover a lane. Destinations draw different ones.
+
 
 class Obstacle(Enum):
     CLOSED = auto()  # The destination, or every source, is down or switched off.
@@ -40,6 +42,8 @@ def route(grid: Grid, now: datetime, store: int, sources: Iterable[int], standin
             return Route(obstacle=Obstacle.EXCLUDED)
     sick, tape = best = min(ranks.values())
     chosen = tuple(id_ for id_, rank in ranks.items() if rank == best)
+    if len(chosen) > MOST_SOURCES:
+        chosen = tuple(sorted(chosen, key=lambda id_: hash((id_, store)))[:MOST_SOURCES])
     return Route(
         chosen[:1] if tape else chosen, tape, Obstacle.SICK if sick or destination.sick_writing_since else None
     )

@@ -95,7 +95,7 @@ BULK_WINDOW = _define(
     "transfer.bulk_window",
     "256",
     parse_positive,
-    "Copies of large rules that one mover may have awaiting the catalogue.",
+    "The most copies of large rules that one mover may have awaiting the catalogue.",
 )
 RECALLS_AT_ONCE = _define(
     "transfer.recalls", "4000", parse_positive, "Files that one mover may be recalling from one tape store."

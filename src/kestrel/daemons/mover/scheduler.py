@@ -32,7 +32,8 @@ UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is f
 MOST_IDLE_LANES = 20_000
 WOKEN = 2  # Lanes of each share for each free place, as the first may have nothing to start. A tick wakes them all.
 ALL_BULK = (Urgency.BULK, 0)
-ACCOUNT_WINDOW = 256
+LEAST_BULK_WINDOW = 32
+ACCOUNT_WINDOWS = 96, 256  # The least and the most.
 BULK_YIELDS_AT, FLOOD_YIELDS_AT = 0.01, 0.05  # Seconds added to each transaction of ordinary copies.
 TOLERABLE_LAG = 0.15  # Of the event loop. With much more the mover's heartbeat would be late.
 FLOOD_LASTS = 1.0  # Seconds after an account's desk was last full.
@@ -49,7 +50,8 @@ class Scheduler:
         self.outlets: dict[int, Gate] = defaultdict(Gate)
         self.delay = Delay()
         self._desks: dict[Share, Desk] = defaultdict(Desk)
-        self._bulk_window = self._account_window = float(pacing.LEAST_AT_DESK)
+        self._bulk_window: float = LEAST_BULK_WINDOW
+        self._account_window: float = ACCOUNT_WINDOWS[0]
         self._barred: set[Barrier] = set()  # Lanes have waited there since the last tick.
         self._ticked_at = time.monotonic()
         self.busy: set[Lane] = set()
@@ -311,9 +313,11 @@ class Scheduler:
         """Bulk work gives way as soon as ordinary work waits, and a flood of ordinary work when it waits long."""
         late, delay = now - self._ticked_at > TICK + TOLERABLE_LAG, self.delay.take(now)
         self._ticked_at, most = now, self._db.grid[BULK_WINDOW]
-        self._bulk_window = pacing.restrained(self._bulk_window, most, in_the_way=late or delay > BULK_YIELDS_AT)
+        self._bulk_window = pacing.restrained(
+            self._bulk_window, LEAST_BULK_WINDOW, most, in_the_way=late or delay > BULK_YIELDS_AT
+        )
         self._account_window = pacing.restrained(
-            self._account_window, ACCOUNT_WINDOW, in_the_way=late or delay > FLOOD_YIELDS_AT
+            self._account_window, *ACCOUNT_WINDOWS, in_the_way=late or delay > FLOOD_YIELDS_AT
         )
 
     def resume_gently(self, stores: set[int], now: float) -> None:
