@@ -32,6 +32,7 @@ if POLICY and "mover" in sys.orig_argv:
     scheduler.Scheduler._rank = staticmethod(ranks[POLICY])
     flows.path_of = lambda standing, flow, *spread: ((flow, 1),)
     pacing.fits = lambda held, in_use, cap: in_use < cap
+    scheduler.ACCOUNT_WINDOWS = 100_000, 100_000
     flows.READ_AHEAD = 400  # So that the flow whose turn it is never runs dry.
     if POLICY != "rules-in-turn":
         fairness.FairQueue.add = add_in_order

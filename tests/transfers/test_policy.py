@@ -60,6 +60,15 @@ def test_a_stores_slots_open_gradually_and_only_while_it_answers():
     assert ramp.limit == pacing.FIRST_SLOTS
 
 
+def test_heavy_work_gives_way_but_keeps_a_floor_unless_the_mover_is_overloaded():
+    limit, settled = 256, []
+    for in_the_way, overloaded in [(True, False), (True, True), (True, False), (False, False)]:
+        for _ in range(30):
+            limit = pacing.restrained(limit, 32, 256, in_the_way=in_the_way, overloaded=overloaded)
+        settled.append(limit)
+    assert settled == [32, pacing.FLOOR, 32, 256]
+
+
 def test_only_a_delay_that_every_transaction_suffers_counts():
     delay, taken = pacing.Delay(), []
     for durations in ([0.005], [0.3, 0.005], [0.06, 0.055], []):

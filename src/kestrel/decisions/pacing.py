@@ -127,9 +127,15 @@ class Delay:
         return lately - self._least
 
 
-def restrained(limit: float, least: int, most: int, *, in_the_way: bool) -> float:
-    """The next bound on heavy work that awaits the catalogue. It gives way quickly, but never altogether."""
-    return min(most, max(least, limit / 2 if in_the_way else limit * 1.1))
+def restrained(limit: float, least: int, most: int, *, in_the_way: bool, overloaded: bool) -> float:
+    """The next bound on heavy work that awaits the catalogue. Only the mover's own overload takes it below `least`."""
+    if overloaded:
+        limit = max(FLOOR, limit / 2)
+    elif limit < least:
+        limit = min(least, limit * 1.25)
+    else:
+        limit = max(least, limit / 2) if in_the_way else limit * 1.1
+    return min(most, limit)
 
 
 def fits(held: float, in_use: int, cap: int) -> bool:

@@ -314,10 +314,10 @@ class Scheduler:
         late, delay = now - self._ticked_at > TICK + TOLERABLE_LAG, self.delay.take(now)
         self._ticked_at, most = now, self._db.grid[BULK_WINDOW]
         self._bulk_window = pacing.restrained(
-            self._bulk_window, LEAST_BULK_WINDOW, most, in_the_way=late or delay > BULK_YIELDS_AT
+            self._bulk_window, LEAST_BULK_WINDOW, most, in_the_way=delay > BULK_YIELDS_AT, overloaded=late
         )
         self._account_window = pacing.restrained(
-            self._account_window, *ACCOUNT_WINDOWS, in_the_way=late or delay > FLOOD_YIELDS_AT
+            self._account_window, *ACCOUNT_WINDOWS, in_the_way=delay > FLOOD_YIELDS_AT, overloaded=late
         )
 
     def resume_gently(self, stores: set[int], now: float) -> None:
