@@ -24,6 +24,7 @@ from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
+from kestrel.runner.calm import CALM_AFTER
 from tests.support.cluster import Cluster, wait_until
 
 PORT = 8700
@@ -123,6 +124,7 @@ def _follow(fleet, host, cluster):
     told.write_bytes(exchange.call(fleet.exchange, "outline" if hosting else "run"))
     start = float(exchange.call(fleet.exchange, "start"))
     if hosting and fleet.idle:
+        time.sleep(CALM_AFTER)
         own.time_idleness(cluster, fleet.idle)
     all_parts = range(len(fleet.loads) * fleet.load_processes)
     parts = () if hosting else all_parts[fleet.loads.index(host) :: len(fleet.loads)]
@@ -166,7 +168,7 @@ def _lead(fleet, cluster):
         with tempfile.NamedTemporaryFile() as file:
             records.save(record, Path(file.name))
             exchange.publish(shared / name, Path(file.name).read_bytes())
-    start = time.time() + fleet.idle + 20 + len(fleet.hosts) / 40
+    start = time.time() + (fleet.idle and fleet.idle + CALM_AFTER) + 20 + len(fleet.hosts) / 40
     exchange.publish(shared / "start", str(start).encode())
     print(f"K = {fleet.shape.k:g} on {len(fleet.hosts):,} machines starts at {time.ctime(start)}.", flush=True)
     with ThreadPoolExecutor(1) as thread:

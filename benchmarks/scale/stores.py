@@ -16,6 +16,7 @@ from benchmarks.mix import staging
 from benchmarks.mix.__main__ import EXISTING
 from benchmarks.mix.records import name_in
 from benchmarks.mix.scenario import Shape
+from kestrel.runner.calm import CALM_AFTER
 from tests.support.cluster import Cluster, wait_until
 
 PAGES = ("/v1/status", "/v1/stores", "/rses", "/v1/audit", "/v1/overview/problems", "/v1/overview/traffic")
@@ -140,7 +141,7 @@ def main(stores, seconds, existing):
     own = staging.own_cluster(Shape(stores=stores, k=1, files=0, big=1), settings, None, None, ha=False)
     with nullcontext(Cluster(existing)) if existing else own as cluster:
         wait_until(lambda: not cluster.sql("SELECT 1 FROM stores WHERE marker IS NULL"), 120, every=1)
-        time.sleep(5)
+        time.sleep(CALM_AFTER + 5)
         print(*_idle(cluster, seconds), sep="\n", flush=True)
         cluster.client.call("POST", "/v1/apply", {"grid": '[accounts.root]\nquotas = { "*" = "1TB" }'})
         print(*_calls(cluster), sep="\n", flush=True)

@@ -41,6 +41,7 @@ async def apply_subscriptions(db: Database) -> bool:
 
 async def main(context: Context) -> None:
     db, listen = context.db, context.wakeups.listen
+    poll = partial(context.repeat, dozes=True)
     outlooks: dict[int, shortfalls.Outlook] = {}
 
     async def small() -> bool:
@@ -59,10 +60,10 @@ async def main(context: Context) -> None:
         outlooks = latest
 
     await together(
-        context.repeat(small, every=1, woken_by=listen(pending.QUEUE), pace=0.02),
-        context.repeat(bulk, every=1, woken_by=listen(pending.QUEUE), pace=0.1),
-        context.repeat(announce, every=1, woken_by=listen(progress.QUEUE), pace=0.2),
-        context.repeat(retry_shortfalls, every=2),
-        context.repeat(partial(follow_stores, db), every=0.5),
-        context.repeat(partial(apply_subscriptions, db), every=0.5),
+        poll(small, every=1, woken_by=listen(pending.QUEUE), pace=0.02),
+        poll(bulk, every=1, woken_by=listen(pending.QUEUE), pace=0.1),
+        poll(announce, every=1, woken_by=listen(progress.QUEUE), pace=0.2),
+        poll(retry_shortfalls, every=2),
+        poll(partial(follow_stores, db), every=0.5),
+        poll(partial(apply_subscriptions, db), every=0.5),
     )

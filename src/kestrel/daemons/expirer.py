@@ -55,18 +55,19 @@ async def end_moves(db: Database) -> None:
 
 async def main(context: Context) -> None:
     """Each step has a loop of its own, so that emptying a huge dataset holds up no expiry."""
+    poll = partial(context.repeat, dozes=True)
 
     def repeated(step: Work[bool]) -> Coroutine[Any, Any, None]:
         wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is expire_rules else None
         run = partial(context.db.run, partial(unless_paused, step))
-        return context.repeat(run, every=0.5, woken_by=wake, pace=0.02)
+        return poll(run, every=0.5, woken_by=wake, pace=0.02)
 
     await together(
         *map(repeated, STEPS),
-        context.repeat(partial(draining.advance, context.db), every=1),
-        context.repeat(partial(end_moves, context.db), every=1),
-        context.repeat(partial(setbacks.recover, context.db), every=2),
-        context.repeat(partial(trim_events, context.db), every=1),
-        context.repeat(partial(trim_tries, context.db), every=3600),
-        context.repeat(partial(trim_findings, context.db), every=3600),
+        poll(partial(draining.advance, context.db), every=1),
+        poll(partial(end_moves, context.db), every=1),
+        poll(partial(setbacks.recover, context.db), every=2),
+        poll(partial(trim_events, context.db), every=1),
+        poll(partial(trim_tries, context.db), every=3600),
+        poll(partial(trim_findings, context.db), every=3600),
     )

@@ -10,6 +10,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.model.settings import TOKEN_ISSUER
+from kestrel.runner.calm import Calm
 from kestrel.runner.wakeups import Rest, Wakeups
 from kestrel.storage.driver import Driver
 from kestrel.storage.tape import Tape
@@ -25,6 +26,7 @@ class Context:
         self.worker = secrets.randbits(63)
         self.db = Database(config.database_url, role)
         self.wakeups = Wakeups(self.db)
+        self.calm = Calm()
         self.driver = Driver(self.signer, config.ca_file)
         self.tape = Tape(self.driver)
         self._signer: tuple[tuple[str, str], Signer] | None = None
@@ -44,10 +46,12 @@ class Context:
         every: float,
         woken_by: asyncio.Event | None = None,
         pace: float = 0.0,
+        dozes: bool = False,
     ) -> None:
         """The one daemon loop. It runs `step` again at once while that returns something true, and survives errors.
 
         Otherwise it rests for `pace` seconds, more under load, and then until it is woken or `every` is over.
+        A loop that `dozes` rests longer while the whole cluster is idle.
         """
         wake = woken_by or asyncio.Event()
         rest = Rest(pace, min(5 * pace, every / 2))
@@ -62,6 +66,8 @@ class Context:
                 log.exception("a step failed and will be tried again")
                 await asyncio.sleep(1)
             await rest.until(wake, every)
+            if dozes:
+                await self.calm.doze(wake)
 
     async def close(self) -> None:
         await self.driver.close()

@@ -77,5 +77,7 @@ async def _await_catalogue(context: Context) -> None:
 
 
 async def _beat(context: Context) -> None:
-    await context.db.peek(lambda tx: workers.beat(tx, context.worker, context.role, socket.gethostname(), os.getpid()))
+    who = context.worker, context.role, socket.gethostname(), os.getpid()
+    latest_event = await context.db.peek(lambda tx: workers.beat(tx, *who))
     await context.db.refresh_grid()
+    context.calm.note((latest_event, context.db.grid.version))

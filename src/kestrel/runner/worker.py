@@ -41,7 +41,7 @@ class Worker:
 
     async def run(self) -> None:
         try:
-            await self._context.repeat(self._claim, every=0.5, woken_by=self._wake, pace=self._pace)
+            await self._context.repeat(self._claim, every=0.5, woken_by=self._wake, pace=self._pace, dozes=True)
         finally:
             self._breakers.close()
             for running in self._running.values():

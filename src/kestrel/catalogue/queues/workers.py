@@ -9,8 +9,10 @@ BEAT = 0.5
 SILENCE = 3.0  # After this many seconds without a beat, a worker's tasks go to others.
 
 
-async def beat(tx: Tx, worker: int, role: str, host: str, pid: int) -> None:
-    await tx.execute(SQL.beat, worker, role, host, pid)
+async def beat(tx: Tx, worker: int, role: str, host: str, pid: int) -> int | None:
+    """Returns the number of the latest event."""
+    latest: int | None = await tx.value(SQL.beat, worker, role, host, pid)
+    return latest
 
 
 async def leave(tx: Tx, worker: int) -> None:

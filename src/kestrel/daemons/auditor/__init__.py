@@ -22,7 +22,7 @@ async def main(context: Context) -> None:
         Chore(context, dumps.stores_to_inspect, inspect, at_once=8).run(),
         Chore(context, dumps.stores_to_judge, judge, at_once=1).run(),  # Each may take gigabytes of memory.
         Chore(context, dark.stores_to_clean, clean, at_once=50).run(),
-        context.repeat(lambda: _follow_up_losses(context), every=0.5),
+        context.repeat(lambda: _follow_up_losses(context), every=0.5, dozes=True),
     )
 
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from kestrel.catalogue.audit import chores, dumps
 from kestrel.catalogue.db.database import Work
@@ -31,7 +32,8 @@ class Chore:
 
     async def run(self) -> None:
         try:
-            await self._context.repeat(lambda: self._context.db.peek(self._start), every=0.5, woken_by=self._wake)
+            start = partial(self._context.db.peek, self._start)
+            await self._context.repeat(start, every=0.5, woken_by=self._wake, dozes=True)
         finally:
             for running in self._running.values():
                 running.cancel()
