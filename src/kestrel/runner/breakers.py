@@ -25,6 +25,7 @@ FIRST_TIMEOUT = 1.0
 PING_TIMEOUT = 3.0
 PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely slow can come back.
 PING_EVERY = 0.5
+VAIN_PINGS = 50  # A second, for all the stores that are down. Each may cost a handshake.
 DEPUTY_EVERY, DEPUTY_AFTER = 5.0, LONGEST_PROBATION + 2  # For processes that do not lease the store.
 TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
 SAVE_EVERY = 0.5  # Each save has every process load all stores again, so those that fail together are saved together.
@@ -111,7 +112,7 @@ class Breakers:
         while (store := db.grid.stores.get(id_)) and store.down:
             needed, pause = (chart.probation, PING_EVERY) if id_ in self._ours else (DEPUTY_AFTER, DEPUTY_EVERY)
             if await self._ping(store, PATIENT_TIMEOUT):
-                answering_since = math.inf
+                answering_since, pause = math.inf, max(pause, len(db.grid.down) / VAIN_PINGS)
             elif time.monotonic() - (answering_since := min(answering_since, time.monotonic())) >= needed:
                 log.info("%s is back", store.name)
                 await self._record((id_, None))
