@@ -1,7 +1,7 @@
 """Replicas that the verifier has been asked to look at. If it finds fault, the reason becomes the loss's evidence."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -22,6 +22,12 @@ async def add(
     await tasks.enqueue(tx, queued)
     if ordered:
         await tx.execute(SQL.add, *zip(*ordered, strict=True), reason, dump)
+
+
+async def waiting(tx: Tx, pairs: Collection[tuple[int, int]], reason: str) -> set[tuple[int, int]]:
+    """Those of the pairs that are already queued for this reason."""
+    rows = await tx.rows(SQL.waiting, *zip(*pairs, strict=True), reason) if pairs else []
+    return {(row["file"], row["store"]) for row in rows}
 
 
 async def dismiss(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:

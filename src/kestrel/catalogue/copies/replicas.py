@@ -93,8 +93,12 @@ async def declare_bad(tx: Tx, pairs: list[tuple[int, int]], reason: str, person:
 
 
 async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]]) -> list[None]:
-    """Asks the verifier to read each file at each store. Nothing is believed until it has."""
-    await probes.add(tx, pairs, Job.PROBE, Urgency.REPAIR, "a read failed")
+    """Asks the verifier to read each file at each store. Nothing is believed until it has.
+
+    Asking again meanwhile adds nothing, since each reading of a large file is a copy of it.
+    """
+    reason = "a read failed"
+    await probes.add(tx, set(pairs) - await probes.waiting(tx, pairs, reason), Job.PROBE, Urgency.REPAIR, reason)
     return [None] * len(pairs)
 
 
