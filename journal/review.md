@@ -24,8 +24,31 @@ Only the chosen way was built in each case.
 **Overlap.** URLs are compared when a store is saved, and markers when it is first writable. Neither sees a second host
 name for a subfolder, or a store that was added read-only. Comparing every pair of stores would take a million requests
 at 1,000 stores. But two replicas can be the same bytes only if one path ends with the other, and Kestrel's own paths
-never do. So the reaper asks for one folder, just when that is so. Such a pair still counts as two copies for a rule.
+never do. So the reaper asks for one folder, just when that is so. Such a pair still counted as two copies for a rule; see below.
 
 **The window.** Restarting it when a rule is added would make each rule search all erasures beneath it, and a rule's
 cost must not grow with its data. The last step reads the history of the DID and its ancestors instead. The price is that
-the date shown can be earlier than the real one, and that the history must be kept for longer than the window.
+the history must be kept for as long as the window.
+
+## The suspicions that were left, and the manual's warnings
+The first reading left some suspicions untested. All were real. The last four rows came from asking, of each warning and
+safety option in the manual, what happens to someone who ignores it.
+
+| Fault | Harm | Fix |
+|---|---|---|
+| A store's address came to lead to another's storage | The only copy was deleted: its own marker, left behind, did not show at the other, which was taken for proof that they differ | A marker proves something only if it shows at its own store |
+| Twins were looked for once, when a store was first writable | One that was read-only, moved, nested or switched on again gave a second copy that was none | A survey after each such change, and hourly |
+| One file could be registered at both names | It counted as two copies | It is refused |
+| Files joined a dataset late in its undo window | They were erased with minutes to undo it | The window starts anew |
+| `history.keep` was shorter than `erasure.window` | A restarted window ended early | History is kept while a window is open |
+| A window had been restarted | The date shown was too early | It is worked out as the last step does |
+| A drain's rule was on a file of an erased dataset | The file stayed registered, in no dataset | Such rules do not count |
+| An imported path had punctuation | Tokens to copy or delete it opened its folder, at any store | Only a store that refuses the exact token gets that. XRootD does, for a space or an escape |
+| An edit kept a file's size and adler32, as `121` to `202` does | Uploading it again said "already there" and exited with 0 | The client sends an MD5, and the two are compared. Its cost to large uploads was not measured |
+| A restore | Revoked tokens worked again | It revokes all |
+| A stale grid file was applied after a retirement | It would give the leaver back their groups and scopes | It is refused |
+| `audit write-off` or `approve` ran with no terminal | Nothing was asked | They need `--yes` |
+
+The survey lists each root, and only those folders beneath it that some store's URL names, so it costs about one request a
+store. It cannot see two stores that were both never writable, or a subfolder whose name is not in its URL. The reaper's
+own look still covers those.

@@ -2,10 +2,10 @@
 
 import asyncio
 import time
-from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import combinations
 from urllib.parse import urlsplit
 
 from kestrel.catalogue.grid import stores
@@ -37,7 +37,7 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
 
 
 class Survey:
-    """Lists every store's root whenever a store is added, moved or switched on, and switches off second names."""
+    """Looks at every store whenever one is added, moved or switched on, and switches off second names."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -49,43 +49,42 @@ class Survey:
         in_use = [s for s in self._context.db.grid.stores.values() if s.can_read or s.can_write or s.can_delete]
         known = {(store.id, store.url, store.marker) for store in in_use}
         if not known <= self._surveyed or time.monotonic() > self._next:
-            found = await asyncio.gather(*map(self._root_of, in_use))
-            roots = {store.id: names for store, names in zip(in_use, found, strict=True) if names is not None}
-            twins = [*_twins(in_use, roots), *await self._nested(in_use, roots)]
-            if twins:
+            markers, folders = {store.marker for store in in_use}, _likely_folders(in_use)
+            found = await asyncio.gather(*(self._markers_at(store, markers, folders) for store in in_use))
+            shown = {store.id: each for store, each in zip(in_use, found, strict=True) if each is not None}
+            if twins := list(_twins(in_use, shown)):
                 await self._context.db.run(partial(stores.switch_off_twins, twins=twins))
             known = {entry for entry in known if all(entry[0] != twin.id for twin, _ in twins)}
-            self._next = time.monotonic() + (EVERY if len(roots) == len(in_use) else RETRY)
+            self._next = time.monotonic() + (EVERY if len(shown) == len(in_use) else RETRY)
         self._surveyed = known
 
-    async def _root_of(self, store: Store) -> set[str] | None:
-        if not store.down:
-            async with self._turns:
-                with suppress(StorageError):
-                    return {entry.name for entry in await self._context.driver.list_folder(store, "") or ()}
+    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> set[str] | None:
+        """Those at its root, and in as many of the folders as it has. None if it does not answer."""
+        if store.down:
+            return None
+        shown, unread = set(), [""]
+        async with self._turns:
+            with suppress(StorageError):
+                while unread:
+                    folder = unread.pop()
+                    names = {entry.name for entry in await self._context.driver.list_folder(store, folder) or ()}
+                    shown |= names & markers
+                    unread += folders.intersection(f"{folder}{name}/" for name in names)
+                return shown
         return None
 
-    async def _nested(self, in_use: Sequence[Store], roots: Mapping[int, set[str]]) -> list[tuple[Store, Store]]:
-        """A store that is a folder of another mostly has that folder at the end of its URL."""
-        tails = defaultdict(list)
-        for store in in_use:
-            parts = urlsplit(store.url).path.split("/")
-            for start, part in enumerate(parts):
-                if part and store.marker:
-                    tails[part].append((store, "/".join(parts[start:]) + store.marker))
-        found = []
-        for outer in in_use:
-            for inner, path in (tail for name in roots.get(outer.id, ()) for tail in tails.get(name, ())):
-                with suppress(StorageError):
-                    if inner is not outer and await self._context.driver.has_folder(outer, path):
-                        found.append((inner, outer) if inner.id > outer.id else (outer, inner))
-        return found
+
+def _likely_folders(in_use: Sequence[Store]) -> set[str]:
+    """A store that is a folder of another mostly has that folder at the end of its URL. These lead there."""
+    paths = [[part for part in urlsplit(store.url).path.split("/") if part] for store in in_use]
+    return {
+        "/".join(parts[start:end]) + "/" for parts in paths for start, end in combinations(range(len(parts) + 1), 2)
+    }
 
 
-def _twins(in_use: Sequence[Store], roots: Mapping[int, set[str]]) -> Iterator[tuple[Store, Store]]:
-    """Each store that is to give way, with the one whose root it shows: the later, unless one lacks its own marker."""
-    owners = {store.marker: store for store in in_use if store.marker in roots.get(store.id, ())}
+def _twins(in_use: Sequence[Store], shown: Mapping[int, set[str]]) -> Iterator[tuple[Store, Store]]:
+    """Each store that is to give way, with the one that it overlaps: the later, unless one lacks its own marker."""
+    owners = {store.marker: store for store in in_use if store.marker in shown.get(store.id, ())}
     for store in in_use:
-        for other in (owners[name] for name in roots.get(store.id, ()) if name in owners):
-            if other.id < store.id or store.marker not in owners:
-                yield store, other
+        for other in (owners[name] for name in shown.get(store.id, ()) if name in owners and name != store.marker):
+            yield (store, other) if other.id < store.id or store.marker not in owners else (other, store)
