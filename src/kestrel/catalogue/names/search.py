@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from datetime import UTC, datetime
 from decimal import Decimal
 from email.utils import parsedate_to_datetime
+from functools import partial
 from typing import NamedTuple
 from uuid import UUID
 
@@ -28,7 +29,9 @@ _KINDS = {
     "container": "d.kind <> 'file' AND d.kind = 'container'",
     "file": "d.kind = 'file'",
 }
-_TOTAL = "(SELECT coalesce(sum({}), 0) FROM beneath(d.id) b JOIN counters ON kind = 'content' AND subject = b.did)"
+# The array keeps the planner from reading all counters for each candidate.
+_TOTAL = """(SELECT coalesce(sum({}), 0) FROM counters WHERE kind = 'content'
+    AND subject = ANY(CASE d.kind WHEN 'dataset' THEN ARRAY[d.id] ELSE ARRAY(SELECT beneath(d.id)) END))"""
 _BENEATH = """d.id IN (
     SELECT member FROM names top, beneath(top.id) b,
         LATERAL (SELECT b.did UNION ALL SELECT file FROM contents WHERE dataset = b.did AND {files}) m (member)
@@ -130,17 +133,28 @@ class _Statement:
 
 
 async def pages(db: Database, search: Search) -> AsyncIterator[list[Description]]:
-    """In order of name. Each page is a read of its own."""
+    """In order of name. They are described under pinned plans, since a free planner would read every counter."""
+    async for matches in _matches(db, search):
+        ids = [match["id"] for match in matches]
+        described = await db.read(partial(listings.describe, ids=ids))
+        yield [described[id_] for id_ in ids if id_ in described]
+
+
+async def names(db: Database, search: Search) -> AsyncIterator[list[str]]:
+    async for matches in _matches(db, search):
+        yield [match["name"] for match in matches]
+
+
+async def _matches(db: Database, search: Search) -> AsyncIterator[list[asyncpg.Record]]:
+    """Each page is a read of its own."""
     statement = _Statement(search)
     after = ("" if search.recursive else search.scope, "")
 
-    async def page(tx: Tx) -> list[Description]:
+    async def page(tx: Tx) -> list[asyncpg.Record]:
         try:
-            ids = await tx.column(statement.text, *after, *statement.arguments)
+            return await tx.rows(statement.text, *after, *statement.arguments)
         except asyncpg.QueryCanceledError:
             raise RequestTooLarge(f"The search took over {PATIENCE} s. Narrow it by the start of the name.") from None
-        described = await listings.describe(tx, ids)
-        return [described[id_] for id_ in ids if id_ in described]
 
     if not search.recursive and search.alternatives and all(map(_names_one, search.alternatives)):
         yield await db.read(page)
@@ -152,7 +166,7 @@ async def pages(db: Database, search: Search) -> AsyncIterator[list[Description]
         yield found
         if len(found) < PAGE:
             return
-        after = found[-1].scope, found[-1].name
+        after = found[-1]["scope"], found[-1]["name"]
 
 
 def _names_one(conditions: Sequence[Condition]) -> bool:

@@ -33,11 +33,12 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
     """The items of `filters` are alternatives. Without `long`, only names are sent."""
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
     await call.read(lambda tx: scopes.owner(tx, scope))
-    async for page in search.pages(call.context.db, wanted):
-        if query.long:
+    if query.long:
+        async for page in search.pages(call.context.db, wanted):
             yield [Hit(one.scope, one.name, one.type, one.length, one.bytes) for one in page]
-        else:
-            yield [one.name for one in page]
+    else:
+        async for names in search.names(call.context.db, wanted):
+            yield names
 
 
 def _alternatives(text: str) -> list[list[Condition]]:
