@@ -7,6 +7,7 @@ import random
 import pytest
 
 from kestrel.catalogue.policy import planning
+from kestrel.decisions import locking
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -69,6 +70,17 @@ async def test_files_that_go_alone_are_spread_though_one_limit_is_exactly_full(r
     await rig.evaluate()
     used = await usage(rig, account)
     assert sum(used.values()) == 30 and min(used["B"], used["C"]) >= 5
+
+
+async def test_a_huge_rule_whose_files_go_in_lots_still_fills_tight_limits_exactly(rig, monkeypatch):
+    monkeypatch.setattr(locking, "LOTS", 10)
+    monkeypatch.setattr(planning, "RUNS", 6)
+    account = await new_account(rig, "mei", {"A": 20, "B": 40, "C": 60})
+    await fill(rig, "set", [1] * 120)
+    rule = await add_as(rig, account, "set", "A|B|C", grouping=Grouping.NONE)
+    await rig.evaluate()
+    assert await usage(rig, account) == {"A": 20, "B": 40, "C": 60}
+    assert (await rig.progress(rule)).stuck == 0
 
 
 def fits(units, sizes, limits, copies):

@@ -7,6 +7,8 @@ from kestrel.decisions.budget import Budget
 from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
 
+LOTS = 10_000  # So many draws spread a rule over its stores to within a few per cent of their weights.
+
 
 class Purse:
     """Pays for new locks: first from the rule's reservation at that store, then from what the account has left."""
@@ -18,8 +20,15 @@ class Purse:
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
 
-    def has_reserved(self, rule: Rule, store: int, size: int) -> bool:
-        return self.reserved.get(rule.id, {}).get(store, 0) >= size
+    def is_sure_to_pay(self, rule: Rule, store: int, size: int) -> bool:
+        """Stores that are chosen file by file have just been chosen to fit the budget."""
+        return rule.each_file_alone or self.reserved.get(rule.id, {}).get(store, 0) >= size
+
+    def lots(self, rule: Rule, files: list[File]) -> list[list[File]]:
+        """Files that may each go anywhere, in lots that share one choice. Only a huge rule has several in a lot."""
+        most_bytes = sum(self.reserved.get(rule.id, {}).values()) // LOTS
+        step = most_bytes // max(1, *[file.bytes for file in files]) or 1
+        return [files[start : start + step] for start in range(0, len(files), step)]
 
     def pay(self, rule: Rule, store: int, size: int) -> bool:
         reserved = {} if rule.each_file_alone else self.reserved.get(rule.id, {})
@@ -59,7 +68,7 @@ def apply_rule(alike: list[File], rule: Rule, stores: Collection[int], purse: Pu
     file, size = alike[0], sum([each.bytes for each in alike])
     old = [lock for lock in file.locks if lock.rule == rule.id]
     paid = held_for(file, rule) if old else ()
-    if len(alike) > 1 and not all(store in paid or purse.has_reserved(rule, store, size) for store in stores):
+    if len(alike) > 1 and not all(store in paid or purse.is_sure_to_pay(rule, store, size) for store in stores):
         for each in alike:  # Some may fit the quota where all do not.
             apply_rule([each], rule, stores, purse, placed=placed)
         return

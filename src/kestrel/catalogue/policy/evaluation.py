@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable
+from operator import itemgetter
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
@@ -115,16 +116,24 @@ class _Coverage:
             self._shortfalls[rule.id] = refusal.message
             return self._placer(rule).salvage(unit)
 
-    def _choose_alone(self, rule: Rule, file: File) -> Stores:
-        held = held_for(file, rule)
-        present = {replica.store: file.bytes for replica in file.available or file.replicas}
-        alone = Unit(file.id, 1, file.bytes, present, held, dict.fromkeys(held, file.bytes))
-        if kept := self._placer(rule).keeps(alone):
-            return kept
+    def _apply_file_by_file(self, alike: list[File], rule: Rule) -> None:
         runs = self._runs.get(rule.id, [])
-        if run := bisect_right(runs, file.id, key=lambda run: run[0]):
-            self._purse.free_up(rule, set(runs[run - 1][1]) - held, file.bytes)
-        return self._choose(rule, alone)
+        kinds: dict[tuple[int, Stores], list[File]] = defaultdict(list)
+        for file in alike:
+            present = file.holders or tuple(replica.store for replica in file.replicas)
+            kinds[bisect_right(runs, file.id, key=itemgetter(0)), present].append(file)
+        for (run, present), same in kinds.items():
+            for lot in self._purse.lots(rule, same):
+                stores = self._choose_for_lot(rule, lot, present, reserved_at=runs[run - 1][1] if run else ())
+                apply_rule(lot, rule, stores, self._purse)
+
+    def _choose_for_lot(self, rule: Rule, lot: list[File], present: Stores, reserved_at: Stores) -> Stores:
+        held, size = held_for(lot[0], rule), sum([file.bytes for file in lot])
+        unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), held, dict.fromkeys(held, size))
+        if kept := self._placer(rule).keeps(unit):
+            return kept
+        self._purse.free_up(rule, set(reserved_at) - held, size)
+        return self._choose(rule, unit)
 
     def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
         return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did
@@ -150,8 +159,7 @@ class _Coverage:
             if rule.stores is not None:
                 apply_rule(alike, rule, rule.stores, self._purse)
             elif rule.terms.grouping is Grouping.NONE:
-                for each in alike:
-                    apply_rule([each], rule, self._choose_alone(rule, each), self._purse)
+                self._apply_file_by_file(alike, rule)
             else:
                 stores = {store for stores in choices for store in stores or ()}
                 placed = all(len(stores or ()) == rule.terms.copies for stores in choices)
