@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import ServiceUnavailable
+from kestrel.runner.spells import Spell
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -43,8 +44,8 @@ class _Rhythm:
 class Batcher(Generic[Item, Result]):
     """`process` returns one result, or one exception, for each item. If it raises, the items are tried apart.
 
-    A lone call starts at once. Under load, batches start at most every `pace` seconds. An `eager` one starts sooner
-    when calls stop coming, as they do when every caller is waiting for its answer.
+    A lone call starts at once. Under lasting load, batches start at most every `pace` seconds. An `eager` one starts
+    sooner when calls stop coming, as they do when every caller is waiting for its answer.
     """
 
     def __init__(
@@ -59,6 +60,7 @@ class Batcher(Generic[Item, Result]):
         self._waiting: list[tuple[Item, asyncio.Future[Result]]] = []
         self._running: set[asyncio.Task[None]] = set()
         self._last_start = 0.0
+        self._spell = Spell()
         self._rhythm = _Rhythm() if eager else None
         self._timer: asyncio.TimerHandle | None = None
 
@@ -68,6 +70,7 @@ class Batcher(Generic[Item, Result]):
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         if self._rhythm:
             self._rhythm.note_call(overlaps=bool(self._waiting or self._running))
+        self._spell.note_call(self._pace)
         self._waiting.append((item, future))
         if self._timer is None:
             self._schedule()
@@ -83,10 +86,10 @@ class Batcher(Generic[Item, Result]):
     def _time_to_wait(self) -> float:
         if len(self._waiting) >= self._limit:
             return 0
-        now = time.monotonic()
+        now, pace = time.monotonic(), self._spell.shorten(self._pace)
         if self._running:
-            return self._last_start + max(self._pace, OVERTAKE_AFTER) - now
-        return min(self._last_start + self._pace, self._rhythm.lull_at() if self._rhythm else math.inf) - now
+            return self._last_start + max(pace, OVERTAKE_AFTER) - now
+        return min(self._last_start + pace, self._rhythm.lull_at() if self._rhythm else math.inf) - now
 
     def _start(self) -> None:
         if self._time_to_wait() > _TIMER_STEP:  # More calls have come.
@@ -100,6 +103,7 @@ class Batcher(Generic[Item, Result]):
 
     def _finished(self, task: asyncio.Task[None]) -> None:
         self._running.discard(task)
+        self._spell.prolong(self._pace)
         self._schedule()
 
     async def _answer(self, batch: list[tuple[Item, asyncio.Future[Result]]]) -> None:

@@ -12,6 +12,7 @@ import asyncpg
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
+from kestrel.runner.spells import Spell
 
 log = logging.getLogger(__name__)
 
@@ -73,14 +74,19 @@ class Rest:
     def __init__(self, shortest: float, longest: float) -> None:
         self._shortest, self._longest = shortest, longest
         self._pause = shortest
+        self._spell = Spell()
 
     async def until(self, wake: asyncio.Event, seconds: float) -> None:
-        await asyncio.sleep(self._pause)
         if wake.is_set():
-            self._pause = min(self._pause * 1.2, self._longest)
+            self._spell.prolong(self._pause)
+        await asyncio.sleep(pause := self._spell.shorten(self._pause))
+        if wake.is_set():
+            self._pause = max(min(pause * 1.2, self._longest), self._shortest)
         else:
             self._pause = max(self._pause / 2, self._shortest)
-            await wait_for(wake, seconds - self._pause)
+            await wait_for(wake, seconds - pause)
+        if wake.is_set():
+            self._spell.note_call(self._pause)
 
 
 async def wait_for(event: asyncio.Event, seconds: float) -> None:
