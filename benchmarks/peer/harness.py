@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import psutil
 import psycopg
 
+from benchmarks.big_rules import cpu_seconds
 from kestrel.client import Client
 from kestrel.client.profile import read_rucio_config
 from kestrel.standin import synthetic
@@ -130,20 +131,22 @@ class Harness:
 
     @contextmanager
     def timed(self):
-        """Yields a dict that ends up with the seconds and the peak private memory, sampled four times a second."""
-        rows = self.cluster.processes()
-        pids = {row["pid"] for row in rows if row["role"] not in ("catalogue", "store", "supervisor")}
+        """Yields a dict that ends up with the seconds, the CPU time, and the peak private memory, sampled at 4 Hz."""
+        roles = {row["pid"]: row["role"] for row in self.cluster.processes() if row["pid"]}
+        processes = [(role, psutil.Process(pid)) for pid, role in roles.items() if role != "supervisor"]
+        pids = [process.pid for role, process in processes if role not in ("catalogue", "store")]
         result, done = {}, threading.Event()
 
         def sample():
-            while True:
+            finished = False
+            while not finished:  # The first sample waits, or it would take the interpreter from a short measurement.
+                finished = done.wait(0.25)
                 sizes = [_private_megabytes(pid) for pid in pids]
                 for key, size in (("largest_process_mb", max(sizes)), ("all_kestrel_mb", sum(sizes))):
                     result[key] = max(result.get(key, 0), size)
-                if done.wait(0.25):
-                    return
 
         sampler = threading.Thread(target=sample)
+        before = cpu_seconds(processes)
         sampler.start()
         start = time.monotonic()
         try:
@@ -152,6 +155,9 @@ class Harness:
             result["seconds"] = time.monotonic() - start
             done.set()
             sampler.join()
+            result["cpu_s"] = {
+                role: round(spent, 2) for role, spent in (cpu_seconds(processes) - before).most_common(6)
+            }
 
 
 def _private_megabytes(pid):

@@ -25,7 +25,7 @@ from kestrel.storage.tokens import url_of
 
 AVAILABLE = "available"
 # Files worked on before other calls get a turn: about a millisecond's worth.
-FILES_A_TURN = 40
+FILES_A_TURN = 125
 SIGNED_A_TURN = 10
 _ORDER = attrgetter("order")
 _UNAVAILABLE = 1e9  # Added to a rank.

@@ -68,13 +68,12 @@ def table(headings: Sequence[str], rows: Iterable[Sequence[object]], *, empty: s
     rows = iter(rows)
     widths = [len(heading) for heading in headings]
     figures: list[bool] = []
-    while block := [[_cell(value) for value in row] for row in islice(rows, _ROWS_MEASURED)]:
-        columns = list(zip(*block, strict=True))
+    while columns := [_cells(column) for column in zip(*islice(rows, _ROWS_MEASURED), strict=True)]:
         widths = [max(width, *map(len, column)) for width, column in zip(widths, columns, strict=True)]
         if not figures:
             figures = [all(map(_FIGURE.fullmatch, column)) for column in columns]
-            click.secho(_line([heading.upper() for heading in headings], widths, figures), bold=True)
-        click.echo("\n".join(_line(cells, widths, figures) for cells in block))
+            click.secho(_lines([[heading.upper()] for heading in headings], widths, figures), bold=True)
+        click.echo(_lines(columns, widths, figures))
     if not figures:
         say(empty)
 
@@ -144,11 +143,19 @@ def _cell(value: object) -> str:
     return "-" if value is None else plain(str(value)).replace("\n", " ")
 
 
-def _line(cells: Sequence[str], widths: Sequence[int], figures: Sequence[bool]) -> str:
-    return "  ".join(
-        cell.rjust(width) if figure else _coloured(cell) + " " * (width - len(cell))
-        for cell, width, figure in zip(cells, widths, figures, strict=True)
-    ).rstrip()
+def _cells(column: Sequence[object]) -> list[str]:
+    return [value if type(value) is str and value.isprintable() else _cell(value) for value in column]
+
+
+def _lines(columns: Sequence[Sequence[str]], widths: Sequence[int], figures: Sequence[bool]) -> str:
+    padded = map(_padded, columns, widths, figures)
+    return "\n".join(["  ".join(cells).rstrip() for cells in zip(*padded, strict=True)])
+
+
+def _padded(column: Sequence[str], width: int, figures: bool) -> list[str]:
+    if figures:
+        return [cell.rjust(width) for cell in column]
+    return [_coloured(cell) + " " * (width - len(cell)) if cell in _COLOURS else cell.ljust(width) for cell in column]
 
 
 def _coloured(cell: str) -> str:

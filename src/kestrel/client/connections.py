@@ -37,11 +37,12 @@ class Reply:
             self._content = b"".join(self._blocks())
         return self._content
 
-    def lines(self) -> Iterator[bytes]:
+    def whole_lines(self) -> Iterator[bytes]:
+        """As many at a time as have arrived."""
         rest = b""
         for block in self._blocks():
-            *whole, rest = (rest + block).split(b"\n")
-            yield from whole
+            whole, _, rest = (rest + block).rpartition(b"\n")
+            yield whole
         yield rest
 
     def _blocks(self) -> Iterator[bytes]:

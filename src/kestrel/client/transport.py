@@ -23,6 +23,7 @@ ANSWER_TIMEOUT = 10.0  # Doubles with each miss, so that a slow call ends up bei
 PATIENCE = 60.0  # Long enough for the catalogue to fail over.
 ABSENCE = 4.0  # Long enough for a killed API to be restarted, if no URL even accepts a connection.
 TRY_AGAIN = (429, 502, 503, 504)
+_DECODER = msgspec.json.Decoder()
 
 
 def route(*parts: object) -> str:
@@ -80,7 +81,7 @@ class Transport:
             case "application/json":
                 return msgspec.json.decode(response.read())
             case "application/x-json-stream":
-                return msgspec.json.Decoder().decode_lines(response.read())
+                return _DECODER.decode_lines(response.read())
             case _:
                 return response.read().decode()
 
@@ -96,7 +97,8 @@ class Transport:
         """The values of a long listing as they arrive. One that breaks off raises, and is never silently short."""
         response = self._authorised(method, path, body, query, timeout, streaming=True)
         try:
-            yield from (msgspec.json.decode(line) for line in response.lines() if line)
+            for lines in response.whole_lines():
+                yield from _DECODER.decode_lines(lines)
         except BROKEN as error:
             raise ServiceUnavailable("The listing broke off before its end. Ask again.") from error
 

@@ -75,8 +75,8 @@ CREATE INDEX ON outages (until);
 
 CREATE VIEW listed_replicas AS
 SELECT file, store, incarnation, path,
-    CASE WHEN state = 'available' AND (SELECT until > now() FROM outages o
-                                       WHERE (o.file, o.incarnation) = (r.file, r.incarnation))
+    CASE WHEN state = 'available' AND file >= (SELECT min(file) FROM outages)  -- Asked once, and spares most probes.
+        AND (SELECT until > now() FROM outages o WHERE (o.file, o.incarnation) = (r.file, r.incarnation))
     THEN 'hidden' ELSE state::text END AS state
 FROM replicas r;
 

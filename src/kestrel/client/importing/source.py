@@ -57,7 +57,7 @@ class Rucio:
             saved.truncate(saved.seek(0))
             try:
                 reply = self._authorised(path, body)
-                saved.writelines(line + b"\n" for line in reply.lines())
+                saved.writelines(lines + b"\n" for lines in reply.whole_lines() if lines)
             except BROKEN as error:
                 cause = str(error)
                 continue

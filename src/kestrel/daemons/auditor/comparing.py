@@ -19,7 +19,7 @@ from kestrel.catalogue.audit.export import COLUMNS
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.model.errors import InvalidObject
 
-CHUNK = 128 << 20  # Bytes of text that are parsed at once.
+CHUNK = 32 << 20  # Bytes of text that are parsed at once, while the next are being fetched.
 MEMORY = "2GB"
 THREADS = 4
 PAGE = 2000
