@@ -33,6 +33,78 @@ everybody else's small rules queue behind the flood. Taking turns by rule gives 
 The chosen policy has two costs. The flood's own rules advance together and all finish late: a median of 46 s against
 14 s. And bulk lanes leave a fifth of the slots free.
 
+These runs were made before the changes in the next two sections.
+
+## A flood of small rules
+
+One account stated 999 rules of 100 files, each for another store, and other accounts' small rules starved. Every one of
+those rules is small, so no bound on bulk work applied. `python -m benchmarks.transfers flood` reproduces it. Reading the
+code showed four places where the others could wait. They were changed together, so we do not know each one's part.
+
+| Where | What was wrong | Now |
+|---|---|---|
+| The evaluator's small lane | It took the oldest 100 rows, which could be 10,000 files. | It takes 600 files. Each account's walks are spaced a millisecond a file apart in the queue's order. |
+| A source's slots | Lanes were ranked by their account's copies at the destination, where the flood had almost none. | They are ranked at the fuller end, and one account leaves a fifth free. |
+| The mover's transactions | Only bulk copies were bounded, and had their own. | Each account is bounded, and one that reaches its bound uses the bulk transactions. |
+| The mover's CPU | Each free slot woke all 999 lanes. | It wakes two for each account. |
+
+| | Others' small rules: median, p99 | The flood is OK after | Movers' CPU a copy |
+|---|---|---|---|
+| Before | 0.48 s, 41 s | 73 s | 1.16 ms |
+| After | 0.48 s, 0.76 s | 66 s | 1.01 ms |
+
+The spacing is only an order, so a flood that is alone runs at full speed. Not built: treating an account's work as bulk
+once it has a long backlog. A slow store gives the busiest accounts such a backlog, and all their small rules would suffer.
+
+## Bulk work gives way
+
+A fixed bound on bulk copies is wrong on one machine or another: 256 floods a full one, and 32 wastes an idle one. The mover's
+own lateness did not help, since the machine is full long before the mover is late. So the mover times the transactions
+that begin ordinary copies, and takes the quickest in each quarter of a second, less the quickest that it has seen.
+
+The mix at K = 40 for 30 s, on 14 cores of the shared VM. Other work took 16 to 21 of its 32 cores, and most in the last
+run, so the latencies are only a rough guide. The big rule's rate shows what the bound did.
+
+| Bound | The big rule, copies a second | Small rules: median, worst | Look-ups, p99 |
+|---|---|---|---|
+| 256, fixed | 1,076 | 0.99 s, 7.2 s | 230 ms |
+| **32 to 256, by delay, with slots that open gradually** | 343 | 0.66 s, 3.8 s | 149 ms |
+| 32, fixed | 383 | 0.95 s, 6.4 s | 316 ms |
+
+- **No sample was first read as no delay.** On a badly overloaded machine no transaction ended within a tick, and the bound rose. The
+  age of the oldest open one now counts.
+- **The bound on each account first had the same floor of 32,** and sat there for much of that run. The busiest account's small
+  rules had a p99 of 3.3 s against 2 s, so the floor is 96 now. That run was not repeated.
+
+## What crawling means
+
+Slow copies prove nothing about a store. The peer may be slow, the files may have become huge, or another mover's copies
+may fill the link. A wrong trip is costly, since trials make a slow store slower still. These were rejected on paper:
+
+- **A least rate** condemns a link that was always slow.
+- **Slow with two different peers** condemns a destination whose sources are both saturated, which is usual in a storm.
+- **Slow pings alone** condemn a distant or sluggish store for ever.
+
+So a store must both fall to a tenth of its own best and be slow to answer a ping, and after ten minutes its new speed is accepted.
+The price is that a store whose data path alone has collapsed does not trip. Only source choice avoids it.
+
+The test for this found that the stand-in repeated bytes when its fault switch changed in mid-chunk. The mover had
+rejected each such copy, so it showed only as 28 copies too many.
+
+## The tail on a slow link
+
+With sources of 3 and 12 MB/s for the same files, a backlog used 62 to 84% of the 15. Large files linger in a link's slots
+while small ones pass, so the slow link soon owes more than it can carry before the fast one is done.
+
+The first cure was to pass a file to a rival that would finish it and all the rest sooner. It gave 84% and 73%. Guessing
+that the slow link was used too little, we stopped judging bulk links by their pace (79%), and then also stopped moving
+their files (61%). Both were undone.
+
+The idea was right, but "all the rest" was guessed from the mean size in the next task, which means little with
+heavy tails. And the rule held only for bulk lanes, which these backlogs left when medium rules became ordinary work (62%).
+With the true bytes left, on every lane, the next two runs gave 95% and 98%. A trace then showed the slow link taking
+45 MB in the second before it had been measured, so half a second now counts as measured.
+
 ## Where the queue lives
 
 Not built: claiming in SQL by hopping over accounts and rules. Each poll would cost as much as there are waiting rules,
@@ -58,12 +130,6 @@ drops everything when the restore's time changes.
   step, so not all of that gain is the change's. The share is still only approximately equal.
 - **The first comparison of policies showed no difference**, because the patch was on a relative path and never loaded.
   Those are the four runs of the chosen policy quoted above.
-- **A slow link holds the tail, and this is not solved.** With sources of 3 and 12 MB/s, a backlog used 75% of the 15. We took the cause to be
-  the slow link's copies in flight at the end, and made a link pass a file to a rival that would finish all the rest
-  first. That did not cure it: 84% and 73%. Guessing next that the slow link was used too little, we stopped judging bulk
-  links by their pace (79%), and then also stopped moving their files to the faster link (61%). Both were undone. The
-  last result points back at the tail. Each is one run on a loaded machine. Untried: copying the last files again on the
-  fast link, and sending the largest first.
 - **A giant rule took every spare cycle**, and look-ups suffered. Bulk copies now have their own transactions, and a
   bounded number may wait for the catalogue.
 - **A mover lost its leases while starting thousands of copies at once**, as its heartbeat came late. The bound on bulk
@@ -77,8 +143,9 @@ drops everything when the restore's time changes.
 
 ## Not done
 
-A store that crawls does not trip a breaker. Trials alone would make it slower still, and windows and source choice
-already keep it from holding up others.
+A flood whose rules all name the same 100 files is slow. Each change to a file reads all its locks and replicas, and with
+999 of each a copy cost the movers about 30 ms. On an overloaded machine, most of the flood was not OK after three minutes
+(`flood --datasets 1`).
 
 When the movers are the bottleneck, destinations get equal rates, whatever their backlogs. In the storm, the store with
 a fifth of the rule got 226 of about 5,200 copies a second, and finished last. Weighting by backlog should shorten that.
