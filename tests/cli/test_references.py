@@ -1,8 +1,13 @@
+import runpy
+from pathlib import Path
+
 import click
 import pytest
 
-from docs.references import PAGES
 from kestrel.__main__ import cli
+
+# An import would leave docs/__pycache__, whose name stops the README's upload of docs/.
+PAGES = runpy.run_path(Path(__file__).parents[2] / "docs" / "references.py")["PAGES"]
 
 
 @pytest.mark.parametrize("path", PAGES, ids=lambda path: path.name)
