@@ -12,6 +12,7 @@ from kestrel.runner import worker
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from tests.support.rig import eventually
 
 
 def replace_first_copy(monkeypatch, instead):
@@ -59,8 +60,15 @@ async def test_failure_6_a_reaper_that_outlives_its_claim_hits_no_newer_copy(sta
         await rig.until_state(rule)
         await rig.remove_rule(rule)
         await entered.wait()
-        await rig.value("UPDATE tasks SET holder = NULL WHERE job = 'reap'")
+        stalled = await rig.value("SELECT holder FROM tasks WHERE job = 'reap'")
+
+        async def taken_over():
+            """The stalled reaper is alive, so it may claim the freed task again before the second does."""
+            await rig.value("UPDATE tasks SET holder = NULL WHERE holder = $1", stalled)
+            return "B" not in rig.on_disk("f")
+
         async with rig.running(reaper):
+            await eventually(taken_over)
             await rig.until_on_disk("f", "A")
             await rig.place("f", "B")
             go_on.set()
