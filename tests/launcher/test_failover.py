@@ -6,7 +6,9 @@ import shutil
 import socket
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 
 import psycopg
 import pytest
@@ -170,6 +172,33 @@ def test_a_standby_whose_wal_is_gone_is_cloned_again(cluster, nodes, probe):
         admin.execute("CHECKPOINT")
     cluster.wait_until(lambda: "cloning it again" in cluster.log(f"{spare}-watchdog"), 120)
     assert nodes.settle()[0] == primary
+
+
+def test_a_rewound_primary_keeps_the_wal_that_its_last_checkpoint_spans(cluster, nodes, probe):
+    primary, _, _ = nodes.settle()
+    admin_url = Plan.load(cluster.directory).catalogue.admin_url(cluster.directory)
+    connect = partial(psycopg.connect, admin_url, target_session_attrs="primary", autocommit=True)
+    switch = "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()"
+    spans = "SELECT pg_walfile_name(checkpoint_lsn) > redo_wal_file FROM pg_control_checkpoint()"
+    with connect() as admin, connect() as other, ThreadPoolExecutor(1) as thread:
+
+        def checkpoint_spans_segments():
+            switching = thread.submit(other.execute, f"SELECT pg_sleep(0.005); {switch}")
+            admin.execute("CHECKPOINT")
+            return switching.result() and admin.execute(spans).fetchone()[0]
+
+        cluster.wait_until(checkpoint_spans_segments)
+        for _ in range(12):  # More segments than the next primary keeps.
+            admin.execute(switch)
+    probe.wait_for_writes()
+    time.sleep(MARKED)
+    clonings = cluster.log(f"{primary}-watchdog").count("cloning it again")
+    with nodes.down(primary):
+        probe.wait_for_writes()
+        with connect() as admin:
+            admin.execute("CHECKPOINT")
+    nodes.settle()
+    assert cluster.log(f"{primary}-watchdog").count("cloning it again") == clonings
 
 
 def test_a_stranger_can_talk_to_no_part_of_a_node(cluster):

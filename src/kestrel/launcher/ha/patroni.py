@@ -10,7 +10,7 @@ import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries, postgres, unprivileged
-from kestrel.launcher.ha import catch_up, disk_check, etcd
+from kestrel.launcher.ha import catch_up, disk_check, etcd, rewind
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.roster import find_postmaster
@@ -32,6 +32,7 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
         view = await etcd.wait_for_majority(node)
         await asyncio.to_thread(disk_check.set_aside_if_old, node, view.marks.get(node.name, 0))
     write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
+    _write_rewind_script(node)
     path = node.file("patroni.yml")
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
     node.data.parent.mkdir(exist_ok=True)
@@ -89,6 +90,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "connect_address": f"{address.host}:{address.postgres}",
             "data_dir": str(node.data),
             "bin_dir": str(binaries.program("postgres").parent),
+            "bin_name": {"pg_rewind": str(node.file("rewind"))},
             "pgpass": str(node.file("pgpass")),
             "authentication": {"superuser": admin, "replication": admin},
             "pre_promote": _catch_up_command(node),
@@ -98,6 +100,12 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
         },
         "watchdog": {"mode": "off"},
     }
+
+
+def _write_rewind_script(node: Node) -> None:
+    argv = [sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind"))]
+    write_private(script := node.file("rewind"), f'#!/bin/sh\nexec {shlex.join(argv)} "$@"\n')
+    script.chmod(0o700)
 
 
 def _catch_up_command(node: Node) -> str:

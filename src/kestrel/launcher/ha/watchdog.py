@@ -7,15 +7,18 @@ It has its standby cloned again when the WAL that it needs is gone. And it sees 
 
 import asyncio
 import logging
+import re
 from contextlib import suppress
 from datetime import timedelta
 
 import aiohttp
 import asyncpg
+import psutil
 
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
 from kestrel.launcher.ha.succession import name_successor_if_due
+from kestrel.launcher.roster import family, find_postmaster
 
 log = logging.getLogger(__name__)
 
@@ -74,14 +77,16 @@ class _Watchdog:
             last_position = position
             if looks >= _STRANDED_LOOKS:
                 log.warning("%s cannot catch up with a primary that answers: cloning it again.", self._node.name)
-                await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {})
+                await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
                 looks = 0
 
-    async def _stranded_at(self) -> int | None:
+    async def _stranded_at(self) -> int | str | None:
         """Our position in the WAL, if we are a standby that nothing depends on and that is not being fed."""
         if not self._leader() or self._silent_beats * _BEAT > 1 or self._view.synchronous == self._node.name:
             return None
         status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
+        if status.get("state") == "starting":  # It cannot be asked until it has replayed enough to be consistent.
+            return _segment_in_recovery(self._node)
         if status.get("state") != "running" or status.get("replication_state") == "streaming":
             return None
         position: int | None = status.get("xlog", {}).get("replayed_location")
@@ -103,3 +108,12 @@ class _Watchdog:
                 finally:
                     connection.terminate()
             await asyncio.sleep(_BEAT)
+
+
+def _segment_in_recovery(node: Node) -> str | None:
+    """PostgreSQL shows it in the title of its startup process."""
+    with suppress(psutil.Error):
+        for process in family(postmaster) if (postmaster := find_postmaster(node.data)) else []:
+            if found := re.search(r"startup .*([0-9A-F]{24})", " ".join(process.cmdline())):
+                return found[1][8:]  # It may try one timeline after another.
+    return None

@@ -1,0 +1,48 @@
+"""Run by Patroni in place of pg_rewind, to keep the WAL from which a rewound node must replay.
+
+pg_rewind removes the segments that the new primary no longer has. It spares those from the last common checkpoint's
+record on, but replay starts where that checkpoint began, which under load is some segments earlier.
+
+Arguments: pg_rewind's path, and its arguments.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+_SEGMENTS = "[0-9A-F]" * 24
+
+
+def rewind(command: list[str]) -> int:
+    data = Path(command[command.index("-D") + 1])
+    wal, kept = data / "pg_wal", data.with_name("wal.kept")
+    shutil.rmtree(kept, ignore_errors=True)
+    kept.mkdir()
+    try:
+        for segment in wal.glob(_SEGMENTS):
+            os.link(segment, kept / segment.name)
+        status = subprocess.run(command).returncode
+        if status == 0 and (label := data / "backup_label").exists():
+            _put_back(kept, wal, label.read_text())
+        return status
+    finally:
+        shutil.rmtree(kept)
+
+
+def _put_back(kept: Path, wal: Path, label: str) -> None:
+    """Only what lies before the checkpoint's record, which both servers' histories share."""
+    [first] = re.findall(r"START WAL LOCATION: .*\(file (\w+)\)", label)
+    [(high, low)] = re.findall(r"CHECKPOINT LOCATION: (\w+)/(\w+)", label)
+    end = f"{first[:8]}{int(high, 16):08X}{int(low, 16) >> 24:08X}"
+    for segment in kept.iterdir():
+        if first <= segment.name < end and not (wal / segment.name).exists():
+            os.link(segment, wal / segment.name)
+
+
+if __name__ == "__main__":
+    if "-D" not in sys.argv:  # Patroni also runs it just to see that it is there.
+        os.execv(sys.argv[1], sys.argv[1:])
+    sys.exit(rewind(sys.argv[1:]))
