@@ -33,7 +33,7 @@ def timed(action):
 
 
 def processes_of(cluster):
-    roles = {one["pid"]: one["role"] for one in cluster.json("ps")}  # Stores share a process.
+    roles = {one["pid"]: one["role"] for one in cluster.processes()}  # Stores share a process.
     return [(role, psutil.Process(pid)) for pid, role in roles.items()]
 
 

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import psutil
 import psycopg
 
-from benchmarks.big_rules import cpu_seconds
+from benchmarks.big_rules import cpu_seconds, processes_of
 from kestrel.client import Client
 from kestrel.client.profile import read_rucio_config
 from kestrel.standin import synthetic
@@ -132,8 +132,7 @@ class Harness:
     @contextmanager
     def timed(self):
         """Yields a dict that ends up with the seconds, the CPU time, and the peak private memory, sampled at 4 Hz."""
-        roles = {row["pid"]: row["role"] for row in self.cluster.processes() if row["pid"]}
-        processes = [(role, psutil.Process(pid)) for pid, role in roles.items() if role != "supervisor"]
+        processes = processes_of(self.cluster)
         pids = [process.pid for role, process in processes if role not in ("catalogue", "store")]
         result, done = {}, threading.Event()
 
