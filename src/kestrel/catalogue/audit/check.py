@@ -53,8 +53,12 @@ class _Findings:
         self._samples[invariant] = (self._samples[invariant] + samples)[:SAMPLES]
 
     async def add_surpluses(self, rows: list[asyncpg.Record]) -> None:
+        def insert() -> None:
+            # A cursor that was freed later, in another thread, would reset the statement under the next insert.
+            self._scratch.executemany("INSERT INTO surpluses VALUES (?, ?, ?, ?, ?)", rows).close()
+
         async with self._turn:
-            await asyncio.to_thread(self._scratch.executemany, "INSERT INTO surpluses VALUES (?, ?, ?, ?, ?)", rows)
+            await asyncio.to_thread(insert)
 
     def conclude(self) -> list[Outcome]:
         for row in self._scratch.execute(WRONG_COUNTERS):
