@@ -1,15 +1,16 @@
 """Finds files with their replicas: by name, many calls to a statement, and beneath collections, a page at a time."""
 
-import asyncio
 import builtins
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple
 from uuid import UUID
 
+import asyncpg
 from msgspec import Struct
 
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.grid import Grid
@@ -73,15 +74,7 @@ async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIter
         for one in found.files:
             one.parents = walk.parents(homes[one.id])
         yield found.grid, found.files
-    coming = asyncio.ensure_future(walk.next_page(db))
-    while True:
-        page = await coming
-        if not walk.remaining:
-            yield page
-            return
-        # The catalogue reads the next page while this one is sent. If the reader leaves, its outcome is dropped.
-        coming = asyncio.ensure_future(walk.next_page(db))
-        coming.add_done_callback(lambda task: task.cancelled() or task.exception())
+    async for page in read_ahead(walk.pages(db)):
         yield page
 
 
@@ -103,10 +96,24 @@ class _Walk:
     def parents(self, datasets: Sequence[int]) -> Sequence[Did]:
         return list(dict.fromkeys(top for dataset in datasets for top in self._tops.get(dataset, ())))
 
+    async def pages(self, db: Database) -> AsyncIterator[tuple[Grid, list[Listed]]]:
+        yield await self.next_page(db)
+        while self.remaining:
+            yield await self.next_page(db)
+
     async def next_page(self, db: Database) -> tuple[Grid, list[Listed]]:
         datasets = self.remaining[:_DATASETS_A_PAGE]
         arguments = datasets, self._after, PAGE, self._with_replicas, len(self._tops) > 1
         rows = await db.read(lambda tx: tx.rows(SQL.page, *arguments))
+        if len(self._tops) == 1 and not self._listed:  # Most listings: no file can be met twice.
+            page = [Listed(*row[2:], parents=self._tops[datasets[0]]) for row in rows]  # type: ignore[misc]
+        else:
+            page = self._first_met(rows, datasets)
+        finished, self._after = (rows[-1][0] - 1, rows[-1]["id"]) if len(rows) == PAGE else (len(datasets), 0)
+        del self.remaining[:finished]
+        return db.grid, page
+
+    def _first_met(self, rows: list[asyncpg.Record], datasets: list[int]) -> list[Listed]:
         page = []
         for position, homes, *columns in rows:
             dataset = datasets[position - 1]
@@ -118,6 +125,4 @@ class _Walk:
                 self._listed.add(file.id)
             else:
                 self._listed.discard(file.id)
-        finished, self._after = (rows[-1][0] - 1, rows[-1]["id"]) if len(rows) == PAGE else (len(datasets), 0)
-        del self.remaining[:finished]
-        return db.grid, page
+        return page

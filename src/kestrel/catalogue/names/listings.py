@@ -10,6 +10,7 @@ import asyncpg
 
 from kestrel.catalogue.copies.lookups import PAGE
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.dids import Entry
@@ -73,7 +74,7 @@ async def describe(tx: Tx, ids: Sequence[int]) -> dict[int, Description]:
 
 
 async def members(db: Database, id_: int, kind: DidKind) -> AsyncIterator[list[Relative]]:
-    async for rows in keyed_pages(db, SQL.children if kind is DidKind.CONTAINER else SQL.files, id_):
+    async for rows in read_ahead(keyed_pages(db, SQL.children if kind is DidKind.CONTAINER else SQL.files, id_)):
         yield [Relative(*row) for row in rows]
 
 

@@ -11,6 +11,7 @@ from uuid import UUID
 import asyncpg
 
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import listings
 from kestrel.catalogue.names.listings import Description
@@ -134,7 +135,7 @@ class _Statement:
 
 async def pages(db: Database, search: Search) -> AsyncIterator[list[Description]]:
     """In order of name. They are described under pinned plans, since a free planner would read every counter."""
-    async for matches in _matches(db, search):
+    async for matches in read_ahead(_matches(db, search)):
         ids = [match["id"] for match in matches]
         described = await db.read(partial(listings.describe, ids=ids))
         yield [described[id_] for id_ in ids if id_ in described]
