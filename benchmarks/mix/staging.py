@@ -20,7 +20,7 @@ from tests.support.cluster import Cluster, wait_until
 CONTINENTS = ("europe", "north-america", "asia", "south-america")
 # The K that one process of each kind is given.
 K_A_PROCESS = {"api": 12.5, "evaluator": 34, "mover": 20, "verifier": 100, "reaper": 25}
-K_A_STANDIN, K_A_LOAD = 8, 15
+K_A_STANDIN, K_A_LOAD = 10, 17
 IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
 K_A_CORE = 4  # More processes than this calls for would only take turns.
 

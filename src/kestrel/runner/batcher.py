@@ -15,7 +15,8 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 LANES = 3
-OVERTAKE_AFTER = 0.025  # A batch that waits for a held file must not hold up the calls behind it.
+OVERTAKE_AFTER = 0.012  # A batch that waits for a held file or the disk must not hold up the calls behind it.
+RESUMED_A_TURN = 12  # Of those who wait for an eager batch. Each has work to do, and other calls must get in between.
 MOST_WAITING = 50_000
 LULL = 5  # Usual gaps. In a steady random stream, under 1% of gaps are that long.
 _TIMER_STEP = 0.001
@@ -116,7 +117,9 @@ class Batcher(Generic[Item, Result]):
                 await self._answer(batch[len(batch) // 2 :])
                 return
             results = [error] * len(batch)
-        for (_, future), result in zip(batch, results, strict=True):
+        for number, ((_, future), result) in enumerate(zip(batch, results, strict=True)):
+            if self._rhythm and number and number % RESUMED_A_TURN == 0:
+                await asyncio.sleep(0)
             if future.done():
                 continue
             if isinstance(result, Exception):
