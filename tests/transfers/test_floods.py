@@ -1,12 +1,12 @@
 """One account states many small rules at once, and others hardly notice."""
 
-import asyncio
 from functools import partial
 
 import pytest
 
-from kestrel.catalogue.policy import evaluation, pending
+from kestrel.catalogue.policy import evaluation, pending, rules
 from kestrel.model.files import DidKind
+from kestrel.model.tasks import Urgency
 from tests.support.rule_steps import add_as, new_account
 
 STORES = [f"S{n}" for n in range(20)]
@@ -21,13 +21,23 @@ async def test_a_newcomers_rule_is_evaluated_before_most_of_a_flood(start, targe
     await rig.attach("container", "set")
     await rig.evaluate()
     ben = await new_account(rig, "ben", {"*": None})
-    flood = await asyncio.gather(*(rig.add_rule(target, store) for store in STORES))
+    flood = [await rig.add_rule(target, store) for store in STORES]
     step = partial(rig.db.run, partial(evaluation.evaluate, bulk=False))
     assert await step() < pending.SMALL_AT_ONCE + pending.SMALL
     rule = await add_as(rig, ben, "small", "B")
     while (await rig.progress(rule)).pending:
         await step()
     assert sum([(await rig.progress(each)).pending for each in flood]) >= 3
+
+
+async def test_most_of_a_burst_of_rules_is_evaluated_in_the_bulk_lane_but_copied_as_ordinary_work(start):
+    rig = await start(**{name: {} for name in STORES})
+    await rig.fill("set", "A", 150)
+    await rig.evaluate()
+    await rig.db.run(lambda tx: rules.add_together(tx, [rig.request("set", store) for store in STORES]))
+    assert await rig.value("SELECT count(*) FROM pending WHERE NOT bulk") == 7
+    await rig.evaluate()
+    assert await rig.value("SELECT array_agg(DISTINCT urgency) FROM tasks WHERE job = 'copy'") == [Urgency.ORDINARY]
 
 
 async def test_a_flood_from_one_source_leaves_slots_there_for_another_account(start):
