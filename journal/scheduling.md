@@ -53,7 +53,9 @@ code showed four places where the others could wait. They were changed together,
 | Before | 0.48 s, 41 s | 73 s | 1.16 ms |
 | After | 0.48 s, 0.76 s | 66 s | 1.01 ms |
 
-The spacing is only an order, so a flood that is alone runs at full speed. Not built: treating an account's work as bulk
+The spacing is only an order, so a flood that is alone runs at full speed. But it protects others only while the evaluator
+keeps up with the clock: with costly files the flood's turns fell overdue, and others' median was 12 s. So beyond a second's
+worth, an account's walks now overflow into the bulk lane, which made that 2 s. Not built: treating an account's work as bulk
 once it has a long backlog. A slow store gives the busiest accounts such a backlog, and all their small rules would suffer.
 
 ## Bulk work gives way
@@ -143,9 +145,11 @@ drops everything when the restore's time changes.
 
 ## Not done
 
-A flood whose rules all name the same 100 files is slow. Each change to a file reads all its locks and replicas, and with
-999 of each a copy cost the movers about 30 ms. On an overloaded machine, most of the flood was not OK after three minutes
-(`flood --datasets 1`).
+A flood whose rules all name the same 100 files (`flood --datasets 1`) still hurts others. Each change to a file reads all its
+locks and replicas, and with 999 of each a copy cost the movers 5 to 30 ms. The files also gain sources at different moments,
+so 999 rules became 15,000 tasks, each a flow with up to 32 lanes, and the movers' loops ran about a second late. On an
+overloaded machine, others' rules had a median of 2 s and a p99 of a minute or more. Untried: recording only a few sources
+in a task, and weighing a copy by its file's locks.
 
 When the movers are the bottleneck, destinations get equal rates, whatever their backlogs. In the storm, the store with
 a fifth of the rule got 226 of about 5,200 copies a second, and finished last. Weighting by backlog should shorten that.

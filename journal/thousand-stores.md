@@ -54,6 +54,6 @@ benchmark assumes that deletions are under 35 s late. The catalogue was not kept
 when each rule was acknowledged.
 
 ## A storm of small rules starves other small rules
-Not fixed. 999 rules of 100 files from one account cut the mix's copies from over 400 a second to 57, before the failover. Each
-of those rules counts as small, so the lanes for bulk work do not hold them back. Which queue the others waited in was not found.
+999 rules of 100 files from one account cut the mix's copies from over 400 a second to 57, before the failover. Each
+of those rules counts as small, so the lanes for bulk work do not hold them back. [The cure](scheduling.md#a-flood-of-small-rules) was tried on one machine only.
 The 172 uploads refused for an unknown dataset probably overtook its creation during the failover, as no creation failed.
