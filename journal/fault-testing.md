@@ -30,8 +30,8 @@ landed before its writer read the catalogue or the daemons. Figures are in `docs
 4. **The reaper dropped two tasks for good.** Both files had a leftover upload that had to be kept a while, and both met a
    clock that jumped ahead and back. We infer that the task came due under the one reading and the file was judged under the
    other; a test that makes the task due early drops it too. The reaper now keeps the task.
-5. **Not fixed: a primary whose clock was two hours ahead for six seconds** leaves the lifetimes, upload windows and
-   deletions of those seconds waiting for two hours. Nothing is lost. The checker now leaves out those files' timers and
+5. **A primary whose clock was two hours ahead for six seconds** leaves the lifetimes, upload windows and
+   deletions of those seconds waiting for two hours. Nothing is lost. The queues were [mended later](#a-clock-that-is-set-back). The checker leaves out those files' timers and
    says how many: 1,219 of about 4,000 in a run with two such jumps, and 800 of about 8,000 with one.
 
 ## Wrong guesses
@@ -65,6 +65,54 @@ Its changes after failed runs were read by someone who wrote neither it nor the 
   This was found by reading, and `tests/scenarios/test_late_tries.py` forces it. A first try writes no row: its batch
   looks for repeats once, after its work. The test's users now number their tries, and are excused less.
 
+## Large files, power and load
+A later round, by someone who wrote neither the product nor the test, added what the first had left out.
+
+- **Power loss on one machine.** Two more requests for separate machines were refused. So each catalogue machine got an
+  ext4 file system on a loop device, which `EXT4_IOC_SHUTDOWN` stops without a flush. That drops unsynced writes as a power
+  cut does, but tears no block. With no rest between such faults, almost no write was acknowledged between them, so there
+  was nothing to lose; each is now followed by 15 s.
+- **Unfenced reads show once three things meet:** the old primary's Patroni is paused, so that it does not step down; an API
+  machine reaches no other server; and that machine gets no writes, whose stuck commits would take all its connections.
+  Five such faults gave 210 stale answers. We added the three together, and did not try them apart.
+- **The allowance for wrong bytes is gone**, now that a condemned replica stays until it is replaced. Its clause for rules
+  that end within 30 s was never sound: P4 is about the moment of the deletion, and Kestrel cannot know that a rule will be
+  removed.
+
+### What that found
+6. **A rewound primary could be "starting up" for ever.** It was first seen at K = 3, and taken for a slow rejoin on a busy
+   machine. At K = 20 its log showed why. `pg_rewind` removes the WAL segments that the new primary lacks, sparing those from
+   the last common checkpoint's *record* on. Replay starts at that checkpoint's *redo point*, which under load lies in an
+   earlier segment. The watchdog rescued only standbys that were running, so the next failover stopped all writes. We could
+   have kept more WAL on every node, but `pg_rewind` would copy all of it. A wrapper now hard-links the segments and puts
+   back the few that are needed. The watchdog also clones a node that is stuck while starting: with the wrapper taken out,
+   that came 75 s later, on a starved machine.
+7. **One large file got 85 copies at its own store.** Its lone witness had to be read, which for a large file is a copy. The
+   reaper asked again at each retry, each copy left something to delete, and a hundred tasks then competed for it. A second
+   request for a reading is now dropped.
+8. **Such a copy, if cut short, stayed for a day**, with tasks that ran every 30 s. It now gets 45 s and a second a megabyte.
+9. **Deletions slept for ten minutes after a slow clock.** A store fell sick while the clock was two hours behind, so it
+   seemed to have been down that long. The reaper now times an outage itself.
+10. **The catalogue's password was in PostgreSQL's log**, because all three nodes try to create the role and two fail.
+11. **Not fixed: a storm of TLS handshakes that feeds itself.** At K = 20 on 16 cores, an outage of over 4 s makes the test's
+    clients drop their connections and open new ones. The API processes then spent 80% of their time in handshakes, at 2.4 ms
+    each with OpenSSL 3.0, with 7,500 abandoned connections waiting. Uploads fell to a tenth and stayed there. We guessed that
+    the order was to blame, and built a listener that greets the newest first and skips those that have hung up
+    ([fault-testing/newest_first.py](fault-testing/newest_first.py)). The same collapse followed. Sending no session tickets
+    saves only a fifth of a handshake. The test's client may share the blame: its 4 s include the wait for one of its own
+    connections, so a long queue makes it drop healthy ones. We did not change it to find out.
+
+The checker was wrong once. A large PUT timed out, Kestrel found it short and refused it, and then its last bytes arrived.
+Deleting that was called the loss of a last copy, in three runs. It is now allowed, but only if the PUT was never
+acknowledged and the file was not yet known to be verified.
+
+### A clock that is set back
+Work that is stamped by a fast clock waits for the right one to catch up. Refusing to work under a clock that disagrees with
+the standbys' would not help a single server, and PostgreSQL has no steady clock to offer SQL; we built neither. Instead a
+trigger notices a heartbeat that lies in the future, and the expirer then brings the queues forward, which is harmless since
+a task only says where to look. Movers hold their tasks in memory, so they ignore the wait of one from the future.
+Lifetimes and erasure windows are left alone: nobody knows which reading was right, and late is the safe side.
+
 ## Not done
-No run on separate machines: none could be had. So no power loss, and a destroyed node is only a killed one with an empty
-disk. The steps for separate machines are those that the local run uses, but `--system-clock` has never run.
+No run on separate machines: none could be had. The steps for them are those that the local run uses, but `--system-clock`
+has never run.

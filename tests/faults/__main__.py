@@ -38,7 +38,7 @@ OF_A_RUN = _options(
     click.option("--seed", required=True),
     click.option("--seconds", default=120.0),
     click.option("-k", default=1.0, help="The load, in multiples of the daily mix's uploads and look-ups."),
-    click.option("--without", multiple=True, help="A kind of fault, a part, or catalogue, services or stores."),
+    click.option("--without", multiple=True, help="A kind of fault, a part, catalogue, services, stores or outside."),
     TIMED,
 )
 OF_A_MACHINE = _options(
@@ -88,6 +88,7 @@ def describe(folder, settings, timed, **groups):
 def play(folder, record, cluster, client, seed, seconds, k, without, timed, start, system_clock):
     """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
     here, layout = Cluster(folder), read_layout(cluster)
+    without = [*without, *schedule.OUTSIDE * ("outside" in without)]
     faults = (
         schedule.one_at_a_time(layout, seconds, without) if timed else schedule.draw(seed, layout, seconds, without)
     )

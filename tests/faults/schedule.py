@@ -12,6 +12,7 @@ SPLITS = [SPLIT, STALE]
 DISKS = ["old disk", "empty disk"]
 BLACKOUT = "blackout"  # All three catalogue machines lose power at once.
 POWER = ["power loss", BLACKOUT, "destroyed"]
+OUTSIDE = [*CUTS, *SPLITS, *POWER]  # A machine can do these to itself only in a local run.
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
 

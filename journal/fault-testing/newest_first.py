@@ -1,0 +1,73 @@
+"""Accepts connections, and greets the newest first.
+
+A TLS handshake costs as much as dozens of requests. Taken in order, a backlog of them holds only clients that have
+given up or are about to, and whose next tries keep it full: the server would be busy for ever and answer nobody.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+BACKLOG = 4096
+_A_TURN = 8  # Handshakes begun in one turn of the loop, so that established connections are served in between.
+_ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
+
+
+def is_established(connection: socket.socket) -> bool:
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED
+
+
+class Listener:
+    def __init__(
+        self, protocol: Callable[[], asyncio.Protocol], host: str, port: int, tls: ssl.SSLContext | None, shared: bool
+    ) -> None:
+        self._protocol, self._tls = protocol, tls
+        self._loop = asyncio.get_running_loop()
+        self._waiting: deque[socket.socket] = deque()
+        self._greetings: set[asyncio.Task[None]] = set()
+        self._next_turn: asyncio.Handle | None = None
+        found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+        self.sockets = [
+            socket.create_server(address, family=family, backlog=BACKLOG, reuse_port=shared)
+            for family, address in {(family, address) for family, *_, address in found}
+        ]
+        for listening in self.sockets:
+            listening.setblocking(False)
+            self._loop.add_reader(listening, self._accept, listening)
+
+    def close(self) -> None:
+        for listening in self.sockets:
+            self._loop.remove_reader(listening)
+        while self._waiting or self.sockets:
+            (self._waiting or self.sockets).pop().close()
+        for greeting in self._greetings:
+            greeting.cancel()
+
+    def _accept(self, listening: socket.socket) -> None:
+        with suppress(OSError):  # None is left, or no descriptor is.
+            for _ in range(BACKLOG):
+                self._waiting.append(listening.accept()[0])
+        while len(self._waiting) > BACKLOG:
+            self._waiting.popleft().close()
+        if not self._next_turn:
+            self._take_turn()
+
+    def _take_turn(self) -> None:
+        begun = 0
+        while self._waiting and begun < _A_TURN:
+            connection = self._waiting.pop()
+            if self._tls and not is_established(connection):
+                connection.close()
+                continue
+            self._greetings.add(greeting := asyncio.create_task(self._greet(connection)))
+            greeting.add_done_callback(self._greetings.discard)
+            begun += 1
+        self._next_turn = self._loop.call_soon(self._take_turn) if self._waiting else None
+
+    async def _greet(self, connection: socket.socket) -> None:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with suppress(OSError):  # The loop closes the connection of a failed handshake.
+            await self._loop.connect_accepted_socket(self._protocol, connection, ssl=self._tls)
