@@ -40,4 +40,4 @@ The API is the slower of the two, so the best of these would gain a listing abou
 
 ## Left as it is
 A drain costs the catalogue about twice what a rule of that size does, as each last copy gets a rule of its own. The stock
-client's uploads and downloads are bound by the client itself, at about 100 and 40 ms of CPU for a small file.
+client's uploads and downloads are bound by the client itself, at about 70 and 20 ms of CPU for a small file.
