@@ -35,3 +35,16 @@ judged under its own hold. So a file can still be rescued from a dataset that is
   loses nothing. The answer to the sentence says so.
 
 **What would reopen it:** users who expect a container's erasure to take its datasets.
+
+## A clock that jumps ahead
+A window was a date on the primary's clock, so a clock that was wrong by three days ended every window at once, and the
+last copies went. The docs said so, which did not make it safe. We considered three cures.
+
+| Option | Why not, or why |
+|---|---|
+| Compare the catalogue's clock with each expirer's monotonic one, and pause deletion | Blind to a cluster that boots with a wrong clock, which is the likeliest case. It also needs an operator |
+| Start all windows anew after a gap | A cluster that is stopped every night would never erase |
+| **Count only time that an expirer saw pass** | One row holds the last reading. A gap of over a minute is added to every open window, in the transaction that would make erasures final |
+
+The third cannot tell a jump from an outage, and need not: nobody could undo anything during an outage either. A lifetime
+that ends early now only opens a whole window.

@@ -335,3 +335,21 @@ async def test_failure_2_the_reaper_does_not_outrun_a_stalled_evaluator(rig):
         assert set(rig.on_disk("f")) == {"A", "B"}
         async with rig.running(evaluator):
             await rig.until_state(rule)
+
+
+async def test_a_clock_that_jumps_ahead_does_not_end_an_undo_window(rig):
+    async def jump(span):
+        await sql(rig, f"UPDATE erasures SET due = due - interval '{span}', asked_at = asked_at - interval '{span}'")
+        await sql(rig, f"UPDATE events SET at = at - interval '{span}'")
+        await sql(rig, f"UPDATE clock SET reading = reading - interval '{span}'")
+
+    await rig.set("erasure.window", "90s")
+    await erase(rig)
+    await jump("1 year")
+    await expire(rig)
+    assert await live(rig) == {"set", "f"}
+
+    for _ in range(2):  # Time that an expirer sees pass.
+        await jump("50 seconds")
+        await expire(rig)
+    assert await live(rig) == set()

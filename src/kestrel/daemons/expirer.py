@@ -67,6 +67,7 @@ async def main(context: Context) -> None:
         poll(partial(draining.advance, context.db), every=1),
         poll(partial(end_moves, context.db), every=1),
         poll(partial(setbacks.recover, context.db), every=2),
+        poll(partial(context.db.run, erasing.watch_clock), every=10),  # Also while deletion is paused.
         poll(partial(trim_events, context.db), every=1),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),

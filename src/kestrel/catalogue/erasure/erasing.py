@@ -3,6 +3,8 @@
 Lock order: the erasure's row, rules or collections, files.
 """
 
+from datetime import timedelta
+
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
@@ -18,6 +20,7 @@ SQL = statements_beside(__file__)
 
 BATCH = 500
 FILES_AT_ONCE = 1000
+UNWATCHED = timedelta(minutes=1)
 
 
 async def begin_due(tx: Tx) -> bool:
@@ -32,12 +35,19 @@ async def look_at_waiting(tx: Tx) -> bool:
     return len(due) == BATCH
 
 
+async def watch_clock(tx: Tx) -> None:
+    """A long gap between two readings is a jump of the clock, or an outage. Nobody could undo anything in it."""
+    if (gap := await tx.value(SQL.watch_clock)) and gap > UNWATCHED:
+        await tx.execute(SQL.extend_windows, gap, tx.grid[ERASURE_WINDOW])
+
+
 async def make_final(tx: Tx) -> bool:
     """Invariant: nothing is erased under a rule that was acknowledged before this commits.
 
     Whoever adds a rule or a link shares the gate of the collection, and whoever attaches a file or states a rule on
     it holds the file. With every gate above taken and the files held, the rules that we then read are all there are.
     """
+    await watch_clock(tx)
     due = await tx.rows(SQL.take_due, "window", BATCH)
     if not (ids := [row["did"] for row in due]):
         return False

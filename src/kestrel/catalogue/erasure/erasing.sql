@@ -2,6 +2,14 @@
 SELECT did, account, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
 WHERE stage = $1 AND due <= now() ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 
+-- name: watch_clock
+WITH earlier AS (SELECT reading FROM clock WHERE reading NOT BETWEEN now() - interval '10 seconds' AND now() FOR UPDATE)
+UPDATE clock SET reading = now() FROM earlier RETURNING now() - earlier.reading;
+
+-- name: extend_windows
+UPDATE erasures SET due = greatest(due, least(greatest(due, window_restart(did) + $2::interval) + $1::interval, now() + $2::interval))
+WHERE stage = 'window';
+
 -- name: gates
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
 JOIN collections c ON c.id = up.ancestor;

@@ -13,3 +13,7 @@ END $$;
 
 CREATE TRIGGER set_back AFTER UPDATE OR DELETE ON workers FOR EACH ROW
 WHEN (OLD.seen_at > clock_timestamp() + '10 seconds') EXECUTE FUNCTION note_setback();
+
+-- The clock as an expirer last read it. Time that no expirer saw pass does not count towards undo windows.
+CREATE TABLE clock (reading timestamptz NOT NULL);
+INSERT INTO clock VALUES (now());
