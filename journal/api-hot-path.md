@@ -60,6 +60,40 @@ So two thirds of a look-up is HTTP, TLS and system calls. Our own server would s
 extrapolates to 0.9 cores at K = 100. We kept aiohttp: this is the one port that faces the network, and its handling of
 malformed requests is far better tried. Reopen this if the API's cores are what ends K.
 
+They were: 7.3 of the 29 cores used at K = 100. A profile by CPU-time signals put 38% of an API process in aiohttp, with
+the TLS and system calls beneath it. (py-spy had misled us. It counts a thread that is waiting for a core, and so blamed
+asyncpg, whose every send wakes a backend that takes the core.) The API now runs on the stand-ins' server, `net/server.py`.
+Two clusters side by side at K = 25 used 1.88 and 1.69 cores for the API, with aiofastnet under the second. That is less than
+the fifth that we expected.
+
+The price is ours to pay: llhttp still does the parsing, but limits on heads, pipelining and stalled bodies, HTTP/1.0, and a
+graceful stop are now our code, with tests of their own. One near miss: the first version gave a reader 60 s to take each
+piece of an answer, which would have cut off every download that pauses its listing for a large file.
+
+## The fence in the look-up's own statement
+
+A batch of look-ups took two round trips: the query, and then the fence with the check of the grid's version, which was
+parsed and planned each time. Now the query is wrapped so that it gives rows only if the fence was written and the version
+is right. An answer with no rows cannot tell which failed, so it takes the second trip as before. At K = 40 this had been
+490 of 6,600 statements a second, and twice that counting the version check.
+
+## Why a request costs ten times what it does in a loop
+
+`transports.py` serves one hot connection pool in 26 to 30 µs a request. In the mix a stand-in needs about 250 µs, and its
+profile is flat. Some of that is real work, on files and signatures. We think that most of the rest is cold caches: 60
+processes and their backends take turns, and each handles about one request a turn. The VM has no hardware counters, so
+this is inferred. We tried what should help if it is true.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Fewer, busier API processes: 2 for 4 at K = 25 | API 2.02 to 1.52 cores, catalogue 1.63 to 1.28. The other side of that run was under `SCHED_BATCH` | Yes: 8 for 13 at K = 100 |
+| aiofastnet's TLS transports | Server 26 to 19 and 30 to 25 µs in the loop, client unchanged. In the mix 7.36 against 7.30 cores, which is noise. It also writes a temporary file for each handshake as a client | No |
+| Sleeping between polls, so that requests gather (`naps.patch`), 1 to 2 ms | No gain: a process gets about one request in that time | No |
+| The same with 25 ms in the stand-ins and 2 ms in the API, at K = 100 | Stand-ins 6.8 to 6.2 cores, API 5.6 to 5.5. Two runs with other lengths were spoilt by the VM's host | No: a tenth of a part that is not the product |
+| `SCHED_BATCH` for everything | No gain | No |
+| `SCHED_IDLE` for stand-ins and reapers | Look-ups no better, and small rules' median from 0.5 to 1.5 s | No |
+| Huge pages for Python's heap, by glibc's tunable | The launcher aborted with a corrupt heap; Python's debugging allocator found no fault of ours | No |
+
 ## Long listings
 
 Pages are short reads by key, so a 3-million-file listing peaked at 90 MiB and holds back no vacuum. A file in several

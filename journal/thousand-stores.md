@@ -47,11 +47,8 @@ Untried: bounding the small lane by files and not rows, or running several; lett
 Shards were not built.
 
 ## Seven reports of P4 at K = 80
-Each said that a file was deleted at a store while a rule locked it there, for a rule that had not been called OK. In the five that
-were printed, the replica was an earlier rule's, whose deletion was about 40 s overdue, and it left the store 0.2 to 0.5 s after the
-new rule's scheduled moment. A deletion that was committed before the new rule would look just so, and breaks no promise: the
-benchmark assumes that deletions are under 35 s late. The catalogue was not kept, so that is not proven. The benchmark should record
-when each rule was acknowledged.
+In the five that were printed, the replica was an earlier rule's, whose deletion was about 40 s overdue, and it left the store 0.2
+to 0.5 s after the new rule's scheduled moment. [reports-of-p4.md](reports-of-p4.md) follows this up.
 
 ## A storm of small rules starves other small rules
 999 rules of 100 files from one account cut the mix's copies from over 400 a second to 57, before the failover. Each
