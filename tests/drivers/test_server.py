@@ -1,6 +1,7 @@
 """The HTTP server, as clients that are old, hasty or broken meet it."""
 
 import asyncio
+from contextlib import closing
 
 import pytest
 
@@ -13,7 +14,18 @@ async def pieces():
         yield piece
 
 
+async def broken():
+    yield b"one"
+    raise ConnectionAbortedError
+
+
 async def handle(request):
+    if request.path == "/broken":
+        return Response(200, broken())
+    if request.path == "/large":
+        return Response(200, bytes(30_000_000))
+    if request.path == "/token":
+        return Response(200, f"<{request.header('token')}>".encode())
     if request.path == "/stream":
         return Response(200, pieces())
     if request.path == "/slow":
@@ -83,6 +95,7 @@ async def test_an_old_proxy_gets_a_stream_without_chunks(server):
         get("/", "Content-Length: 1", "Transfer-Encoding: chunked"),
         get("/", "Content-Length: 1", "Content-Length: 2"),
         get("/", "Content-Length: -1"),
+        b"CONNECT x:443 HTTP/1.1\r\nHost: x\r\n\r\n",
     ],
 )
 async def test_a_malformed_request_is_told_so(server, sent):
@@ -113,3 +126,52 @@ async def test_closing_lets_an_answer_finish(server):
     await asyncio.sleep(0.1)
     await server.close(grace=30)
     assert b"</slow>" in await asking
+
+
+@pytest.mark.parametrize(
+    "framing, body", [("Content-Length: 3", b"abc"), ("Transfer-Encoding: chunked", b"3\r\nabc\r\n0\r\n\r\n")]
+)
+async def test_an_offer_of_http2_is_ignored(server, framing, body):
+    """Java's client makes it by default."""
+    offer = get("/echo", "Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c", "HTTP2-Settings: AAMAAABk", framing)
+    received = await until_closed(server, 2 * (offer + body) + LAST)
+    assert received.count(b"<abc>") == 2
+    assert received.count(b"200 OK") == 3
+
+
+async def test_a_target_may_be_a_whole_url(server):
+    assert b"</last>" in await until_closed(server, get("http://x:80/last?from=http://y/z", "Connection: close"))
+
+
+async def test_blanks_around_a_header_are_not_part_of_it(server):
+    assert b"<a b>" in await until_closed(server, get("/token", "Token:  a b \t") + LAST)
+
+
+async def test_an_old_proxy_can_tell_a_broken_stream_from_a_whole_one(server):
+    async def read_all(path):
+        reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+        with closing(writer):
+            writer.write(get(path, version="1.0"))
+            return await reader.read()
+
+    assert (await read_all("/stream")).endswith(b"onetwo")
+    with pytest.raises(ConnectionResetError):
+        await read_all("/broken")
+
+
+@pytest.mark.parametrize(
+    "start, more",
+    [
+        (get("/echo", "Transfer-Encoding: chunked") + b"0\r\n", b"Trailer: " + b"x" * 1_000_000 + b"\r\n"),
+        (get("/large") + get("/echo", "Content-Length: 1000000000"), bytes(1_000_000)),
+    ],
+    ids=["trailers", "a body behind an unread answer"],
+)
+async def test_what_nobody_reads_is_not_taken_in_without_end(server, start, more):
+    _, writer = await asyncio.open_connection("127.0.0.1", server.port)
+    writer.write(start)
+    with closing(writer), pytest.raises((ConnectionError, TimeoutError)):
+        for _ in range(100):
+            writer.write(more)
+            await asyncio.wait_for(writer.drain(), 1)
+    writer.transport.abort()

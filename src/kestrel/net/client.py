@@ -51,6 +51,7 @@ class _Connection(Wire):
 
     async def exchange(self, method: str, request: bytes, body: Body, timeout: float) -> Reply:
         reply = self._expect_answer(method, timeout)
+        self.resume()  # The last answer may have been left unread.
         try:
             await self.send(request + body if isinstance(body, bytes) else request, timeout)
             sent_all = not callable(body) or await self._stream(body(), reply)

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import re
 import socket
 import ssl
+import struct
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from contextlib import aclosing
@@ -21,6 +23,7 @@ READER_PATIENCE = 7 * 86400  # The reader of a listing may stop to download what
 MOST_PIPELINED = 16
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 _ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
+_ORIGIN = re.compile(r"^https?://[^/]*")  # Some proxies leave it in the target.
 _log = logging.getLogger(__name__)
 
 
@@ -94,7 +97,7 @@ class _Connection(Wire):
         super().__init__()
         self._server = server
         self._parser = httptools.HttpRequestParser(self)
-        self.feed = self._parser.feed_data
+        self.feed = self._parse
         self._requests: deque[Request] = deque()  # The first is being answered.
         self._finishing = False
 
@@ -111,6 +114,19 @@ class _Connection(Wire):
         if not self._requests:  # Else it would pass for the answer to an earlier request.
             self.transport.write(_whole(text(400, f"This is not HTTP/1.1: {cause}.")))
         super().refuse(cause)
+
+    def _parse(self, data: bytes) -> None:
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserUpgrade as offer:
+            # The parser has skipped the body to change protocol. We decline, so a new one reads the request again.
+            request = self._requests.pop()
+            if not request.headers.pop(b"upgrade", None):
+                raise
+            lines = [b"%b %b HTTP/1.%d" % (request.method.encode(), request.target, request.takes_chunks)]
+            lines += map(b": ".join, request.headers.items())
+            self._parser = httptools.HttpRequestParser(self)
+            self._parse(b"\r\n".join([*lines, b"", data[offer.args[0] :]]))
 
     def on_message_begin(self) -> None:
         if len(self._requests) >= MOST_PIPELINED:
@@ -131,7 +147,8 @@ class _Connection(Wire):
         request.method = parser.get_method().decode()
         request.takes_chunks = parser.get_http_version() == "1.1"
         request.keep_alive = request.takes_chunks and parser.should_keep_alive()
-        request.raw_path, _, request.query = request.target.decode(errors="replace").partition("?")
+        path, _, request.query = request.target.decode(errors="replace").partition("?")
+        request.raw_path = path if path.startswith("/") else _ORIGIN.sub("", path)
         self._requests.append(request)
 
     def on_message_complete(self) -> None:
@@ -144,6 +161,7 @@ class _Connection(Wire):
                     await self._answer(self._requests[0])
                     self._requests.popleft()
                 else:
+                    self.resume()
                     await self.wait(IDLE_LIFE)
             self.transport.close()
         except (HttpError, ConnectionError, TimeoutError):
@@ -174,6 +192,8 @@ class _Connection(Wire):
         if chunked:
             headers = {**headers, "Transfer-Encoding": "chunked"}
         start = head(_STATUS_LINES[response.status], headers)
+        if not request.takes_chunks:
+            self._reset_on_close(True)
         async with aclosing(body):
             async for piece in body:
                 if piece:  # An empty chunk would end the body.
@@ -182,6 +202,14 @@ class _Connection(Wire):
                     start = b""
         if end := start + (b"0\r\n\r\n" if chunked else b""):
             await self.send(end, READER_PATIENCE)
+        if not request.takes_chunks:
+            self._reset_on_close(False)
+
+    def _reset_on_close(self, wanted: bool) -> None:
+        """In HTTP/1.0, which proxies still speak, only a reset tells a body that was cut short from a whole one."""
+        if not self.transport.is_closing():
+            linger = struct.pack("ii", wanted, 0)
+            self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
 def _whole(response: Response, *, bodiless: bool = False) -> bytes:

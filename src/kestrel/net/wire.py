@@ -35,6 +35,7 @@ class Message:
         self.timeout = timeout
         self.headers: dict[bytes, bytes] = {}
         self.pieces: list[bytes] = []
+        self.buffered = 0  # Bytes in `pieces`.
         self.complete = False
 
     def header(self, lower_case_name: str) -> str:
@@ -44,10 +45,12 @@ class Message:
     async def chunk(self) -> bytes:
         """The next piece of the body; empty at its end."""
         while not self.pieces and not self.complete:
+            self.wire.resume()
             await self.wire.wait(self.timeout)
         chunk = b"".join(self.pieces)
         self.pieces.clear()
-        self.wire.resume()  # If these were the last pieces, nobody waits again, and the next request would go unread.
+        self.buffered = 0
+        self.wire.resume()
         return chunk
 
     async def read(self, limit: int) -> bytes:
@@ -74,7 +77,7 @@ class Wire(asyncio.Protocol):
         self._waiter: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._deadline = self._timer_due = self._timeout = 0.0
-        self._head_bytes = 0
+        self._head_bytes = 0  # Since the last head or piece of a body, so trailers count too.
         self._reading = self._writable = True
         self._cause = "the connection broke"
 
@@ -82,7 +85,6 @@ class Wire(asyncio.Protocol):
         """Until something happens on the connection. A timer costs as much as a request, so one serves many waits."""
         if not self.open:
             raise Unreachable(self._cause)
-        self.resume()
         self._waiter = self._loop.create_future()
         self._timeout, self._deadline = timeout, self._loop.time() + timeout
         if not self._timer or self._deadline < self._timer_due:
@@ -147,7 +149,7 @@ class Wire(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            self._head_bytes += len(data) if self.in_head else 0
+            self._head_bytes += len(data)
             self.feed(data)
             if self._head_bytes > _LONGEST_HEAD:
                 raise httptools.HttpParserError("the headers are too long")
@@ -159,13 +161,14 @@ class Wire(asyncio.Protocol):
         self.in_head, self._head_bytes = False, 0
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        headers, name = self.message.headers, name.lower()
+        headers, name, value = self.message.headers, name.lower(), value.rstrip(b" \t")
         headers[name] = headers[name] + b", " + value if name in headers else value
 
     def on_body(self, piece: bytes) -> None:
-        pieces = self.message.pieces
-        pieces.append(piece)
-        if self._reading and len(pieces) % 8 == 0 and sum(map(len, pieces)) > _MOST_BUFFERED:
+        message, self._head_bytes = self.message, 0
+        message.pieces.append(piece)
+        message.buffered += len(piece)
+        if self._reading and message.buffered > _MOST_BUFFERED:
             self._reading = False
             self.transport.pause_reading()
 

@@ -84,6 +84,7 @@ class Front:
             self._watcher = asyncio.create_task(self._watch_switch())
         self._hung.add(wire)
         try:
+            wire.resume()  # Or the client's leaving would go unnoticed.
             await wire.wait(IDLE_LIFE)
         finally:
             self._hung.remove(wire)
