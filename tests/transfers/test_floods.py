@@ -1,5 +1,6 @@
 """One account states many small rules at once, and others hardly notice."""
 
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -7,13 +8,14 @@ import pytest
 from kestrel.catalogue.policy import evaluation, pending, rules
 from kestrel.model.files import DidKind
 from kestrel.model.tasks import Urgency
+from tests.support.rig import only
 from tests.support.rule_steps import add_as, new_account
 
 STORES = [f"S{n}" for n in range(20)]
 
 
 @pytest.mark.parametrize("target", ["set", "container"])
-async def test_a_newcomers_rule_is_evaluated_before_most_of_a_flood(start, target):
+async def test_a_newcomers_rule_is_evaluated_before_the_rest_of_a_flood(start, target):
     rig = await start(**{name: {} for name in STORES})
     await rig.fill("set", "A", 150)
     await rig.fill("small", "A", 3)
@@ -21,13 +23,20 @@ async def test_a_newcomers_rule_is_evaluated_before_most_of_a_flood(start, targe
     await rig.attach("container", "set")
     await rig.evaluate()
     ben = await new_account(rig, "ben", {"*": None})
-    flood = [await rig.add_rule(target, store) for store in STORES]
-    step = partial(rig.db.run, partial(evaluation.evaluate, bulk=False))
-    assert await step() < pending.SMALL_AT_ONCE + pending.SMALL
-    rule = await add_as(rig, ben, "small", "B")
-    while (await rig.progress(rule)).pending:
-        await step()
-    assert sum([(await rig.progress(each)).pending for each in flood]) >= 3
+
+    async def in_one_instant(tx):
+        """Turns are counted from `now()`, which stands still in a transaction however slow the machine is."""
+        for store in STORES:
+            await rules.add(tx, [rig.request(target, store)])
+        assert await evaluation.evaluate(tx, bulk=False) < pending.SMALL_AT_ONCE + pending.SMALL
+        return only(await rules.add(tx, [replace(rig.request("small", "B"), account=ben)])).uuid
+
+    rule = await rig.db.run(in_one_instant)
+    queue = await rig.value("SELECT array_agg(account ORDER BY turn, id) FROM pending WHERE NOT bulk")
+    assert queue.index(ben) <= 1
+    assert len(queue) - queue.index(ben) > 3
+    await rig.db.run(partial(evaluation.evaluate, bulk=False))
+    assert not (await rig.progress(rule)).pending
 
 
 async def test_most_of_a_burst_of_rules_is_evaluated_in_the_bulk_lane_but_copied_as_ordinary_work(start):
