@@ -52,3 +52,16 @@ safety option in the manual, what happens to someone who ignores it.
 The survey lists each root, and only those folders beneath it that some store's URL names, so it costs about one request a
 store. It cannot see two stores that were both never writable, or a subfolder whose name is not in its URL. The reaper's
 own look still covers those.
+
+## The API's own HTTP server
+The server was written for the stand-ins, whose only clients are ours. When the API moved onto it, it was read against
+what clients and proxies may send. All but the third row have a test in `tests/drivers/test_server.py` that failed first.
+
+| Fault | Harm | Fix |
+|---|---|---|
+| A request offered an upgrade, as `curl --http2` does without TLS | The connection was cut with no answer | The parser skips the body of such a request, so a new one reads it again without the offer |
+| A listing failed behind an HTTP/1.0 proxy, where a body ends with its connection | A short list looked whole | Until such a body is complete, closing the socket sends a reset. That holds if the process is killed too |
+| The size of the unread body was summed again at every eighth chunk | 100,000 chunks of one byte took 2.3 s of CPU, with no token | A running total: 0.02 s |
+| Trailers did not count towards the limit on headers | Memory without bound, with no token | They count |
+| Waiting to write also resumed reading | The same, for a body sent behind an answer that the client did not read | Only a reader resumes |
+| A whole URL as target; blanks after a header's value | 404; a wrong token | Both are trimmed |

@@ -18,7 +18,8 @@ from benchmarks.mix import machine, records, report, staging
 from benchmarks.mix.__main__ import EXISTING, FOLDER
 from benchmarks.mix.ledger import Ledger
 from benchmarks.mix.scenario import LOOKUPS, PARTS, Shape
-from kestrel.cli.arguments import PAIR, SIZE
+from kestrel.cli.arguments import PAIR, Parsed
+from kestrel.model.units import parse_size
 
 MB = 10**6
 # The tables that the mix turns over within a minute, and that would swell if vacuum fell behind.
@@ -130,7 +131,9 @@ def _grow(cluster, cage, shape, memory):
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--files", default=20_000_000)
 @click.option("--rules", default=1_000_000)
-@click.option("--memory", type=SIZE, default="2GB", help="For PostgreSQL. A quarter goes to its buffers.")
+@click.option(
+    "--memory", type=Parsed("SIZE", parse_size), default="2GB", help="For PostgreSQL. A quarter goes to its buffers."
+)
 @click.option("--cgroup", type=FOLDER, required=True, help="A memory cgroup to make, such as /sys/fs/cgroup/kestrel.")
 @click.option("--sizes", type=click.IntRange(0, 3), default=3, help="Measure only so many of the largest sizes.")
 @click.option("-k", default=10.0)

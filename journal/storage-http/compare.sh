@@ -1,6 +1,6 @@
 #!/bin/bash
-# Times each client and server in turn, three rounds, on a copy of the source. Run it from the repository's root,
-# after `pip install pycurl pyreqwest uvicorn`.
+# Times each client and server in turn, three rounds, on a copy of the source. Run it from the root of the last
+# commit that has src/kestrel/standin/http.py, after `pip install pycurl pyreqwest uvicorn`.
 here=$(dirname "$0")
 for round in 1 2 3; do
   for variant in kept client_aiohttp client_pycurl client_pyreqwest server_aiohttp server_uvicorn; do

@@ -9,7 +9,7 @@ import click
 from kestrel.client.records import WORKERS
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did, parse_did
-from kestrel.model.units import parse_duration, parse_size
+from kestrel.model.units import parse_duration
 
 
 class Parsed(click.ParamType[Any]):
@@ -69,7 +69,6 @@ def read_password(prompt: str, from_stdin: bool, *, twice: bool = False) -> str:
 DID = Parsed("SCOPE:NAME", parse_did)
 DURATION = Parsed("DURATION", parse_duration)
 DURATION_TEXT = Parsed("DURATION", checked_duration)  # For the API, which takes units too.
-SIZE = Parsed("SIZE", parse_size)
 PAIR = Parsed("KEY=VALUE", parse_pair)
 
 from_file_option = click.option(
