@@ -5,6 +5,7 @@ import time
 
 from tests.faults.history import file_of
 from tests.faults.record import Call, Damage
+from tests.faults.terms import SUBSCRIBED
 
 BATCH = 200
 
@@ -31,7 +32,19 @@ async def take_census(user, lines, patience):
     await _each(lambda batch: user.progress(batch, final=True), batches)
     await _each(lambda name: user.list_files(name, final=True), collections)
     await _each(lambda name: user.look_up([name], final=True), collections)
+    subscribed = [name for name in collections if name.startswith(SUBSCRIBED)]
+    await _each(user.labels, subscribed)
+    await _each(lambda name: user.list_rules(name, final=True), subscribed)
+    pages = sorted((call for call in calls if call.op == "events" and call.done), key=lambda call: call.sent)
+    for reader, cursor in {call.about["reader"]: call.answer["cursor"] for call in pages}.items():
+        await _finish_feed(user, reader, cursor, time.monotonic() + patience)
     await user.session.call("check", "POST", "/v1/check")
+
+
+async def _finish_feed(user, reader, cursor, deadline):
+    more = True
+    while more and time.monotonic() < deadline:
+        cursor, more = await user.read_feed(reader, cursor, final=True)
 
 
 async def _idle(session):

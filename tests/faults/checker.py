@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import combinations
 
+from tests.faults import further_checks
 from tests.faults.history import file_of
 from tests.faults.record import NEVER
 from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA
@@ -34,17 +35,8 @@ def _stores_with(file, start, end):
     return {copy.store for copy in file.copies if copy.there(start, end)}
 
 
-def _final(history, op):
-    return [call for call in history.calls[op] if call.about.get("final")]
-
-
 def _sound_at_the_end(file):
     return [c for c in file.copies if c.on_disk and (c.on_disk.bytes, c.on_disk.adler32) == file.facts]
-
-
-def _spells(history, store, kinds, start, end):
-    faults = (fault for fault in history.faults if fault.kind in kinds and fault.detail == store)
-    return [fault for fault in faults if fault.began <= end and start <= fault.began + fault.seconds + 1]
 
 
 def listed_replicas_are_good(h):
@@ -62,7 +54,7 @@ def reads_give_the_right_bytes(h):
     for call in h.calls["get"]:
         store, copy = call.about["store"], h.copies.get((call.about["store"], call.about["path"]))
         spoilt = copy and min(copy.damaged, copy.deleted) <= call.answered + h.slack
-        lying = _spells(h, store, ("corrupt", "unmounted"), call.sent, call.answered)
+        lying = h.spells(store, ("corrupt", "unmounted"), call.sent, call.answered)
         if call.status in (200, 404) and not spoilt and not lying:
             wrong = tuple(call.answer) != h.files[call.about["file"]].facts
             yield "P1 a read gives the file's bytes", wrong and f"{call}"
@@ -112,7 +104,7 @@ def ok_means_copied(h):
 
 def rules_come_true(h):
     """Judged from the bytes on the disks after the run."""
-    for call in _final(h, "progress"):
+    for call in h.final("progress"):
         yield "P3 the cluster answers in the end", not call.done and f"{call.id}"
         for id_, progress in call.answer.items() if call.done else []:
             rule = h.rules[id_]
@@ -240,7 +232,7 @@ def paths_are_used_once(h):
 
 
 def what_should_go_goes(h):
-    live = {id_ for call in _final(h, "progress") if call.done for id_ in call.answer}
+    live = {id_ for call in h.final("progress") if call.done for id_ in call.answer}
     timely = {c.about["rule"] for c in h.calls["add rule"] if c.about["lifetime"] and c.done}
     timely -= {call.about["rule"] for call in h.calls["add rule"] + h.calls["extend"] if h.clock_was_wrong(call)}
     for id_ in (id_ for id_ in timely if h.rules[id_].did not in h.postponed):
@@ -295,4 +287,5 @@ CHECKS = [
     what_should_go_goes,
     nothing_is_forgotten,
     answers_are_orderly,
+    *further_checks.CHECKS,
 ]

@@ -29,7 +29,6 @@ class Copy:
     deleted: float = NEVER
     damaged: float = NEVER
     writes: int = 0
-    last_write: float = -NEVER  # Of any bytes, right or wrong.
     on_disk: OnDisk | None = None
 
     def there(self, start, end):
@@ -107,6 +106,14 @@ class History:
                 for store, path in sources:
                     yield call, row, self.files[name], store, path
 
+    def final(self, op):
+        """The census's calls."""
+        return [call for call in self.calls[op] if call.about.get("final")]
+
+    def spells(self, store, kinds, start, end):
+        faults = (fault for fault in self.faults if fault.kind in kinds and fault.detail == store)
+        return [fault for fault in faults if fault.began <= end and start <= fault.began + fault.seconds + 1]
+
     def files_under(self, did, start, end):
         """The verified files that were surely beneath it for all that time."""
         if did in self.files:
@@ -171,7 +178,7 @@ class History:
                     short.add((event.store, event.path))
             elif event.outcome in ("ok", "partial"):
                 logged.add((event.store, event.path))
-                copy.writes, copy.last_write = copy.writes + 1, event.time
+                copy.writes += 1
                 if file and (event.bytes, event.adler32) == file.facts:
                     copy.written = min(copy.written, event.time)
         for damage in self.damage:

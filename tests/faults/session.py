@@ -18,8 +18,9 @@ from tests.faults.record import Call
 
 TRY_SECONDS = 4
 PATIENCE_SECONDS = 60
+CONNECTIONS = 100  # To each API server.
 REPEATED = (429, 502, 503, 504)
-QUESTIONS = ("look up", "files", "progress", "quotas")
+QUESTIONS = ("look up", "files", "progress", "quotas", "labels", "events")
 UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 
 
@@ -40,11 +41,14 @@ class Session:
         self._servers = self._config["kestrel_hosts"].split()
         self._numbers = itertools.count()
         self._tokens = {}
+        # A try's time starts once it has a turn. Else, behind a long queue, each would run out just after taking a
+        # connection, and break it. A call's delay still counts from when it was first made.
+        self._turns = {server: asyncio.Semaphore(CONNECTIONS) for server in self._servers}
         self.recorder = recorder
 
     async def __aenter__(self):
         context = ssl.create_default_context(cafile=self._config["ca_cert"])
-        connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=100)
+        connector = aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=CONNECTIONS)
         self._http = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(TRY_SECONDS))
         return self
 
@@ -91,7 +95,10 @@ class Session:
             if call.op not in UNNUMBERED:
                 headers["X-Kestrel-Try"] = f"{name}/{tries}"
             try:
-                async with self._http.request(method, server + path, headers=headers, **payload) as response:
+                async with (
+                    self._turns[server],
+                    self._http.request(method, server + path, headers=headers, **payload) as response,
+                ):
                     content = await response.read()
                 if response.status not in REPEATED:
                     call.answered, call.status, call.answer = time.time(), response.status, _decode(response, content)

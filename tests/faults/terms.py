@@ -3,6 +3,7 @@
 GRACE = 6
 ERASURE_WINDOW = 5
 TIGHT_QUOTA = 250_000
+SUBSCRIBED = "labelled"  # A subscription gives one rule to each dataset whose name starts so.
 
 SETTINGS = {
     "audit.grace": f"{GRACE}s",

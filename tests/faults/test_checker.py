@@ -74,6 +74,18 @@ def earlier_upload(status):
     return [put, at_store(-3, "put", "A", path), at_store(-2, "delete", "A", path)]
 
 
+def feed(*rules):
+    return call(20, "events", {"events": [{"rule": id_} for id_ in rules]}, reader="x", final=True)
+
+
+def labelled(shown):
+    return [call(8, "label", did="set", value=1), call(9, "labels", {"step": shown}, did="set")]
+
+
+def subscribed(rules):
+    return [call(8, "create", did="labelled"), call(9, "rules", [{}] * rules, did="labelled", final=True)]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -94,6 +106,8 @@ def breaches(extra):
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
         [dump(1), dump(1 + GRACE), at_store(2 + 2 * GRACE, "delete", "A", DARK)],
         [rule(8, "s", "A", account="tight0")],
+        [rule(0, "s", "A"), listing(8, "A")],
+        [feed("r"), *labelled(1), *subscribed(1), call(8, "forbidden", [{"error": {"ExceptionClass": "No"}}])],
     ],
 )
 def test_what_the_promises_allow_is_no_breach(extra):
@@ -129,6 +143,16 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P6", [Damage(8, "B", PATHS["B"], "lost"), ok(99, "r", final=True)]),
         ("P7", [rule(8, "s", "A", account="tight0"), rule(9, "t", "B", account="tight0")]),
         ("A", [at_store(8, "copy", "B")]),
+        ("P2", [rule(0, "s", "A"), listing(8, "B")]),
+        ("P2", [call(8, "files", [{"name": "f", "bytes": SIZE, "adler32": "1"}], did="set")]),
+        ("P2", labelled(0)),
+        ("P2", [call(8, "forbidden")]),
+        ("P2", [Call("late", "quotas", {}, 8, 9, 401)]),
+        ("P7", [call(8, "add rule", [{"error": "No"}], **rule(8, "s", "A").about)]),
+        ("A", subscribed(0)),
+        ("A", subscribed(2)),
+        ("An", [feed()]),
+        ("An", [feed("r", "r")]),
     ],
 )
 def test_a_breach_is_found_and_named(promise, extra):

@@ -7,6 +7,8 @@ import uuid
 import zlib
 from datetime import UTC, datetime
 
+from tests.faults.terms import SUBSCRIBED
+
 SCOPE = "run"
 OWNER, FRIEND = "owner", "friend"
 TIGHT = [f"tight{number}" for number in range(4)]
@@ -119,6 +121,36 @@ class User:
         await self._call("undo", "DELETE", f"/v1/erasures/{SCOPE}/{name}", account=OWNER, did=name)
         if self._erased.pop(name):  # As a try that had lain in a paused API process would.
             await self._call("late repeat", "POST", _erasure(name), account=OWNER, did=name)
+
+    async def label(self, name, value):
+        path = f"/dids/{SCOPE}/{name}/meta"
+        call = await self._call("label", "POST", path, {"meta": {"step": value}}, account=OWNER, did=name, value=value)
+        await self.labels(name)
+        return call.done
+
+    async def labels(self, name):
+        await self._call("labels", "GET", f"/dids/{SCOPE}/{name}/meta?plugin=JSON", did=name)
+
+    async def subscribe(self, store):
+        options = {"filter": {"pattern": SUBSCRIBED}, "replication_rules": [{"copies": 1, "rse_expression": store}]}
+        call = await self._call("subscribe", "POST", f"/subscriptions/{FRIEND}/{SUBSCRIBED}", {"options": options})
+        return call.done or call.status == 409
+
+    async def list_rules(self, name, **about):
+        await self._call("rules", "GET", f"/dids/{SCOPE}/{name}/rules", did=name, **about)
+
+    async def attach_to_closed(self, parent, children):
+        await self._call("forbidden", "POST", f"/dids/{SCOPE}/{parent}/dids", _dids(children), account=OWNER)
+
+    async def upload_other_bytes(self, name, store):
+        body = {"store": store, "files": [{"did": f"{SCOPE}:{name}", "bytes": 1, "adler32": "00010001"}]}
+        await self._call("forbidden", "POST", "/v1/uploads", body, account=OWNER)
+
+    async def read_feed(self, reader, cursor, **about):
+        """Returns the next cursor, and whether there may be more."""
+        path = f"/v1/events?kind=rule.added&limit=5000&after={cursor}"
+        call = await self._call("events", "GET", path, reader=reader, **about)
+        return (call.answer["cursor"], call.answer["more"]) if call.done else (cursor, True)
 
     async def quotas(self):
         await self._call("quotas", "GET", "/v1/quotas")

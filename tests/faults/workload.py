@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from tests.faults.record import Damage
 from tests.faults.session import path_of
-from tests.faults.terms import GRACE
+from tests.faults.terms import GRACE, SUBSCRIBED
 from tests.faults.user import FRIEND, SCOPE, TIGHT
 
 DATASETS_A_SECOND = 2.3  # For K = 1. With 10 files each, that is the daily mix's rate of uploads.
@@ -36,6 +36,8 @@ class Workload:
             async with asyncio.timeout(until - time.time() + 20), asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._at_rate(k * DATASETS_A_SECOND, self._dataset, until, tasks))
                 tasks.create_task(self._at_rate(k * LOOK_UPS_A_SECOND, self._look_up, until, tasks))
+                if audits:
+                    tasks.create_task(self._follow_feed(until))
                 for store in self._roots if audits else []:
                     tasks.create_task(self._audit(store, until))
 
@@ -70,7 +72,7 @@ class Workload:
             return
         self._recent += files
         await asyncio.gather(user.list_files(name), user.wait(passing))
-        endings = [self._extend, self._churn, self._share, self._overdraw, self._erase, self._let_go]
+        endings = [self._extend, self._churn, self._share, self._overdraw, self._erase, self._let_go, self._label]
         endings = [self._damage, *endings, self._damage] if home in self._roots else endings
         await endings[next(self._turns) % len(endings)](name, files, home, keeper)
         await user.look_up([name])
@@ -140,6 +142,17 @@ class Workload:
         await asyncio.sleep(self._rng.uniform(0, 20))
         await asyncio.gather(*(self._user.remove(each) for each in (keeper, rule) if each))
 
+    async def _label(self, name, files, home, keeper):
+        """An empty dataset that a subscription wants, and two writes that an earlier one forbids."""
+        user, other = self._user, self._name(SUBSCRIBED)
+        if await user.subscribe(self._disks[0]) and await user.create(other):
+            for step in range(3):
+                if not await user.label(other, step):
+                    break
+            if await user.close(other):
+                await user.attach_to_closed(other, files[:1])
+        await user.upload_other_bytes(files[0], home)
+
     async def _damage(self, name, files, home, keeper):
         """Spoils a home copy while a rule holds a second one, which may then lose its rule unannounced."""
         [second] = self._other(home, among=self._disks)
@@ -169,6 +182,12 @@ class Workload:
                 if how == "quietly rotten":
                     os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
                 os.fsync(opened.fileno())  # Or a power loss would heal it.
+
+    async def _follow_feed(self, until):
+        cursor = "start"
+        while time.time() < until:
+            cursor, more = await self._user.read_feed(self._recorder.name, cursor)
+            await asyncio.sleep(0 if more else 0.2)
 
     # Dumps.
 
