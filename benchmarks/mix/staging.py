@@ -5,7 +5,7 @@ import os
 import platform
 import shutil
 import tempfile
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -110,7 +110,8 @@ def prepare(cluster, shape):
     )
     client.call("POST", "/v1/apply", {"grid": grid}, timeout=600)
     _load_background(cluster.database_url, scenario)
-    cluster.sql("CHECKPOINT")  # Or the bulk load would be written out during the measured time.
+    with suppress(psycopg.errors.InsufficientPrivilege):  # A deployed machine has no superuser's password.
+        cluster.sql("CHECKPOINT")  # Or the bulk load would be written out during the measured time.
     # A loss is believed only at a store that has its marker.
     wait_until(lambda: not cluster.sql("SELECT 1 FROM stores WHERE marker IS NULL AND can_write"), 120, every=1)
     tokens = client.post("/v1/tokens", {"accounts": list(quotas)})["tokens"]

@@ -6,6 +6,7 @@
 import shutil
 import signal
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -14,6 +15,7 @@ from pathlib import Path
 
 import click
 import msgspec
+import psycopg
 from msgspec.structs import replace
 
 from benchmarks.mix import machine, records, staging
@@ -24,6 +26,7 @@ from benchmarks.scale.storm import Storm
 from kestrel.cli.arguments import PAIR
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
 from kestrel.runner.calm import CALM_AFTER
 from tests.support.cluster import Cluster, wait_until
 
@@ -109,10 +112,10 @@ def join(site, host, folder):
         # A load machine starts nothing. It has a service machine's plan only to reach the catalogue.
         shutil.copytree(home.machine(fleet.services[0] if host in fleet.loads else host).root, folder)
         shutil.copy(home.client_config, folder)
-        with ThreadPoolExecutor(1) as thread:
-            leading = thread.submit(_lead, fleet, Cluster(folder)) if host == fleet.loads[0] else None
-            _follow(fleet, host, Cluster(folder))
-        raise SystemExit(leading and not leading.result())
+        if host != fleet.loads[0]:
+            return _follow(fleet, host, Cluster(folder))
+        threading.Thread(target=_follow, args=(fleet, host, Cluster(folder)), daemon=True).start()
+        raise SystemExit(not _lead(fleet, Cluster(folder)))
 
 
 def _follow(fleet, host, cluster):
@@ -123,6 +126,8 @@ def _follow(fleet, host, cluster):
     exchange.call(fleet.exchange, f"{host}.up", b"up")
     told.write_bytes(exchange.call(fleet.exchange, "outline" if hosting else "run"))
     start = float(exchange.call(fleet.exchange, "start"))
+    if host in fleet.catalogue:
+        _checkpoint(cluster, host)
     if hosting and fleet.idle:
         time.sleep(CALM_AFTER)
         own.time_idleness(cluster, fleet.idle)
@@ -142,6 +147,16 @@ def _follow(fleet, host, cluster):
     exchange.call(fleet.exchange, f"{host}.machine", (cluster.dir / "record").read_bytes())
     if host in fleet.catalogue + fleet.services:
         exchange.call(fleet.exchange, "judged")
+
+
+def _checkpoint(cluster, host):
+    """A server that has never reused a WAL segment fills each new one with zeros first, and commits wait for that."""
+    catalogue = Plan.load(cluster.directory).catalogue
+    own = {"host": host, "port": catalogue.group[0].postgres, "target_session_attrs": "any", "autocommit": True}
+    with psycopg.connect(catalogue.admin_url(cluster.directory), **own) as connection:
+        for _ in range(3):  # A standby can only follow the primary's.
+            connection.execute("CHECKPOINT")
+            time.sleep(2)
 
 
 def _at(moment, act, cluster):
@@ -168,7 +183,7 @@ def _lead(fleet, cluster):
         with tempfile.NamedTemporaryFile() as file:
             records.save(record, Path(file.name))
             exchange.publish(shared / name, Path(file.name).read_bytes())
-    start = time.time() + (fleet.idle and fleet.idle + CALM_AFTER) + 20 + len(fleet.hosts) / 40
+    start = time.time() + (fleet.idle and fleet.idle + CALM_AFTER) + 25 + len(fleet.hosts) / 40
     exchange.publish(shared / "start", str(start).encode())
     print(f"K = {fleet.shape.k:g} on {len(fleet.hosts):,} machines starts at {time.ctime(start)}.", flush=True)
     with ThreadPoolExecutor(1) as thread:

@@ -175,6 +175,8 @@ class Scheduler:
         best = min(rivals, key=lambda rival: self._pace(rival, now) or UNMEASURED)
         if pacing.worth_using(self._pace(lane, now), self._pace(best, now), flow.length / best.window.limit):
             return True
+        if self._sooner(best, rivals, flow, flow.mean_size, now):  # It would hand the flow back.
+            return True
         best.queue.add(self._backlog.path(flow))
         self.stir([best])
         return False
