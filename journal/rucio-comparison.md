@@ -34,3 +34,28 @@ to try, as this row still misses its goal of twice Rucio's rate.
 ## A miss that was not Kestrel's
 `kestrel status` took 0.37 to 0.49 s against a goal of 0.25 s. The shell had `PYTHONDONTWRITEBYTECODE=1`, so every start
 compiled its modules again. Unsetting it gave 0.24 s on the busy machine, with no change to the code.
+
+## The second comparison
+The first had given each system its own 8 cores, at different times. Run on the same cores, one after the other, Rucio was
+about twice as fast as before on most rows (`rucio-second.jsonl`). So several ratios fell, although Kestrel had gained on
+nearly every row (`kestrel-second.jsonl`), and some of that gain must be the machine's too. The rule on 10,000 files went
+from 1,788 to 2,712 copies a second, and from 24 times Rucio to 16. We no longer trust a ratio across two sittings.
+
+We had blamed the pauses between stages for all the small cases. [Shortening them](spells.md) went with small rules in half
+the time and 100 expiries at 2.7 times the rate. It could not help 100 locks: the catalogue's statement log showed no pause
+there, only round trips, about half of whose time at the server was planning. Making the locks in the acknowledging
+transaction would save a commit, but an attach that is still uncommitted would be missed by both sides. Not built.
+
+## Bytes a file: why nothing changed
+The goal is 656 bytes compacted, and we have 858. From the row layouts we worked out what each small change would save:
+
+| Change | Bytes | Its price |
+|---|---|---|
+| Index locks by file alone, so that PostgreSQL merges entries | 40 | SQL no longer refuses a duplicate lock |
+| The same for the index of owners | 24 | Listing an account's files can no longer be paged |
+| Eight columns in `replicas`, and no `read_at` that equals `verified_at` | 32 | Columns with two meanings |
+| No free space in the pages of `replicas` | 17 | Fewer updates in place |
+| Narrower store ids and checksums | 24 | A bound on store ids; checksums that read as negative |
+
+All together leave about 720, which still misses. Only fewer rows for each file would do, as in the packed models of
+[schema.md](schema.md), so we kept the guards and the readable columns. None of these was built.
