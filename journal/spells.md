@@ -19,5 +19,7 @@ The first version took any 0.2 s without a call for a break. Under overload a sl
 longer than that, which would have shortened the pauses just when batches must be large. So finishing a round prolongs
 the spell. We found that by reading, not in a run.
 
-## What failed
-Running the mix with and without it, side by side, on a machine at a load of 100. Both runs collapsed.
+## In the mix
+`benchmarks.mix --quick -k 15 --duration 20 --without big --without check` ran with whole pauses and with shortened ones,
+side by side on 8 cores, once. A copy cost 2.97 and 3.00 ms of CPU, and both met every condition. An earlier try, on a
+machine at a load of 100, collapsed on both sides and showed nothing.
