@@ -105,7 +105,10 @@ their files (61%). Both were undone.
 The idea was right, but "all the rest" was guessed from the mean size in the next task, which means little with
 heavy tails. And the rule held only for bulk lanes, which these backlogs left when medium rules became ordinary work (62%).
 With the true bytes left, on every lane, the next two runs gave 95% and 98%. A trace then showed the slow link taking
-45 MB in the second before it had been measured, so half a second now counts as measured.
+45 MB in the second before it had been measured. Counting half a second as measured gave 78%. Also holding an unmeasured
+link to 4 MiB gave 44, 61, 87, 94 and 96%. Both were undone. Half a second may be too short to judge a link whose large
+files have not yet reported, but that was not traced, and the two good runs may have been luck. Untried: copying the last
+files again on the fast link.
 
 ## Where the queue lives
 
@@ -151,5 +154,5 @@ so 999 rules became 15,000 tasks, each a flow with up to 32 lanes, and the mover
 overloaded machine, others' rules had a median of 2 s and a p99 of a minute or more. Untried: recording only a few sources
 in a task, and weighing a copy by its file's locks.
 
-When the movers are the bottleneck, destinations get equal rates, whatever their backlogs. In the storm, the store with
-a fifth of the rule got 226 of about 5,200 copies a second, and finished last. Weighting by backlog should shorten that.
+After the storm's hang, the store took 35 s to regain 90% of its rate, against 19 s after it refused. The cause was not
+traced. We suspect the leases: its mover is given other stores while it is idle, and a handover that fails is tried again after 30 s.
