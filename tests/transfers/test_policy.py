@@ -145,6 +145,26 @@ def test_leases_settle_with_no_mover_far_above_its_share(loads, count):
     assert heaviest <= 1.25 * sum(weights) / count + 1.7 * max(weights)
 
 
+@pytest.mark.parametrize("outage", [10, 1000])
+def test_a_busy_store_has_its_mover_to_itself_again_soon_after_an_outage(outage):
+    """Each mover makes 2,000 copies a second, divided equally among those of its stores that work. A round is 2 s."""
+    holders = {0: 0} | {store: 1 + store % 5 for store in range(1, 21)}
+    loads, comebacks, neighbours = {}, balancing.Comebacks(), []
+    for round_ in range(-outage - 5, 30):
+        working = [store for store in holders if store or not -outage <= round_ < 0]
+        sharing = Counter(holders[store] for store in working)
+        for store, mover in holders.items():
+            rate = 2000 / sharing[mover] if store in working else 0
+            loads[store] = 0.3 * rate + 0.7 * loads.get(store, rate)
+        leases = [Lease(store, holders[store], loads[store]) for store in holders]
+        out = {0} if -outage + 2 <= round_ < 0 else set()  # Its breaker takes two rounds to trip.
+        leases = comebacks.weigh(leases, out, {0: 2 * round_} if round_ >= 0 else {})
+        holders = balancing.assign(holders, leases, range(6))
+        neighbours.append(list(holders.values()).count(holders[0]) - 1)
+    assert neighbours[-31] > 0, "its mover should not idle during the outage"
+    assert neighbours[-27:] == [0] * 27
+
+
 @given(st.integers(0, 100), st.lists(st.tuples(st.integers(0, 4), st.integers(0, 200))))
 def test_loans_never_exceed_the_pool(pool, requests):
     loans = {}

@@ -1,11 +1,38 @@
 """How movers divide the stores, and each store's outbound slots, among themselves."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from kestrel.model.transfers import Lease
 
 IDLE_WEIGHT = 1.0  # So that idle stores are spread too.
 TOLERANCE = 0.25  # Of the mean load. A move pauses a store's traffic for a moment, so small gaps are left alone.
+CATCH_UP = 30.0  # Seconds after a store's return.
+FADING = 0.97  # Of a store's usual load, in each round. It must outlast the seconds before a breaker trips.
+
+
+class Comebacks:
+    """Makes room for a store that is back, whose mover has been given other stores meanwhile.
+
+    Its measured load would not: movers that are all at their limit show equal loads, however much waits for them.
+    """
+
+    def __init__(self) -> None:
+        self._usual: dict[int, float] = {}
+
+    def weigh(self, leases: list[Lease], out: Container[int], back_for: Mapping[int, float]) -> list[Lease]:
+        """Call it each round. A store that is catching up counts double, or its last neighbour would not move."""
+        usual, weighed = {}, []
+        for lease in leases:
+            store, before = lease.store, self._usual.get(lease.store, 0)
+            if store in out:
+                usual[store] = before
+            elif back_for.get(store, CATCH_UP) < CATCH_UP:
+                usual[store], lease = before, lease._replace(load=max(lease.load, 2 * before))
+            else:
+                usual[store] = max(lease.load, FADING * before)
+            weighed.append(lease)
+        self._usual = usual
+        return weighed
 
 
 def assign(stores: Iterable[int], leases: Iterable[Lease], movers: Collection[int]) -> dict[int, int]:

@@ -288,7 +288,13 @@ class Scheduler:
             for lane in lanes
             if (must_move or lane.active < lane.window.limit) and not self._closed_gate(lane, now)
         ]
-        self._occupy(copy, min(usable, key=lambda lane: (lane.source == shunned, self._pace(lane, now))), now)
+        best = min(usable, key=lambda lane: (lane.source == shunned, self._time_for(lane, size, now)))
+        self._occupy(copy, best, now)
+
+    def _time_for(self, lane: Lane, size: int, now: float) -> float:
+        """The pace alone would mislead on a full link, where it depends on how many copies happen to share it."""
+        owed = lane.meter.time_for(size) or 0.0
+        return max(self._pace(lane, now), owed if owed > TAIL else 0.0)
 
     def end(self, copy: Copy) -> None:
         self.free_slot(copy)

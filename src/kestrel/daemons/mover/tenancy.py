@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from datetime import UTC, datetime
 
 from kestrel.catalogue.queues import leases
 from kestrel.catalogue.queues.leases import Roll, Wish
@@ -11,6 +12,7 @@ from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.ledger import Ledger
 from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.decisions import balancing
+from kestrel.decisions.closures import closures
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -33,6 +35,7 @@ class Tenancy:
         self._backlog, self._scheduler, self._intake, self._ledger = backlog, scheduler, intake, ledger
         self._movers: list[int] = []
         self._loads: dict[int, float] = {}
+        self._comebacks = balancing.Comebacks()
         self._kept_until: dict[int, float] = {}
         self._wishes: dict[int, Wish] = {}
         self._renewed_at = self._balanced_at = time.monotonic()
@@ -81,9 +84,11 @@ class Tenancy:
         """Gives the stores of dead movers to live ones, and some of ours to movers with less to do."""
         rows = await self._db.peek(leases.everything)
         holders = {lease.store: lease.mover for lease in rows}
-        plan = balancing.assign(self._db.grid.stores, rows, movers)
+        grid, now = self._db.grid, time.monotonic()
+        out = closures(grid, datetime.now(UTC)).unwritable
+        back_for = {store: now - at for store, at in self._scheduler.recovered.items()}
+        plan = balancing.assign(grid.stores, self._comebacks.weigh(rows, out, back_for), movers)
         orphans = [store for store in plan if holders.get(store) not in movers]
-        now = time.monotonic()
         gifts = [s for s in plan if holders.get(s) == self._me != plan[s] and now > self._kept_until.get(s, 0)]
         try:
             changes = [(store, holders.get(store), plan[store]) for store in orphans + await self._drain(gifts)]
