@@ -22,7 +22,7 @@ CONTINENTS = ("europe", "north-america", "asia", "south-america")
 K_A_PROCESS = {"api": 12.5, "evaluator": 34, "mover": 20, "verifier": 100, "reaper": 25}
 K_A_STANDIN, K_A_LOAD = 10, 17
 IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
-K_A_CORE = 4  # More processes than this calls for would only take turns.
+K_A_CORE = 5  # More processes than this calls for would only take turns.
 
 
 def _processes(shape, k_each):
