@@ -29,8 +29,8 @@ allow 640 a second. With `max_inbound` at 4,000, the big rule's checks made a lo
 With 1,000 calls at once, on two machines at twice the K, that median was 1.05 s and all were in time. The number of calls now
 follows `max_inbound`, and is unchanged at its default. The runs at K = 40, 80 and 140 had the 1,000 written in.
 
-## What ends K on separate machines
-Not fixed. At K = 80 with 8 reapers and 4 evaluators, samples of `pg_stat_activity` had on average 8 reaper and 3.5 evaluator
+## What first ended K on separate machines
+[These runs](thousand-stores/runs/earlier) had Python 3.11, and came before the work in [the-mix.md](the-mix.md). At K = 80 with 8 reapers and 4 evaluators, samples of `pg_stat_activity` had on average 8 reaper and 3.5 evaluator
 sessions waiting for holds on files, nearly all for over 50 ms, and no rule became OK. The primary's machine was 88% busy. At K = 140,
 with 32 API processes, about 250 sessions were blocked, in chains 6 to 12 deep and for up to 19 s. The waits were for holds on files
 (5,668 s in all) and for gates (6,109 s), apparently the accounts' gate in uploads. No deadlock had been logged when the log was read.
@@ -43,14 +43,46 @@ anything was deleted. That evaluator used only 0.24 cores. Its small lane runs o
 and many API processes write nearly one row for each upload. So round trips and waits probably bound it. Queued in one order, small
 rules then wait behind uploads. This was read from the code, and not tested.
 
-Untried: bounding the small lane by files and not rows, or running several; letting the reaper skip files that are held; taking the accounts' gate only when a quota is nearly used up.
-Shards were not built.
-
 ## Seven reports of P4 at K = 80
 In the five that were printed, the replica was an earlier rule's, whose deletion was about 40 s overdue, and it left the store 0.2
 to 0.5 s after the new rule's scheduled moment. [reports-of-p4.md](reports-of-p4.md) follows this up.
 
 ## A storm of small rules starves other small rules
 999 rules of 100 files from one account cut the mix's copies from over 400 a second to 57, before the failover. Each
-of those rules counts as small, so the lanes for bulk work do not hold them back. [The cure](scheduling.md#a-flood-of-small-rules) was tried on one machine only.
-The 172 uploads refused for an unknown dataset probably overtook its creation during the failover, as no creation failed.
+of those rules counts as small, so the lanes for bulk work do not hold them back. [The cure](scheduling.md#a-flood-of-small-rules) held on separate machines too: at the same K, small rules' p99 stayed near 3 s as the storm began.
+The 172 uploads refused for an unknown dataset probably overtook its creation during the failover, as no creation failed. The
+later run had 538.
+
+## What ends K now
+[The later runs](thousand-stores/runs/later) collapsed at K = 110 with 12 API processes and 6 movers, and at K = 150 with 9 and 3. They
+kept up at K = 120 with 9 and 3. In both collapses the primary's machine was 87 to 88% busy. On average 13 to 21 sessions waited to
+write WAL, against one or two at K = 120, and 14 to 17 for holds, against 6. Uploads and look-ups were still served, so the daemons are
+what loses. Once rules expire before their copies are made, the work done for them is wasted.
+
+It is tempting to say that fewer processes cured K = 110, since [transactions are what costs](packed-and-sharded.md). But each run elects
+its primary anew, both collapses had one machine, and every run in the table that kept up had another. A short loop took 3.6 ms on the
+first and 2.9 ms on the second. So the two causes are not separated.
+
+## Look-ups that stall for 80 ms
+In most runs 3 to 6% of look-ups took over 50 ms, even with the primary a third busy. At K = 120 only 0.3% did. A look-up waits for the
+standby's flush. The guess was the zeros with which a server fills each new WAL segment, until checkpoints give it old ones to reuse.
+Three checkpoints on each server before the run took the p99 from 136 ms (K = 65) to about 90, and did not end it.
+
+In the last run, one standby's receiver spent 4.9% of its samples making segments, and the other none. That is the right share, and would
+explain why one run escaped: it depends on which standby is synchronous. It is not proven, since that was not recorded in the other runs.
+If so it ends after a few checkpoints. `wal_init_zero = off` and a larger `min_wal_size` are untried.
+
+## Pinging the stores that are down
+With 250 stores down, a profile had the mover in TLS handshakes for a third of its samples: each store was pinged twice a second, on a
+new connection, for as long as it was down. Pings that get no answer now share 50 a second. In one pair of runs on an overloaded machine,
+the mover's CPU for the outage fell from 32 to 12 s, and the time to settle from 95 to 42 s. The return took 15 s where it took 10.
+
+## An idle cluster
+It ran about 150 statements a second, whatever the number of stores, most of them polls that found nothing. Longer polls for good would
+slow whatever has no wake-up. So each heartbeat now brings back the number of the latest event, and polls slow to 5 s once that has
+stood still for 30 s. Before, 30 stores idled at 6.6% of a core; after, 1,000 idled at 3.9 and 4.7% on the same noisy machine. Those are
+not a clean pair: 1,000 stores had been timed before only on Python 3.11, at 10.5%. Heartbeats and failure detection stay as they were.
+
+## A lagging load was reported as broken promises
+A rehearsal of `benchmarks.scale.fleet` on a starved machine reported 667 breaches. The load ran 30 s late, and the stores' machines had read
+their logs at the scheduled end, before the last rules were even stated. They now wait until every load has ended.
