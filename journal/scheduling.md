@@ -106,9 +106,31 @@ The idea was right, but "all the rest" was guessed from the mean size in the nex
 heavy tails. And the rule held only for bulk lanes, which these backlogs left when medium rules became ordinary work (62%).
 With the true bytes left, on every lane, the next two runs gave 95% and 98%. A trace then showed the slow link taking
 45 MB in the second before it had been measured. Counting half a second as measured gave 78%. Also holding an unmeasured
-link to 4 MiB gave 44, 61, 87, 94 and 96%. Both were undone. Half a second may be too short to judge a link whose large
-files have not yet reported, but that was not traced, and the two good runs may have been luck. Untried: copying the last
-files again on the fast link.
+link to 4 MiB gave 44, 61, 87, 94 and 96%. Both were undone.
+
+The two good runs were luck. Real runs were too few and too noisy to show that, so `tests/unit/test_unequal_sources.py` drives
+the real scheduler and copier on simulated links in simulated time, at a third of a second a backlog. The stand-in reports
+progress every second, and real stores every five.
+
+| Simulated: share of the bandwidth used | Backlogs | Reports every second | Every 5 s |
+|---|---|---|---|
+| As it was | 12 | 62 to 99%, half under 90 | 75 to 99% |
+| A better meter | 12 | 67 to 98% | 80 to 99% |
+| A better meter, trusted after 0.2 s | 12 | 60 to 99% | 70 to 98% |
+| **Choice by bytes owed** | 30 | **95 to 99%** | **91 to 99%** |
+| Choice by bytes owed, and a better meter | 30 | 98 to 99% | 83 to 99% |
+| The same, trusted after 0.2 s | 30 | 98 to 99% | 96 to 99% |
+
+We first blamed the meter too, since a large file's bytes are unknown until it reports. The better one
+([the patch](scheduling/shared-time-meter.patch)) had both rates right after half a second, and cured nothing. Its trace showed
+the real fault. Once a file's size was known, it moved to the source whose copies had lately been quickest. On two full links that
+is noise, as it depends on how many copies share each. So the slow link first ran nearly dry, and later was handed files by
+the fast one while it already owed more than it could carry in time. The check against long tails looked only at the link that a
+file came from.
+
+Now a link counts as no quicker than the time that it needs for the bytes it owes. The better meter adds a few points for much more
+code on every copy's path, so it was left out. The price of the choice: a small file may go to a sluggish idle source when the
+quick one owes many seconds of large files, though it would have slipped past them.
 
 ## Where the queue lives
 

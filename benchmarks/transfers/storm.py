@@ -21,6 +21,9 @@ OTHERS = {f"S{rank:02d}": 1 / rank for rank in range(2, 26)}
 VICTIM_WEIGHT = 0.75  # A fifth of the rule, so that 400,000 of 3 million are still queued when it goes down.
 DATASET_FILES = 1000
 SMALL_RATE = 5
+STEP = 5  # Seconds, in the trace of an outage.
+NEIGHBOURS = """SELECT count(*) - 1 AS stores FROM leases WHERE (load > 50 OR store = %(id)s)
+    AND mover = (SELECT mover FROM leases WHERE store = %(id)s)"""
 
 
 class Outage(NamedTuple):
@@ -54,8 +57,9 @@ def storm(files, faults, seconds, movers, folder):
         wait_until(lambda: not client.progress(rule).pending, 900, every=1)
         print(f"{files:,} locks were made in {time.time() - began:.0f} s.", flush=True)
         timed, calm = stage.TimedRules(client), time.time()
-        with ThreadPoolExecutor(1) as thread:
-            sending = thread.submit(_send_small, timed, small, chance)
+        with ThreadPoolExecutor(2) as threads:
+            sending = threads.submit(_send_small, timed, small, chance)
+            watching = threads.submit(_count_neighbours, cluster, seconds * 2 * len(faults) + 60)
             outages = [_outage(cluster, mode, seconds) for mode in faults]
             sending.result()
         timed.finish(60)
@@ -69,7 +73,7 @@ def storm(files, faults, seconds, movers, folder):
     print("CPU a copy: " + ", ".join(f"{role} {1e6 * used / files:.0f} us" for role, used in cpu.items()))
     print(f"Small rules: {timed.summary('small', calm)}")
     for outage in outages:
-        _report(outage, copies, timed, seconds)
+        _report(outage, copies, timed, seconds, watching.result())
 
 
 def _destination(weight):
@@ -84,6 +88,15 @@ def _send_small(timed, datasets, chance):
         timed.add("small", dataset.name, store, chance.choice(["root", "ada"]), start + n / SMALL_RATE)
 
 
+def _count_neighbours(cluster, seconds):
+    """The busy stores with which the victim shares its mover, in each second."""
+    victim, counts = cluster.sql("SELECT id FROM stores WHERE name = %s", [VICTIM])[0], []
+    for _ in range(seconds):
+        counts.append((time.time(), cluster.sql(NEIGHBOURS, victim)[0]["stores"]))
+        time.sleep(1)
+    return counts
+
+
 def _outage(cluster, mode, seconds):
     time.sleep(seconds - 1)
     of_victim = "SELECT coalesce(sum(size), 0) AS files FROM tickets JOIN stores s ON s.id = store WHERE name = %s"
@@ -96,7 +109,7 @@ def _outage(cluster, mode, seconds):
         return Outage(mode, queued, began, tripped, time.time(), unanswered(state) - before)
 
 
-def _report(outage, copies, timed, seconds):
+def _report(outage, copies, timed, seconds, neighbours):
     def rate(stores, start, end):
         return sum(bisect(copies[store], end) - bisect(copies[store], start) for store in stores) / (end - start)
 
@@ -112,3 +125,8 @@ def _report(outage, copies, timed, seconds):
     print(f"  Other stores: {before:,.0f} copies a second before, {during:,.0f} during ({during / before:.0%}).")
     print(f"  Small rules meanwhile: {timed.summary('small', outage.began, outage.ended)}")
     print(f"  It was at 90% of its earlier {usual:,.0f} copies a second {back} s after its return.")
+    print("  Seconds since its return: its copies a second, the other stores', and the busy stores beside it")
+    for second in range(-seconds - STEP, 50, STEP):
+        span = outage.ended + second - STEP, outage.ended + second
+        beside = neighbours[bisect(neighbours, (span[1],)) - 1][1]
+        print(f"  {second:6} {rate([VICTIM], *span):8,.0f} {rate(OTHERS, *span):8,.0f} {beside:4}")
