@@ -56,23 +56,48 @@ the session's niceness has to be set too.
 - **The interpreter matters.** The first runs used a CPython 3.11 built without optimisation. On it, one load process
   could not send K = 20; on conda-forge's 3.14 it needed half a core.
 
-## What is left
-The full-length runs are in [the performance page](../docs/performance.md).
+## After two rounds: no K at all
+Four five-minute runs with 23 million files all missed.
 
-- **CPU.** At K = 100 the catalogue and the API take 7.3 cores each, and the stand-ins 6.6. About a fifth less would
-  leave look-ups room. Not tried: a look-up and its fence in one statement, and a leaner HTTP server for the API.
-- **Look-ups miss their limit even at K = 60,** with a third of the machine idle, so CPU is not the only cause. We had
-  expected that run to hold easily. Its slow spells have not been traced; every look-up waits for a commit, so the
-  catalogue's disk is the first suspect.
-- **Holds form convoys.** A batch waits for one file while it holds the lower ids. At K = 90, transactions waited for
-  holds for 5.6 s in each second, and across machines that is where the cluster collapsed. The reaper could skip held
-  files instead of waiting. Not tried.
-- **A stand-in stalled** in the second run at K = 80. A rule of 800 files had just been sent to one of its stores, and it
-  then accepted no connection for most of a minute. We suspect the handshakes of up to 1,000 copies and 250 calls at once, on a
-  process with a low priority. All three runs at K = 80 and 100 had a slow spell between 180 and 240 s, which the seeded traffic or the
-  catalogue's upkeep could also explain.
-- **Six reports of P4** came from that rule and store. Each copy landed, and was deleted 6.2 to 6.5 s later; the rule
-  never turned OK. The leftover of a failed attempt is deleted after 6 s, so these look like copies whose check timed
-  out and which were never listed. The benchmark cannot tell those from locked replicas when no later copy arrives. The
-  catalogue's history showed no deletion of an unwanted replica under a live rule in those two minutes, but it was
-  gone before the six files' own events were read. So this is likely, and not proven.
+| K | Look-ups, p99 | Also |
+|---|---|---|
+| 60 | 56 ms | About 20 ms, but for two slow spells. A third of the machine was idle |
+| 80 | 75 ms | Other tests ran beside it |
+| 80 | 93 ms | A stand-in accepted no connection for most of a minute, and there were six [reports of P4](reports-of-p4.md) |
+| 100 | 191 ms | 29 cores busy: 7.3 each for the catalogue and the API, 6.6 for the stand-ins. The load itself lagged by 106 ms |
+
+## Round 3: fewer transactions, and an instrument that gets its share
+- **The API** moved to a leaner server, and a look-up carries its fence ([api-hot-path.md](api-hot-path.md)). That allowed 8
+  processes for 13, and every batch grew by as much.
+- **Finishing an upload** first read its file in a batch that waited at most 50 ms, and the writes that followed came in the
+  same small groups. That read now waits 200 ms, as the writes do.
+- **A large batch's callers resume twelve at a time**, so that look-ups get in between. Its effect was not measured apart.
+- **The load's processes shared one session**, and so one share of the cores, while each of 250 backends had its own. On a busy
+  machine the instrument starved first, and its lag was counted as the look-ups' delay. Each has its own session now.
+- **The bulk load ends with a checkpoint.** We suspect that writing out its 20 GB caused the slow spells. They have not come
+  back, but nothing else was held still, so that is not proven.
+- **Connections to a store grow slowly:** a request waits 30 ms for a busy one, and [the mover](scheduling.md) opens a store's slots
+  gradually. No stand-in has stalled since. The big rule gives way by itself, so its window needs no setting.
+
+The commit before the round and one from its middle, in turn at K = 100 for 30 s:
+
+| | API, cores | Catalogue | Look-ups within 50 ms | Small rules in time |
+|---|---|---|---|---|
+| `d6c4478` | 7.9, 7.7, 7.5 | 5.4, 5.7, 5.7 | 14, 75, 78% | 0, 13, 100% |
+| `4655e8d` | 5.3, 5.3, 5.3 | 4.7, 4.6, 4.7 | 98.8, 99.7, 99.0% | 100% |
+
+The first run of `d6c4478` was spoilt by the VM's host. From this table we expected K = 100 to be a close call, and planned huge
+pages and further tuning. Then the same work, on our own VM once all else had stopped, took 4.3 cores for the API and held with a
+p99 of 16 ms, and K = 140 held too. So the step from 191 to 16 ms overstates the round: the table is the fair comparison, and the
+rest is probably the host. Near a full machine, a fifth less CPU is worth several times that in delay.
+
+We also lost time by measuring on a machine at a load of 60 to 110. Two clusters side by side gave usable ratios of CPU,
+and no usable delay.
+
+## What is left
+- **CPU.** At K = 140 the API and the catalogue take 6 cores each. An upload with all that follows costs 3.1 ms, and a bulk copy
+  0.2 ms, so the cost is in the small transactions. Rules arrive too seldom at each process to share one.
+- **Holds form convoys.** A batch waits for one file while it holds the lower ids. On a busy machine at K = 50, transactions waited
+  for holds for 1.4 s in each second, and across machines that is where the cluster collapses. The reaper could skip held files
+  instead of waiting. Not tried.
+- **Nothing slows uploads when copies fall behind**, so under overload rules expire before they are met.

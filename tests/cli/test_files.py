@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import zlib
+from functools import partial
 
 GRID = """
 [stores.HOME]
@@ -165,7 +166,8 @@ def test_an_interrupted_download_leaves_no_partial_file(cluster, run):
     name = f"{run.tag}-a"
     cluster.cli("upload", run.folder / name, "--to", "SLOW", "--dataset", run.did)
     command = [sys.executable, "-m", "kestrel", "download", run.did, "--to", run.out]
-    with subprocess.Popen(command, env=cluster.environment) as process:
+    heed = partial(signal.signal, signal.SIGINT, signal.SIG_DFL)  # A shell's background jobs inherit ignoring it.
+    with subprocess.Popen(command, env=cluster.environment, preexec_fn=heed) as process:
         cluster.wait_until(lambda: list(run.out.glob(".*.part")), every=0.01)
         process.send_signal(signal.SIGINT)
     assert process.returncode == 130
