@@ -12,7 +12,7 @@ from kestrel.catalogue.copies import deletion, files
 from kestrel.catalogue.copies.deletion import Intent, Warrant
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.transaction import Retry
-from kestrel.catalogue.policy import evaluation, quotas, rules
+from kestrel.catalogue.policy import evaluation, progress, quotas, rules
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
@@ -228,3 +228,18 @@ async def test_an_unfinished_copy_keeps_only_the_source_that_it_needs(rig, sourc
     await rig.evaluate()
     [outcome] = await rig.db.run(partial(deletion.commit, intents=[Intent(file, b, (a,))]))
     assert isinstance(outcome, Warrant) == deleted
+
+
+async def test_a_rule_that_ends_while_its_state_is_asked_for_is_not_ok(rig):
+    await rig.upload("f", "A")
+    uuid = await rig.add_rule("f", "B")
+    await rig.evaluate()
+
+    async def ask(tx):
+        rule = (await rules.get(tx, [uuid]))[uuid]
+        await rig.remove_rule(uuid)
+        while await rig.db.run(partial(evaluation.evaluate, bulk=False)):
+            pass
+        return await progress.of(tx, [rule.id])
+
+    assert await rig.db.read(ask) == {}

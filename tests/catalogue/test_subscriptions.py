@@ -36,6 +36,14 @@ async def test_a_refused_rule_is_reported_and_made_once_there_is_room(rig):
     assert list(await ruled(rig)) == ["raw1"]
 
 
+async def test_a_wrong_clock_does_not_decide_what_is_new(rig):
+    await rig.create("raw1")
+    await subscribe(rig)
+    await rig.create("raw2")
+    await sql(rig, "UPDATE dids SET created_at = now() + CASE name WHEN 'raw1' THEN 2 ELSE -2 END * interval '1 hour'")
+    assert list(await ruled(rig)) == ["raw2"]
+
+
 async def test_a_removed_rule_is_made_again_only_on_request(rig):
     await subscribe(rig)
     await rig.create("raw1")

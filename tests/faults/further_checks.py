@@ -51,10 +51,19 @@ def forbidden_writes_are_refused(h):
         yield "P2 a closed dataset stays closed, and a name keeps its content", accepted and f"{call}"
 
 
+def _has_a_twin(h, call):
+    """Whether it was refused as the duplicate of an earlier rule, whose removal was not acknowledged."""
+    error = call.answer[0]["error"] if call.done else {}
+    rule, twin = h.rules[call.about["rule"]], h.rules.get(error.get("details", {}).get("rule"))
+    alike = twin and (twin.did, twin.account, twin.stores) == (rule.did, rule.account, rule.stores)
+    return alike and twin is not rule and call.sent < twin.gone and error["ExceptionClass"] == "DuplicateRule"
+
+
 def sound_calls_are_accepted(h):
     for call in (call for call in h.calls["add rule"] if call.status):
         if not call.about["account"].startswith("tight") and call.about["did"] not in h.erasures:
-            yield "P7 a rule that fits is accepted", h.rules[call.about["rule"]].accepted == NEVER and f"{call}"
+            refused = h.rules[call.about["rule"]].accepted == NEVER and not _has_a_twin(h, call)
+            yield "P7 a rule that fits is accepted", refused and f"{call}"
     for op, calls in h.calls.items():
         for call in calls if op not in ("get", "put") else []:
             yield "P2 a sign-in is remembered", call.status == 401 and f"{call}"

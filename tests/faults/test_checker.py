@@ -74,6 +74,11 @@ def earlier_upload(status):
     return [put, at_store(-3, "put", "A", path), at_store(-2, "delete", "A", path)]
 
 
+def duplicate(store):
+    error = {"ExceptionClass": "DuplicateRule", "details": {"rule": "r"}}
+    return call(9, "add rule", [{"error": error}], **rule(9, "s", store).about)
+
+
 def feed(*rules):
     return call(20, "events", {"events": [{"rule": id_} for id_ in rules]}, reader="x", final=True)
 
@@ -107,6 +112,7 @@ def breaches(extra):
         [dump(1), dump(1 + GRACE), at_store(2 + 2 * GRACE, "delete", "A", DARK)],
         [rule(8, "s", "A", account="tight0")],
         [rule(0, "s", "A"), listing(8, "A")],
+        [duplicate("B")],
         [feed("r"), *labelled(1), *subscribed(1), call(8, "forbidden", [{"error": {"ExceptionClass": "No"}}])],
     ],
 )
@@ -148,7 +154,8 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P2", labelled(0)),
         ("P2", [call(8, "forbidden")]),
         ("P2", [Call("late", "quotas", {}, 8, 9, 401)]),
-        ("P7", [call(8, "add rule", [{"error": "No"}], **rule(8, "s", "A").about)]),
+        ("P7", [duplicate("A")]),
+        ("P7", [REMOVAL, duplicate("B")]),
         ("A", subscribed(0)),
         ("A", subscribed(2)),
         ("An", [feed()]),

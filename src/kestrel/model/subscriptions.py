@@ -24,7 +24,6 @@ class Candidate(NamedTuple):
     name: str
     kind: str
     account: str
-    created_at: datetime
     metadata: Mapping[str, object]
 
 
@@ -105,7 +104,7 @@ class Subscription:
     comment: str | None
     priority: int  # 1 is served first.
     active: bool
-    since: datetime  # It applies to collections made from then on.
+    first_did: int  # It applies to the collections from this id on.
     next_did: int | None  # Set while it is being applied to existing data.
     expires_at: datetime | None
     created_at: datetime

@@ -86,7 +86,7 @@ CREATE TABLE subscriptions (
     comment    text,
     priority   smallint NOT NULL,
     active     boolean NOT NULL DEFAULT true,
-    since      timestamptz NOT NULL DEFAULT now(),  -- It applies to collections made from then on.
+    first_did  bigint NOT NULL DEFAULT nextval('dids_id_seq'),  -- What is new is told by id, since clocks go wrong.
     next_did   bigint,  -- Set while it is being applied to existing data.
     expires_at timestamptz,
     created_at timestamptz NOT NULL DEFAULT now(),

@@ -24,8 +24,11 @@ UNPLACED = "Some copies could not be placed within the quota."
 
 
 async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
-    """Invariant: a rule is OK only if, in one snapshot, nothing beneath it is pending and every lock is met."""
-    return {row["id"]: progress for row, progress in await _read(tx, rules)}
+    """Invariant: a rule is OK only if, in one snapshot, nothing beneath it is pending and every lock is met.
+
+    A rule that has ended in that snapshot is left out: once its locks are released it would seem OK.
+    """
+    return {row["id"]: progress for row, progress in await _read(tx, rules) if not row["ended"]}
 
 
 async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:

@@ -107,7 +107,7 @@ async def match_new(tx: Tx) -> bool:
     matches = []
     for subscription in map(_from_row, await tx.rows(SQL.live) if offered else ()):
         wanted = Filter(subscription.filter)
-        recent = (one for one in candidates if one.created_at >= subscription.since or one.id in anew)
+        recent = (one for one in candidates if one.id >= subscription.first_did or one.id in anew)
         matches += [(subscription.id, one.id, one.id in anew) for one in recent if wanted.matches(one)]
     await tx.for_all(SQL.match, sorted(matches))
     return len(offered) == MATCHED_AT_ONCE

@@ -15,7 +15,7 @@ ON CONFLICT DO NOTHING RETURNING id;
 -- name: change
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
     expires_at = coalesce(now() + $7::interval, expires_at), updated_at = now(),
-    next_did = CASE WHEN $8 THEN 0 ELSE next_did END, since = CASE WHEN $8 THEN 'epoch' ELSE since END
+    next_did = CASE WHEN $8 THEN 0 ELSE next_did END, first_did = CASE WHEN $8 THEN 0 ELSE first_did END
 WHERE id = $1;
 
 -- name: remove
@@ -33,7 +33,7 @@ DELETE FROM unmatched WHERE id = ANY(ARRAY(SELECT id FROM unmatched ORDER BY id 
 RETURNING did, anew;
 
 -- name: candidates
-SELECT d.id, d.scope, d.name, d.kind::text, a.name, d.created_at FROM names d JOIN accounts a ON a.id = d.owner
+SELECT d.id, d.scope, d.name, d.kind::text, a.name FROM names d JOIN accounts a ON a.id = d.owner
 WHERE d.id = ANY($1::bigint[]);
 
 -- name: match
