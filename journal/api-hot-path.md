@@ -103,3 +103,10 @@ needs no memory, because a file attached to a dataset already passed would be mi
 At first a page of 2,000 files was rendered in one go, and look-ups beside a listing took 79 ms at the median. Pages of
 1,000, rendered 100 at a time, brought that to 36 ms, and with cheaper objects took the listing from 28,000 to 51,000
 files a second. What is left is spread evenly over Python's work for each replica.
+
+## Memory after a churn of connections
+
+The overload test found the API growing by about 5 MB for each flood of 200 connections: 72, 79, 85, 87, 91, 97 MB. We blamed
+closed connections in reference cycles, waiting for a collector that seldom runs. Breaking the cycles changed nothing, and nor did
+a fixed `MALLOC_MMAP_THRESHOLD_`. There was then no garbage and the count of objects was flat, so the memory was free but resident.
+Calling `malloc_trim` after every 100 closed connections gave 72, 73, 73, 73, 73, 73.

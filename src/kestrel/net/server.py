@@ -171,6 +171,7 @@ class _Connection(Wire):
             self.abort()
         finally:
             self._server.connections.remove(self)
+            self._requests.clear()
 
     async def _answer(self, request: Request) -> None:
         if b"expect" in request.headers:

@@ -6,6 +6,8 @@ from typing import cast
 
 import httptools
 
+from kestrel.net.heap import note_closed_connection
+
 _LONGEST_HEAD = 1 << 17
 _PAUSED = 1.0  # Seconds by which a timer is late.
 _MOST_BUFFERED = 1 << 20
@@ -139,6 +141,10 @@ class Wire(asyncio.Protocol):
         if self._timer:
             self._timer.cancel()
         self.wake()
+        # These refer back to it. The collector seldom runs, and does not know how large the transport's buffers are.
+        for name in ("feed", "message", "_parser"):
+            vars(self).pop(name, None)
+        note_closed_connection()
 
     def pause_writing(self) -> None:
         self._writable = False
