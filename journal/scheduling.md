@@ -128,9 +128,34 @@ is noise, as it depends on how many copies share each. So the slow link first ra
 the fast one while it already owed more than it could carry in time. The check against long tails looked only at the link that a
 file came from.
 
-Now a link counts as no quicker than the time that it needs for the bytes it owes. The better meter adds a few points for much more
-code on every copy's path, so it was left out. The price of the choice: a small file may go to a sluggish idle source when the
+Now a link counts as no quicker than the time that it needs for the bytes it owes. Six real runs gave 94 to 98%. The better
+meter adds a few points for much more code on every copy's path, so it was left out. The price of the choice: a small file may go to a sluggish idle source when the
 quick one owes many seconds of large files, though it would have slipped past them.
+
+## A store that comes back
+
+After the storm's hang, the store took 35 s to regain 90% of its 2,109 copies a second, against 19 s after it refused. We suspected
+the 30 s after which a failed handover is tried again. But a handover fails only if copies outlast 1.5 s, and these are small. By the
+code, probation and the gentle restart account for a few seconds.
+
+Movers are balanced by the copies that they make. While a store is out, its load fades and its mover is given other stores. When it
+is back, every mover is at its limit, so all show equal loads and nothing moves until a neighbour runs out of work. The storm now prints a
+trace, which shows how much that matters: the store made about 300 copies a second beside six busy stores, 800 to 1,500 beside two, and
+2,100 to 3,100 alone.
+
+| Option | Result |
+|---|---|
+| As it was | In the model in `tests/transfers/test_policy.py`, a neighbour stays for good. |
+| Count the store at its earlier load once it is back | The same: one neighbour with half the mover is too heavy to move. |
+| **Count it double for 30 s** | In the model the neighbour leaves in the first round, after an outage of any length. |
+| Keep its load while it is out | Not built: its mover would idle for as long as the outage lasts. |
+| Balance by backlog | Not built: a slow store with a long queue would keep a whole mover idle. |
+
+In two full storms it was then back at 90% in 4 s and 3 s after the hang. **That is not a like-for-like gain over 35 s.** In
+these runs it had shared its mover before the outage too, so the bar was 1,487 and 854 copies a second. The old bar, 1,898, was
+passed within 15 s and 20 s. The slow run had no trace, and no storm was run with the trace and without the change, so its cause is
+inferred. Still open: with no outage, stores on movers that are all at their limit get rates that depend on their neighbours and not on their
+backlogs.
 
 ## Where the queue lives
 
@@ -175,6 +200,3 @@ locks and replicas, and with 999 of each a copy cost the movers 5 to 30 ms. The 
 so 999 rules became 15,000 tasks, each a flow with up to 32 lanes, and the movers' loops ran about a second late. On an
 overloaded machine, others' rules had a median of 2 s and a p99 of a minute or more. Untried: recording only a few sources
 in a task, and weighing a copy by its file's locks.
-
-After the storm's hang, the store took 35 s to regain 90% of its rate, against 19 s after it refused. The cause was not
-traced. We suspect the leases: its mover is given other stores while it is idle, and a handover that fails is tried again after 30 s.
