@@ -15,7 +15,7 @@ LATE_SHARE = 0.1
 def print_verdict(history, verdict):
     parts = defaultdict(Counter)
     for fault in history.faults:
-        if fault.kind != BLACKOUT or fault.detail == "catalogue-1":  # Each of the three machines records it.
+        if fault.kind != BLACKOUT or fault.detail in (None, "catalogue-1"):  # In a local run, all three record it.
             parts[fault.kind][fault.part] += 1
     print(f"{sum(counts.total() for counts in parts.values())} faults")
     for kind, counts in sorted(parts.items()):
