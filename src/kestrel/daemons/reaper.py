@@ -78,7 +78,8 @@ class Reaper:
                 obstacle = Later(f"Its witness at {store.name} is down.", delay=wait, blamed=store.id)
                 continue
             if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
-                obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
+                longest = max(store.settling.total_seconds(), 5)  # More means a slow clock, which may be put right.
+                obstacle = Later(f"The copy at {store.name} is still settling.", delay=min(settling, longest))
                 continue
             fresh = witness.read_at is not None and fresh_from <= witness.read_at <= file.seen_at
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
