@@ -100,7 +100,9 @@ A later round, by someone who wrote neither the product nor the test, added what
     the order was to blame, and built a listener that greets the newest first and skips those that have hung up
     ([fault-testing/newest_first.py](fault-testing/newest_first.py)). The same collapse followed. Sending no session tickets
     saves only a fifth of a handshake. The test's client may share the blame: its 4 s include the wait for one of its own
-    connections, so a long queue makes it drop healthy ones. We did not change it to find out.
+    connections, so a long queue makes it drop healthy ones. Later its time was started at its turn instead, and four faults at
+    K = 20 gave no collapse, though on a quieter machine. That is as strict about the promises but gentler on the API, so the
+    weakness stands for clients of the first kind.
 
 The checker was wrong once. A large PUT timed out, Kestrel found it short and refused it, and then its last bytes arrived.
 Deleting that was called the loss of a last copy, in three runs. It is now allowed, but only if the PUT was never
@@ -113,6 +115,28 @@ trigger notices a heartbeat that lies in the future, and the expirer then brings
 a task only says where to look. Movers hold their tasks in memory, so they ignore the wait of one from the future.
 Lifetimes and erasure windows are left alone: nobody knows which reading was right, and late is the safe side.
 
+## On separate machines
+Someone who wrote neither the product nor the test listed the promises again from the design and the manual, before reading
+the checker. Seven checks came of it (`further_checks.py`), and six rows for promises that only single tests check. The test then
+ran on 14 VMs, twice, with 1,265 faults. Over 4,000 faults in namespaces had shown none of these three bugs.
+
+12. **A rule with no copy was called OK**, once in 100,196 cases. A progress call finds the rule in one statement and reads its
+    counters in the next. The rule expired and lost its locks in between, and nothing unmet is OK. That call took 2.2 s. We
+    suppose that real round trips and paused machines widen a gap that is tiny on loopback. The second statement now
+    leaves out a rule that has ended, for every caller.
+13. **Two datasets never got their subscription's rule.** They were made while the primary's clock was two hours behind, so
+    they seemed older than the subscription. Nothing would have retried or reported it. "New" is now decided by id. One of the
+    new checks found this in its first long run.
+14. **Deletions slept for two hours after a slow clock**, in the repeat. A witness that was verified "in the future" had two hours
+    left to settle, and that delay was saved after the clock had been put right. We had guarded against a clock that is set back,
+    and this is one that is set forward. The delay is now at most the store's settling time, or 5 s.
+
+Each has a test that fails without its fix. Two of the three needed the primary's clock to be far behind, which a run draws
+seldom: the catalogue's lane has about 30 faults, and two of them are clocks. So the repeats used new seeds that were picked
+for holding that fault.
+
+One new check was wrong. It called a `DuplicateRule` refusal unjust, though the earlier rule's removal had never been
+acknowledged. It now allows that refusal only if it names a like rule that may still stand.
+
 ## Not done
-No run on separate machines: none could be had. The steps for them are those that the local run uses, but `--system-clock`
-has never run.
+The cost of faults at K = 20 was not measured on separate machines, and the last fix was not run on them.
