@@ -31,7 +31,7 @@ class Authenticator:
     async def identify(self, request: Request) -> Caller:
         token = token_of(request)
         bearer = "." in token  # Ours belong to one account, and have no dots.
-        account = request.header("x-rucio-account") or None if bearer else None
+        account = (request.header("x-rucio-account") or None) if bearer else None
         key = token, account
         now = time.monotonic()
         known = self._known  # If a revocation replaces it meanwhile, what we learn here is not remembered.

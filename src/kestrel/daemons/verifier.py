@@ -6,9 +6,10 @@ from functools import partial
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.copies import replicas
 from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.decisions.transitions import time_to_write
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import Job, Later, Task
+from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
@@ -23,8 +24,6 @@ from kestrel.verification.uploads import UploadChecker
 
 # A copy that was cut short is cleaned up after this, and the time that its bytes may take.
 SCRATCH_TIME = timedelta(seconds=45)
-SCRATCH_RATE = 1e6
-LONGEST_WAIT = 3600.0
 
 
 class Verifier:
@@ -130,7 +129,7 @@ class Verifier:
 
     async def _copy_aside(self, file: File, replica: Replica) -> Replica:
         db, store = self._context.db, self._context.db.grid.stores[replica.store]
-        keep_for = SCRATCH_TIME + timedelta(seconds=file.bytes / SCRATCH_RATE)
+        keep_for = SCRATCH_TIME + time_to_write(file)
         scratch = await db.run(lambda tx: replicas.begin_scratch(tx, file.id, store.id, keep_for))
         assert scratch
         await self._context.driver.copy(store, file.path(replica), store, file.path(scratch))
@@ -139,7 +138,7 @@ class Verifier:
 
 def _patience(task: Task, file: File) -> float:
     """What has taken long is looked at less often."""
-    return min(LONGEST_WAIT, max(0.2, (file.seen_at - task.since).total_seconds() / 4))
+    return min(LONGEST_RETRY, max(0.2, (file.seen_at - task.since).total_seconds() / 4))
 
 
 async def main(context: Context) -> None:

@@ -10,6 +10,11 @@ from kestrel.model.stores import Store
 STRAGGLING = timedelta(seconds=6)
 
 
+def time_to_write(file: File) -> timedelta:
+    """How long a writer that cannot be seen is given for the bytes: a megabyte a second."""
+    return timedelta(seconds=file.bytes / 1e6)
+
+
 def begin(
     file: File,
     store: int,

@@ -6,6 +6,7 @@ from enum import IntEnum, StrEnum
 from typing import NamedTuple
 
 STUCK_AFTER = 3  # Failed attempts at a copy before its rule is reported stuck.
+LONGEST_RETRY = 3600.0  # Seconds by which a task is put off at most.
 
 
 class Job(StrEnum):

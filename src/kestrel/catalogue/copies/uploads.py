@@ -4,7 +4,7 @@ import builtins
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import datetime
 from typing import NamedTuple
 from uuid import UUID
 
@@ -235,8 +235,8 @@ def abandon_if_hopeless(file: File) -> bool:
 
 
 def deadline(file: File, replica: Replica) -> datetime:
-    """When an upload that began at the last moment should have ended, at a megabyte a second."""
-    return (replica.keep_until or file.seen_at) + timedelta(seconds=file.bytes / 1e6)
+    """When an upload that began at the last moment should have ended."""
+    return (replica.keep_until or file.seen_at) + transitions.time_to_write(file)
 
 
 async def redo(tx: Tx, id_: int, store: int) -> Attempt:

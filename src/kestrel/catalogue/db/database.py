@@ -42,8 +42,8 @@ class _Reading(Tx):
         return await super().rows(statement, *arguments)
 
     async def last_rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
-        if rows := await self.rows(_with_fence(statement, len(arguments)), *arguments, self.grid.version):
-            self.fenced = True
+        rows = await self.rows(_with_fence(statement, len(arguments)), *arguments, self.grid.version)
+        self.fenced = bool(rows)
         return rows  # If there are none because the grid has changed, the whole read is repeated.
 
 

@@ -13,10 +13,10 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues.tasks import TASK_FILES
 from kestrel.model.files import ReplicaState
 from kestrel.model.settings import UPLOAD_WINDOW
+from kestrel.model.tasks import LONGEST_RETRY
 
 SQL = statements_beside(__file__)
 
-LONGEST_RETRY = timedelta(hours=1)
 STRAGGLERS = timedelta(seconds=DEADLINE)  # So long may transactions that began before the setback still commit.
 
 
@@ -30,7 +30,7 @@ async def recover(db: Database) -> None:
 
 async def _hasten(tx: Tx) -> None:
     if reading := await tx.value(SQL.reading):
-        await tx.execute(SQL.hasten, reading + LONGEST_RETRY)
+        await tx.execute(SQL.hasten, reading + timedelta(seconds=LONGEST_RETRY))
         await tx.execute(SQL.forget, STRAGGLERS)
 
 
