@@ -58,7 +58,7 @@ async def begin(tx: Tx, mover: int, requests: list[Request]) -> list[Transfer | 
 
 def _begin(
     tx: Tx, file: File | None, request: Request, room: dict[int, int], requeued: Requeued
-) -> Transfer | NoRoom | None:
+) -> Transfer | NoRoom | Later | None:
     ticket = request.ticket
     if file is None:
         return None
@@ -69,8 +69,11 @@ def _begin(
     if request.source not in queue.sources:
         requeued[queue][file.id] = file.bytes
         return None
+    store = tx.grid.stores[ticket.store]
+    if not store.writable(file.seen_at):  # The mover chose this copy by a grid that may be half a second old.
+        return Later(f"{store.name} is not open for writing now.", delay=1)
     if ticket.store in room:
-        if not space.fits(file, tx.grid.stores[ticket.store], room[ticket.store]):
+        if not space.fits(file, store, room[ticket.store]):
             return NoRoom(file.bytes)
         room[ticket.store] -= file.bytes
     for source in file.at(request.source, ReplicaState.AVAILABLE):
