@@ -11,7 +11,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import UnknownSchema, migrate
 from kestrel.catalogue.grid import settings
 from kestrel.model.counts import Counter
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from kestrel.model.settings import DELETION_PAUSED
 from tests.support.relay import through_unix_socket
 
@@ -110,6 +110,24 @@ async def test_a_later_schema_is_refused(two, database_url):
     await connection.close()
     with pytest.raises(UnknownSchema, match="9999_future"):
         await two[0].read(paused)
+
+
+async def test_a_migration_that_lands_while_the_grid_is_being_loaded_is_noticed(two, monkeypatch):
+    running, operator = two
+    await running.refresh_grid()
+    await operator.run(lambda tx: settings.change(tx, {"deletion.paused": "true"}))
+    recognise = running.pool.recognise
+    migration = "UPDATE grid_version SET version = version + 1; INSERT INTO migrations VALUES ('9999_future')"
+
+    async def and_then_migrate(connection):
+        await recognise(connection)
+        monkeypatch.undo()
+        await operator.run(lambda tx: tx.connection.execute(migration))
+
+    monkeypatch.setattr(running.pool, "recognise", and_then_migrate)
+    await running.refresh_grid()
+    with pytest.raises(ServiceUnavailable, match="9999_future"):
+        await running.run(paused)
 
 
 async def test_a_read_whose_last_statement_carries_the_fence_commits_it_and_sees_a_new_grid(rig):

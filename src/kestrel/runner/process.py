@@ -19,8 +19,6 @@ from kestrel.runner.logs import start_logging
 
 log = logging.getLogger(__name__)
 
-_LONGEST_FAREWELL = 5.0  # Seconds.
-
 Main = Callable[[Context], Coroutine[None, None, None]]
 
 
@@ -42,7 +40,6 @@ async def _serve(role: str, main: Main, config: NodeConfig) -> None:
         if not reasons:
             reasons.append(reason)
             this.cancel()
-            asyncio.get_running_loop().call_later(_LONGEST_FAREWELL, _quit, reason)
 
     context.db.pool.on_estranged = give_up
     try:
@@ -50,12 +47,6 @@ async def _serve(role: str, main: Main, config: NodeConfig) -> None:
     finally:
         if reasons:  # Whoever supervises this process starts it again, with the code that is installed by then.
             raise KestrelError(reasons[0])
-
-
-def _quit(reason: str) -> None:
-    """A loop can miss its cancellation. Ending at any moment is as safe as being killed."""
-    log.error("%s", reason)
-    os._exit(1)
 
 
 async def attend(context: Context, main: Main) -> None:

@@ -197,13 +197,13 @@ class Database:
     async def _load_grid(self, connection: asyncpg.Connection, stale: Grid) -> None:
         async with self._loading_grid:
             if self.grid is stale or not await self._is_current(connection, "", self.grid):
+                # The version is read first, so a change or a migration made meanwhile only causes another load.
+                version = await connection.fetchval("SELECT version FROM grid_version")
                 await self.pool.recognise(connection)
-                self.grid = await load_grid(connection)
+                self.grid = await _read_grid(connection, version)
 
 
-async def load_grid(connection: asyncpg.Connection) -> Grid:
-    """The version is read first, so a change made meanwhile only causes another load."""
-    version = await connection.fetchval("SELECT version FROM grid_version")
+async def _read_grid(connection: asyncpg.Connection, version: int) -> Grid:
     stores = await connection.fetch("SELECT * FROM stores ORDER BY id")
     settings = await connection.fetch("SELECT key, value FROM settings")
     keys = await connection.fetch(
