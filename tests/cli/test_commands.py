@@ -52,8 +52,8 @@ def test_a_stuck_rule_names_its_store_once(cluster, uploaded):
 
 
 def test_a_lifetime_is_said_back_as_it_was_understood(cluster, uploaded):
-    wish = ("rule", "add", uploaded.did, "--where", "CHICAGO_DISK", "--lifetime", "6m", "--dry-run")
-    assert "for 6 min." in cluster.cli(*wish).stdout
+    wish = ("rule", "add", uploaded.did, "--where", "CHICAGO_DISK", "--lifetime", "6months", "--dry-run")
+    assert "for 180 d." in cluster.cli(*wish).stdout
 
 
 def test_a_dataset_shows_its_erasure_and_its_name_stays_taken(cluster, uploaded, tmp_path):

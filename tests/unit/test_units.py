@@ -16,7 +16,7 @@ def test_durations_take_short_and_long_units():
     assert {parse_duration(text) for text in ("180d", "180 Days", "6 months", "4320h")} == {timedelta(days=180)}
 
 
-@pytest.mark.parametrize("text", ["", "50", "-1d", "1e3s", "6M", "1,5h", "2000y", "10 EB", "nan"])
+@pytest.mark.parametrize("text", ["", "50", "-1d", "1e3s", "6M", "6m", "1,5h", "2000y", "10 EB", "nan"])
 def test_what_could_be_misread_is_refused(text):
     for parse in (parse_duration, parse_size):
         with pytest.raises(InvalidObject):

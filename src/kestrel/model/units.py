@@ -14,7 +14,7 @@ _SECONDS = {
     for spellings, seconds in [
         ("ms", Decimal("0.001")),
         ("s sec second seconds", Decimal(1)),
-        ("m min minute minutes", Decimal(60)),
+        ("min minute minutes", Decimal(60)),
         ("h hour hours", Decimal(3600)),
         ("d day days", Decimal(_DAY)),
         ("w week weeks", Decimal(7 * _DAY)),
@@ -33,8 +33,9 @@ LONGEST = timedelta(days=365 * 1000)
 
 def parse_duration(text: str) -> timedelta:
     match = _QUANTITY.fullmatch(text)
-    # A capital M could mean minutes or months, and the difference decides when data goes.
-    if not match or match[2].lower() not in _SECONDS or match[2] == "M":
+    if match and match[2].lower() == "m":  # The difference decides when data goes.
+        raise InvalidObject(f"{text!r} could be minutes or months: write {match[1]}min or {match[1]}months.")
+    if not match or match[2].lower() not in _SECONDS:
         raise InvalidObject(f"{text!r} is not a duration: give a number and a unit, such as 30s, 10min, 12h or 180d.")
     seconds = Decimal(match[1]) * _SECONDS[match[2].lower()]
     if seconds > LONGEST.total_seconds():

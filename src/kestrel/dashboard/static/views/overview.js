@@ -2,7 +2,7 @@ import { get, getSeldom } from "../api.js";
 import { brief, count, duration, percent, plural, size } from "../format.js";
 import { card, columns, link, tiles } from "../parts.js";
 import { problems } from "./problems.js";
-import { progressKeys, ruleTable } from "./rules.js";
+import { NONE_ACTIVE, progressKeys, ruleTable } from "./rules.js";
 import { byNeed, storeTable } from "./stores.js";
 import { linksCard, throughputCard, trafficFor } from "./transfers.js";
 
@@ -33,7 +33,7 @@ export async function overview(query) {
     problems(status, found, quotas, audits),
     figures(status, traffic),
     columns(
-      card("Rules in progress", [progressKeys(), link("all", "rules")], ruleTable(busy.rules, "Every rule is satisfied.", true)),
+      card("Rules in progress", [progressKeys(), link("all", "rules")], ruleTable(busy.rules, NONE_ACTIVE, true)),
       throughputCard("", query, traffic)),
     columns(
       linksCard("", query, traffic),

@@ -4,6 +4,9 @@ import { count, duration, percent, plural, quoted, secondsSince, size, when } fr
 import { badge, banner, bar, card, columns, didLink, facts, filters, key, link, ruleLink, storeLink, table, tabs, title } from "../parts.js";
 import { causeName } from "./problems.js";
 
+// A rule that waits only for an upload, for tape or for a lost file has nothing queued, and yet is not satisfied.
+export const NONE_ACTIVE = "No rule has copies queued.";
+
 const PAGE = 50;
 const RATE_SPAN_MS = 60000;
 const samples = new Map(); // For each rule in progress, [time, bytes verified] over the last minute.
@@ -61,7 +64,7 @@ export async function rules(query) {
       ["Cause", (one) => link(causeName(one), "rules", { state, cause: one.cause, store: one.store })],
       ["Rules", (one) => count(one.rules), "figure"], ["Since", (one) => when(one.since), "figure"],
       ["For example", (one) => one.example, "prose"])),
-    card(null, null, ruleTable(found.rules, "No such rules."),
+    card(null, null, ruleTable(found.rules, state === "active" ? NONE_ACTIVE : "No such rules."),
       found.next && h("p.note", link("Older rules", "rules", { ...query, before: found.next }))),
   ];
   const whose = account ? `--account ${quoted(account)}` : "--all";
