@@ -4,6 +4,7 @@ import asyncio
 import ssl
 import time
 import zlib
+from contextlib import closing
 from datetime import UTC, datetime
 from http.client import HTTPSConnection
 from urllib.parse import urlsplit
@@ -15,6 +16,7 @@ from kestrel.standin import synthetic
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from kestrel.storage.errors import Failure, StorageError
+from tests.support.rig import eventually
 from tests.support.standins import Standins
 
 NAME = "run7/a.root"
@@ -126,3 +128,24 @@ def test_a_connection_outlasts_the_limit_on_one_request_s_headers(sites, issuer)
         with connection.getresponse() as response:
             assert response.status == 403
     connection.close()
+
+
+@pytest.mark.parametrize(("linger", "ahead"), [(0, range(3)), (60, range(18, 21))], ids=["gone", "still sending"])
+async def test_abandoned_uploads_give_way_after_a_while_and_still_land(driver, issuer, tmp_path, linger, ahead):
+    data, paths = bytes(200_000), [f"a/{number}" for number in range(20)]
+    tls = ssl.create_default_context(cafile=issuer.identity.ca_file)
+    with Standins(tmp_path, issuer, {"old": {}, "narrow": {"rate": 1e6, "sync": False, "linger": linger}}) as sites:
+        site = sites["narrow"]
+        sites["old"].plant("wanted", data * 2)
+        for path in paths:
+            url = urlsplit(issuer.signer.signed_url(site.store, "create", path, soon()))
+            with closing(HTTPSConnection(url.netloc, context=tls)) as connection:
+                connection.request("PUT", f"{url.path}?{url.query}", data)
+        await driver.copy(sites["old"].store, "wanted", site.store, "wanted")
+
+        async def all_landed():
+            return len(read_log(site.state)) > len(paths)
+
+        await eventually(all_landed)
+    assert [event.path for event in read_log(site.state)].index("wanted") in ahead
+    assert all((site.root / path).read_bytes() == data for path in paths)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from kestrel.standin.faults import get_fault
 from kestrel.standin.spec import StoreSpec
@@ -14,6 +15,7 @@ class Link:
     def __init__(self, spec: StoreSpec) -> None:
         self._state = spec.state
         self._rate = spec.rate / spec.processes if spec.rate else None
+        self.shared_turn = asyncio.Lock()  # Those who queue here get one transfer's share between them.
         self._free_at = 0.0
         self._mode = "ok"
 
@@ -38,3 +40,28 @@ class Link:
         if mode == "corrupt" and first:
             return bytes([(data[0] + 1) % 256]) + data[1:]  # Not a flip, which a second corrupt store would undo.
         return data
+
+
+class Uplink:
+    """One client's upload over a link.
+
+    The throttle sits behind megabytes of buffers, which take in bytes that a real link would have left with the
+    client, and that would have died with it. So once the client has been gone for `linger` seconds, those bytes give
+    way to the living. They are not dropped, since a write may land at any time at a real store.
+    """
+
+    def __init__(self, link: Link, hung_up: Callable[[], bool], linger: float) -> None:
+        self._link, self._hung_up, self._linger = link, hung_up, linger
+        self._seen_at = time.monotonic()
+
+    @property
+    def piece(self) -> int:
+        return self._link.piece
+
+    async def carry(self, data: bytes, first: bool) -> bytes:
+        if first or not self._hung_up():
+            self._seen_at = time.monotonic()
+        elif time.monotonic() - self._seen_at >= self._linger:
+            async with self._link.shared_turn:
+                return await self._link.carry(data, first)
+        return await self._link.carry(data, first)

@@ -24,6 +24,7 @@ class StoreSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     state: str  # Holds the log, the fault switch and the record of deleted background files.
     tape: TapeSpec | None = None
     rate: float | None = None  # Bytes a second, each way.
+    linger: float = 30.0  # Seconds for which a client that has hung up may still be sending. See `link.Uplink`.
     delay: float = 0.0  # Seconds added to each request.
     sync: bool = True
     capacity: int | None = None  # Bytes.

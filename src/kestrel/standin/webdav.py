@@ -12,7 +12,7 @@ from kestrel.standin import listings
 from kestrel.standin.access import Denied, Grant
 from kestrel.standin.disk import Disk, Found
 from kestrel.standin.library import Library
-from kestrel.standin.link import Link
+from kestrel.standin.link import Link, Uplink
 from kestrel.standin.pull import Pull
 from kestrel.standin.writing import Write
 
@@ -71,7 +71,7 @@ class WebDav:
         except FileExistsError:
             return text(403, "file exists, and the token may not overwrite")
         with write:
-            await write.receive(request.chunk, self._inbound)
+            await write.receive(request.chunk, Uplink(self._inbound, lambda: request.hung_up, self._disk.spec.linger))
             await write.finish()
         return Response(201)
 

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from kestrel.standin.disk import Disk, cache_adler32
-from kestrel.standin.link import Link
+from kestrel.standin.link import Link, Uplink
 
 
 class Write:
@@ -39,7 +39,7 @@ class Write:
                     self._disk.release(self.size)
             self._disk.log.record(self._op, self._path, "partial" if keep else "failed", self.size, self.adler32)
 
-    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link) -> None:
+    async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link | Uplink) -> None:
         while chunk := await next_chunk():
             step = link.piece  # It changes with the fault switch.
             for start in range(0, len(chunk), step):
