@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from benchmarks.mix import machine, records, report, staging
+from benchmarks.mix import machine, records, report, staging, trace
 from benchmarks.mix.ledger import Ledger
 from benchmarks.mix.scenario import PARTS, Shape
 from kestrel.cli.arguments import PAIR
@@ -101,6 +101,8 @@ def _prepare(cluster, shape, run_file):
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
     began = time.monotonic()
     run = staging.prepare(cluster, shape)
+    if "trace" not in shape.without:
+        trace.install(cluster)
     records.save(run, run_file)
     datasets = run.scenario.background
     files, took = sum(dataset.files for dataset in datasets), time.monotonic() - began
@@ -109,11 +111,11 @@ def _prepare(cluster, shape, run_file):
 
 
 def judge_run(cluster, scenario, machines, timeline):
-    ledger = Ledger(scenario, machines)
+    ledger = Ledger(scenario, machines, trace.collect(cluster, machines[0].start))
     if timeline:
         print(*report.timeline(ledger), "", sep="\n")
     verdicts = list(report.conditions(ledger))
-    print(*verdicts, *report.breaches(ledger, cluster.client, machines[0].start), sep="\n", flush=True)
+    print(*verdicts, *report.reports(ledger, cluster.client, machines[0].start), sep="\n", flush=True)
     if "check" not in scenario.shape.without:
         verdicts.append(_check(cluster))
         print(verdicts[-1])

@@ -125,7 +125,7 @@ class Load:
         except Failed:
             pass
         except Exception as error:
-            self.seen.breaches.append(f"An answer to {work.__name__} made no sense: {error!r}")
+            self.seen.breaches.append(f"An answer made no sense: to {work.__name__}, {error!r}")
 
     async def call(self, what, counted, read, *request):
         """Returns what `read` makes of the answer."""

@@ -1,7 +1,8 @@
 """The conditions under which a K counts, each with its figure."""
 
 import math
-from collections import Counter
+import tempfile
+from collections import Counter, defaultdict
 from datetime import datetime
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ MOST_FAILED = 0.001
 LEAST_DONE = 0.9  # Of the work due in the measured time. In five minutes, the last 30 s may be unfinished.
 BESIDES_KESTREL = {"store": "stand-ins", "load": "load", OTHERS: OTHERS}
 EXAMPLES = 5
+HISTORIES = 1000  # For each kind of report. Each is a call.
 
 
 class Condition(NamedTuple):
@@ -137,15 +139,35 @@ def timeline(ledger, step=10):
         yield f"{seconds.start:>7}{rates}       {worst}"
 
 
-def breaches(ledger, client, start):
-    """The first few, each with the catalogue's side of the story. That excuses nothing, but the catalogue will go."""
-    yield from (f"Breach: {breach:.400}" for breach in ledger.breaches[:EXAMPLES])
-    for rule, name in ledger.wronged[:EXAMPLES]:
-        yield f"{name}: rule {rule.id} was acknowledged at {ledger.seen.accepted[rule.id]:.2f} s"
-        for event in client.stream("GET", f"/v1/history/{rule.scope}/{name}"):
-            if event["store"] == rule.store or event["rule"] == rule.id:
-                at = datetime.fromisoformat(event["at"]).timestamp() - start
-                yield f"  {at:8.2f} s  {event['kind']}  {event['detail'] or ''}"
+def reports(ledger, client, start):
+    """Counts them by kind, with examples. All go into a file with their evidence, since the catalogue will go."""
+    if ledger.wasted:
+        yield f"{ledger.wasted:,} copies arrived whole, and were given up."
+    kinds = defaultdict(list)
+    for verdict, some in (("Breach", ledger.breaches), ("No breach", ledger.cleared)):
+        for each in some:
+            kinds[f"{verdict}: {each.kind}"].append(each)
+    if not kinds:
+        return
+    with tempfile.NamedTemporaryFile("w", prefix="kestrel-mix-reports-", suffix=".txt", delete=False) as file:
+        for kind, some in kinds.items():
+            yield f"{kind}: {len(some):,}"
+            for number, each in enumerate(some):
+                lines = [f"  {each.text}", *(f"    {stay}" for stay in each.stays)]
+                if each.rule and number < HISTORIES:
+                    lines += _history(each.rule, each.name, client, start)
+                print(kind, *lines, sep="\n", file=file)
+                if number < (EXAMPLES if kind.startswith("Breach") else 1):
+                    yield from (f"{line:.400}" for line in lines)
+    yield f"Every report is in {file.name}."
+
+
+def _history(rule, name, client, start):
+    """Kestrel's side of the story, which excuses nothing."""
+    for event in client.stream("GET", f"/v1/history/{rule.scope}/{name}"):
+        if event["store"] == rule.store or event["rule"] == rule.id:
+            at = datetime.fromisoformat(event["at"]).timestamp() - start
+            yield f"    {at:8.2f} s  {event['kind']}  {event['detail'] or ''}"
 
 
 def summary(ledger, machines, met):

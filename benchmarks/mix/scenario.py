@@ -24,7 +24,7 @@ SHARING = 50  # At least one rule in so many has the big rule's account and dest
 LEAD = 3  # A dataset is made this long before its first upload.
 SCOPE = "mix"
 PAUPER = "pauper"  # An account whose quota is too small for any rule.
-PARTS = ("uploads", "rules", "lookups", "losses", "big", "hang", "check")
+PARTS = ("uploads", "rules", "lookups", "losses", "big", "hang", "check", "trace")
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
 

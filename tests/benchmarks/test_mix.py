@@ -1,20 +1,24 @@
 """The mix offers what the specification says, and its judge notices each kind of miss."""
 
+import os
 import subprocess
 import sys
+import tempfile
 import time
 from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from benchmarks.background import Dataset
 from benchmarks.mix import report, staging
 from benchmarks.mix.__main__ import highest
-from benchmarks.mix.ledger import Ledger
+from benchmarks.mix.ledger import ALREADY_DOOMED, DOOMED, LOCKED, NEVER_LISTED, UNEXPLAINED, Ledger
 from benchmarks.mix.records import Change, Evidence, Machine, Seen, Sighting, Upload
 from benchmarks.mix.scenario import OLDEST, Shape, draw
+from benchmarks.mix.trace import Step, key_of
 from kestrel.model.names import replica_path
 
 STORES = [f"S{number:02d}" for number in range(30)]
@@ -53,7 +57,7 @@ class Story:
         self.scenario = scenario = draw(Shape(k=1, duration=60, files=0, without=("big", "losses")), STORES)
         self.seen = Seen(lookups={50: [0.001]}, calls=1000, lags=[0.001])
         self.stores = {store: Evidence([], 0, []) for store in STORES}
-        self.paths = {}
+        self.paths, self.steps = {}, {}
         healthy = [rule for rule in scenario.expiring if not scenario.needs_hung(rule)]
         self.rule = next(rule for rule in healthy if rule.files == 1 and rule.at < 45 and rule.expires > 50)
         for rule in healthy:
@@ -73,9 +77,21 @@ class Story:
     def change(self, op):
         return next(change for change in self.changes if (change.op, change.path) == (op, self.path))
 
+    def ledger(self):
+        return Ledger(self.scenario, [Machine(0, 1, {}, {}, [self.seen], self.stores)], self.steps)
+
     def misses(self):
-        ledger = Ledger(self.scenario, [Machine(0, 1, {}, {}, [self.seen], self.stores)])
-        return [condition.name for condition in report.conditions(ledger) if not condition.met]
+        return [condition.name for condition in report.conditions(self.ledger()) if not condition.met]
+
+    def add_stay(self, *steps, came=0.3):
+        """The rule's file is also at its store for a moment, under another path. Times count from the rule."""
+        path, at = f"{self.path[:-16]}{2**41 + len(self.steps):016x}", self.rule.at
+        self.changes += [Change(at + came, "copy", path), Change(at + 0.9, "delete", path)]
+        self.steps[key_of(path)] = [Step(at + began, *rest) for began, *rest in steps]
+
+    def never_copy(self):
+        self.changes[:] = [change for change in self.changes if change.path != self.path]
+        del self.seen.ok_at[self.rule.id]
 
 
 PROMISES = "promises kept at the stores"
@@ -102,18 +118,88 @@ def test_the_judge_notices_when(what):
     assert story.misses() == misses
 
 
+GIVEN_UP = (0.4, "copying", "leftover", True), (0.6, "leftover", "deleting", True)
+EARLY, LATE = (-1, "available", "deleting", False), (0.5, "available", "deleting", False)
+LEAVINGS = {  # The steps of a path that left while its rule stood, the breaches, and the reports that are cleared.
+    "never listed": (GIVEN_UP, [], [NEVER_LISTED]),
+    "doomed before the rule": ([EARLY], [], [ALREADY_DOOMED]),
+    "not traced": ([], [UNEXPLAINED], []),
+    "deleted without a decision": (GIVEN_UP[:1], [UNEXPLAINED], []),
+    "doomed before the rule's lock was made": ([LATE], [DOOMED], []),
+    "doomed under an earlier lock": ([(*EARLY[:3], True)], [UNEXPLAINED, LOCKED], []),
+    "listed after all": ([GIVEN_UP[0], LATE], [DOOMED], []),
+    "called a leftover": ([(0.4, "available", "leftover", True), GIVEN_UP[1]], [DOOMED, LOCKED], []),
+    "bad, and not replaced": ([(0.4, "available", "bad", True), (0.6, "bad", "deleting", True)], [UNEXPLAINED], []),
+}
+
+
+@pytest.mark.parametrize("what", LEAVINGS)
+def test_a_file_that_leaves_under_a_rule_is_a_breach_unless_its_steps_explain_it(what):
+    story, (steps, breaches, cleared) = Story(), LEAVINGS[what]
+    story.never_copy()
+    story.add_stay(*steps)
+    ledger = story.ledger()
+    assert [[each.kind for each in some] for some in (ledger.breaches, ledger.cleared)] == [breaches, cleared]
+    assert COPIES in story.misses()
+
+
+def test_one_explained_stay_does_not_excuse_another():
+    story = Story()
+    story.never_copy()
+    story.add_stay()
+    story.add_stay(*GIVEN_UP)
+    assert PROMISES in story.misses()
+
+
+def test_no_steps_excuse_the_deletion_of_a_file_that_was_promised():
+    story = Story()
+    story.changes[:] = [change for change in story.changes if change.path != story.path]
+    story.add_stay(*GIVEN_UP)
+    assert PROMISES in story.misses()
+
+
+def test_a_later_copy_does_not_hide_the_deletion_of_a_listed_replica():
+    story = Story()
+    story.add_stay(LATE, came=-5)
+    assert story.misses() == [PROMISES]
+
+
+def test_every_report_is_counted_and_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    story, paths = Story(), [f"damaged{number:02d}" for number in range(20)]
+    story.stores[STORES[0]].damaged += paths
+    story.never_copy()
+    story.add_stay(*GIVEN_UP)
+    printed = list(report.reports(story.ledger(), SimpleNamespace(stream=lambda *_: []), 0))
+    assert {"Breach: P1: a file is missing or damaged: 20", f"No breach: {NEVER_LISTED}: 1"} <= set(printed)
+    (kept,) = tmp_path.iterdir()
+    assert all(text in kept.read_text() for text in [*paths, "copying -> leftover"]) and str(kept) in printed[-1]
+
+
+SMALL_RUN = {"k": 1, "duration": 10, "lifetime": 10, "big": 5000, "files": 5000, "stores": 8, "accounts": 50}
+
+
+def mix(*arguments, **environment):
+    argv, options = [sys.executable, "-m", "benchmarks.mix", *map(str, arguments)], {"env": os.environ | environment}
+    return subprocess.Popen(argv, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True, **options)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("bug", ["ignored_locks", "disguised"])
+def test_a_run_finds_a_planted_bug_that_deletes_locked_replicas(bug):
+    path = os.pathsep.join(filter(None, [str(Path(__file__).with_name("planted")), os.environ.get("PYTHONPATH")]))
+    sizes = (f"--{key}={size}" for key, size in SMALL_RUN.items())
+    output = mix(*sizes, "--without=check", PYTHONPATH=path, PLANTED_BUG=bug).communicate()[0]
+    assert f"MISS  {PROMISES}" in output and f"Breach: {LOCKED}" in output, output
+    Path(output.partition("Every report is in ")[2].partition(".\n")[0]).unlink()
+
+
 @pytest.mark.slow
 def test_a_run_from_two_machines_keeps_the_promises_and_says_that_it_is_small(start_cluster, tmp_path):
-    sizes = {"k": 1, "duration": 10, "lifetime": 10, "big": 5000, "files": 5000, "stores": 8, "accounts": 50}
-    settings, grid = staging.layout(Shape(**sizes))
+    settings, grid = staging.layout(Shape(**SMALL_RUN))
     cluster = start_cluster(settings, grid=grid)
-
-    def mix(*arguments):
-        argv = [sys.executable, "-m", "benchmarks.mix", *map(str, arguments)]
-        return subprocess.Popen(argv, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, text=True)
-
     here = "--dir", cluster.dir
-    assert mix(*here, *(f"--{key}={size}" for key, size in sizes.items()), "prepare", tmp_path).wait() == 0
+    assert mix(*here, *(f"--{key}={size}" for key, size in SMALL_RUN.items()), "prepare", tmp_path).wait() == 0
     play = "play", tmp_path, "--start", time.time() + 20, "--parts", 2
     assert [each.wait() for each in (mix(*here, *play, "--part", 0), mix(*play, "--part", 1))] == [0, 0]
     output = mix(*here, "judge", tmp_path).communicate()[0]
