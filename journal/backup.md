@@ -25,3 +25,30 @@ reopens this choice.
   tasks and filled the log with tracebacks. The pool now answers 503 and tells the runner, which stops in order.
 - The time from which delete tokens are counted is written twice. Before the swap it makes the restored catalogue safe
   from its first moment. After the swap it covers the deletions that the old one decided in between.
+
+## Telling a whole file from its path
+
+Files from after the backup are registered again from their paths, with the size and checksum that the store gives. For a
+write that was cut short, those describe the fragment, which so became the file.
+
+| Option | Verdict |
+|---|---|
+| Ask the replaced catalogue | It is gone in the worst case, when two nodes have lost their disks. Not built |
+| Spell size and checksum in each path | Every look-up and the dump comparison build paths, and would have to read both. Not built |
+| Put a digest into the incarnation | Chosen. No path changes its form, and no row its size |
+
+The last 20 of the incarnation's 63 bits are size and adler32 modulo a prime, so one fragment in a million passes. Two
+attempts at one file draw the same remaining 43 bits once in 9 × 10¹² times, and that harms only if they are at one store
+and the first one's DELETE is still on its way. A path for `--register-after-upload` is made before the checksum is known,
+so such a file gets no name in a manifest.
+
+## What the replaced catalogue still says
+
+An intruder or a mistake may be the reason for the restore, so only what protects is taken over. For access that means
+revocations. For data it means that an order to erase stands only if the replaced catalogue has it too, no later and with no
+obstacle that the backup lacks, or has carried it out. An order that was merely put off is called off, and not given its new
+date: keeping data too long can be mended. Calling off every order would need no second catalogue, but would lose the
+lifetimes of all datasets.
+
+Root must be able to sign in afterwards. If the password in the cluster's folder is no longer root's, or the replaced catalogue
+cannot say, root gets a new one there.

@@ -116,8 +116,17 @@ Each row has a test that failed first.
 | A rule was extended or locked in Rucio between two runs of an import | It ended on its old date, and its copies went | The next run follows it |
 | `kestrel check` had an hour, and went on when its caller had gone | It could not finish beyond about 500 million files, and a few at once took all of a process's connections | It lasts as long as its caller, one at a time |
 
-Left: after a restore, a manifest of dark files cannot tell an upload that was cut short from a whole one. That would take a
-checksum in each path. And a restore gives root the password in the cluster's folder, even if that was changed since.
+A third reading took up the two that had been left, and found five more. Each was reproduced by a test first.
+
+| Fault | Harm | Fix |
+|---|---|---|
+| After a restore, the manifest named an upload that was cut short | 600 of 1,000 bytes were registered as the file, for ever | [backup.md](backup.md#telling-a-whole-file-from-its-path) |
+| An erasure was undone after the backup | A restore brought it back, and it took last copies | [backup.md](backup.md#what-the-replaced-catalogue-still-says) |
+| Root's password was changed | A restore made the first one work again | The same |
+| A file lay at a store before that was added, and no manifest named it | It was deleted as dark, with nobody asked, if such files were under a twentieth of the store | It is held. So is a file whose store gives no time |
+| A store was never writable, so had no marker | A lost replica stayed listed, and its rule OK, for ever (P6) | "Not found" is believed if one of ten other replicas is there. They are drawn from nearby ids, since no index lists a store's replicas |
+| `kestrel up --database-url` | The password showed in `ps` for as long as the cluster ran | It is refused there, and taken from `PGPASSWORD`. Reading `KESTREL_DATABASE_URL` instead could found a demo grid in a database that was exported for something else |
+| The stand-ins' files and the logs had the umask's mode | Any user of the machine could read what was uploaded | Their folders are private |
 
 ## A first use, from the README alone
 A new Unix user with Python 3.11 cloned b8a32a3 and tried the demo, files of their own, an outage, lost replicas, erasing,

@@ -8,6 +8,7 @@ import pytest
 
 from kestrel.client.manifest import Entry, read_manifest
 from kestrel.model.errors import InvalidObject
+from kestrel.model.names import replica_path, sealed
 
 CLUSTER = {"settings": {"audit.grace": "1s", "audit.every": "never"}}
 CLEAN = "did,path,bytes,adler32\ndemo:a,x/a.root,5,062c0215\ndemo:b/c,x/b c.root,0,00000001\n"
@@ -101,7 +102,9 @@ def test_rucios_call_registers_a_file_by_its_url(cluster):
 
 
 def test_a_file_that_the_catalogue_has_forgotten_is_found_and_registered_again(cluster, tmp_path):
-    plant(cluster, "SAOPAULO_DISK", path := "demo/0/run9~late.root.2a-0123456789abcdef", b"written after the backup")
+    data = b"written after the backup"
+    path = replica_path("demo", "run9/late.root", 42, sealed(1 << 60, len(data), zlib.adler32(data)))
+    plant(cluster, "SAOPAULO_DISK", path, data)
     (tmp_path / "dump").write_text(path)
     cluster.cli("audit", "submit", "SAOPAULO_DISK", tmp_path / "dump", "--taken-at", datetime.now(UTC).isoformat())
     cluster.wait_until(lambda: cluster.client.get("/v1/audit", store="SAOPAULO_DISK")[0]["dark"] == {"suspected": 1})

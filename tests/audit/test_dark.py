@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from datetime import UTC, datetime
 
 import pytest
 
@@ -140,6 +141,16 @@ async def test_a_file_whose_registration_was_refused_waits_for_an_operator(rig, 
     assert not stray.exists()
 
 
+async def test_a_file_that_lay_there_before_its_store_was_added_waits_for_an_operator(rig, audit, stray):
+    rig.sites["A"].plant("legacy/left out of the manifest", b"precious")
+    os.utime(rig.sites["A"].root / "legacy/left out of the manifest", (time.time() - 600,) * 2)
+    await audit.twice("A")
+    assert await audit.dark() == {"t/stray": "deleted", "legacy/left out of the manifest": "held"}
+    await rig.db.run(lambda tx: dark.approve(tx, rig.store("A").id, 1))
+    await audit.clean("A")
+    assert set((await audit.dark()).values()) == {"deleted"}
+
+
 async def test_an_auditor_that_dies_half_way_acts_on_nothing_and_another_finishes(rig, audit, stray, monkeypatch):
     rig.sites["A"].plant("t/other", b"junk")
     await audit.judge("A", hours_ago=4)
@@ -224,7 +235,7 @@ class TestRace7:
         [file] = await rig.db.read(lambda tx: dark.page(tx, store.id, DarkState.CONDEMNED, "0" * 32))
         wanted = [audit.existing("found", "A", "t/stray", b"junk")]
         return (
-            lambda tx: dark_verdicts.decide(tx, store.id, [Sighting(file, 4)]),
+            lambda tx: dark_verdicts.decide(tx, store.id, [Sighting(file, 4, datetime.now(UTC))]),
             lambda tx: adoption.register(tx, store, wanted),
         )
 

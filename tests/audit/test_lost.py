@@ -99,6 +99,27 @@ async def test_a_store_that_lost_its_mount_loses_no_files_until_an_operator_acce
     assert len(audit.paths("B")) == 3
 
 
+async def test_a_store_that_was_never_writable_loses_a_file_only_while_it_shows_others(rig, audit):
+    rule = await dataset_at(rig, "AB")
+    root = rig.sites["B"].root
+    (root / rig.store("B").marker).rmdir()
+    await audit.sql("UPDATE stores SET marker = NULL, can_write = false WHERE name = 'B'")
+    await rig.db.refresh_grid()
+    rig.on_disk("f1")["B"].unlink()
+    await audit.judge("B")
+    away = (root / "t").rename(root.parent / "unmounted")
+    async with rig.running():
+
+        async def complains():
+            return (await audit.overview("B")).waiting
+
+        await eventually(complains)
+        assert await audit.sql("SELECT FROM losses") == []
+        away.rename(root / "t")
+        await audit.until_losses("B", repairing=1)
+        await rig.until_state(rule, "STUCK")
+
+
 async def test_a_replica_that_is_younger_than_the_dump_is_not_missed(rig, audit):
     await dataset_at(rig, "A")
     stale = audit.listing("A")

@@ -1,6 +1,7 @@
 import os
 import shutil
 import time
+import zlib
 
 import pytest
 import urllib3
@@ -83,6 +84,68 @@ def test_files_written_after_the_backup_are_found_again(cluster, tmp_path):
     cluster.check()
 
 
+def test_an_upload_that_was_cut_short_is_not_registered_as_its_file(start_cluster, tmp_path):
+    cluster = start_cluster(**CLUSTER)
+    cluster.cli("backup", tmp_path / "backup")
+    content = os.urandom(1000)
+    file = {"did": "demo:cut", "bytes": len(content), "adler32": f"{zlib.adler32(content):08x}"}
+    [ticket] = cluster.client.post("/v1/uploads", {"store": "B", "files": [file]})
+    with urllib3.PoolManager(ca_certs=cluster.ca_file) as http:
+        assert http.request("PUT", ticket["url"], body=content[:600]).status == 201
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+
+    cluster.cli("audit", "collect", "B")
+    [found] = cluster.wait_until(lambda: cluster.json("audit", "manifest", "B"), 120, every=1)
+    (tmp_path / "newer.csv").write_text(cluster.cli("audit", "manifest", "B").stdout)
+    registering = cluster.cli("register", tmp_path / "newer.csv", "--at", "B", check=False)
+    with pytest.raises(DataIdentifierNotFound):
+        list(cluster.client.replicas("demo:cut"))
+    assert found["bytes"] == 600 and "it has no did" in registering.stderr
+
+
+def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    called_off, standing = ("undone", "put-off", "extended", "claimed"), ("erased", "scheduled", "dated", "waiting")
+    for name in (*called_off, *standing):
+        upload(cluster, tmp_path, name)
+    cluster.client.add_rule("demo:waiting-set", where="B", locked=True)
+    for name in ("undone", "claimed", "erased", "waiting"):
+        cluster.cli("erase", f"demo:{name}-set")
+    for name in ("put-off", "scheduled"):
+        cluster.cli("dataset", "lifetime", f"demo:{name}-set", "1d")
+    extended, dated = (
+        cluster.json("rule", "add", f"demo:{name}-set", "one copy at B, delete after 1 day")["id"]
+        for name in ("extended", "dated")
+    )
+    cluster.cli("backup", tmp_path / "backup")
+    [kept_rule] = cluster.json("erase", "demo:undone-set", "--undo")["restored_rules"]
+    cluster.cli("dataset", "lifetime", "demo:put-off-set", "100d")
+    cluster.cli("rule", "update", extended, "--lifetime", "100d")
+    cluster.client.add_rule("demo:claimed-set", where="B")
+    restored = cluster.json("restore", tmp_path / "backup", "--yes")
+
+    erasures = {one["did"] for one in cluster.json("erase", "--list")}
+    assert erasures == {"demo:erased-set", "demo:scheduled-set", "demo:waiting-set"}
+    assert [cluster.client.rule(id_).erases for id_ in (extended, dated)] == [False, True]
+    assert cluster.client.wait(kept_rule, timeout=60).state == "OK"
+    assert sorted(note.split()[0] for note in restored["notes"]) == sorted(f"demo:{name}-set" for name in called_off)
+    cluster.check()
+
+
+def test_a_restore_does_not_bring_back_a_password_that_root_gave_up(start_cluster, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    first = cluster.profile.password
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.client.put("/v1/password", {"password": "second", "old_password": first})
+    restored = cluster.json("restore", tmp_path / "backup", "--yes")
+
+    for password in (first, "second"):
+        with pytest.raises(CannotAuthenticate):
+            cluster.client_as("root", password).whoami()
+    assert cluster.cli("whoami").stdout.startswith("root ")
+    assert str(cluster.directory.client_config) in "".join(restored["notes"])
+
+
 def test_a_backup_taken_under_load_is_consistent(start_cluster, tmp_path):
     cluster = start_cluster(grid=GRID)
     with Traffic(cluster.directory.client_config, map(cluster.store_root, "AB"), tmp_path):
@@ -128,7 +191,7 @@ def test_a_restore_gives_back_no_access_that_was_taken_away(cluster, tmp_path):
         cluster.client_as("demoted", "first").get("/v1/deletion")
     assert cluster.client_as("steady", "first", "team").whoami() == "team"
     assert cluster.client_as("left", "first").get("/v1/deletion")["paused"]
-    assert sorted(note.split()[0] for note in restored["access"]) == sorted(people[1:])
+    assert sorted(note.split()[0] for note in restored["notes"]) == sorted(people[1:])
 
 
 def test_a_damaged_backup_changes_nothing(cluster, tmp_path):

@@ -54,6 +54,10 @@ def test_ps_lists_each_part_as_a_process_of_its_own(cluster):
     assert sorted(stores) == [(name, str(cluster.store_root(name))) for name in ("COLD", "HOT", "HOT")]
 
 
+def test_other_users_can_read_neither_the_files_nor_the_logs(cluster):
+    assert [(cluster.dir / name).stat().st_mode & 0o077 for name in ("stores", "logs")] == [0, 0]
+
+
 def test_no_password_shows_in_a_command_line_or_a_log(cluster):
     secrets = [urlsplit(cluster.database_url).password, cluster.profile.password]
     seen = [" ".join(psutil.Process(pid).cmdline()) for pid in pids(cluster)]
@@ -126,6 +130,8 @@ def test_up_clears_what_a_killed_supervisor_left(cluster):
 def test_a_given_database_is_used_and_no_server_is_started(start_cluster, database_url):
     cluster = start_cluster(grid="[stores.ONE]", database_url=database_url)
     assert cluster.processes("catalogue") == []
+    supervisor = Roster.load(cluster.directory).supervisor
+    assert urlsplit(database_url).password not in " ".join(psutil.Process(supervisor.pid).cmdline())
     assert cluster.database_url == database_url and cluster.sql("SELECT name FROM stores") == [{"name": "ONE"}]
 
 
@@ -137,6 +143,8 @@ def test_a_given_database_is_used_and_no_server_is_started(start_cluster, databa
         (["--set", "processes.api=many"], "", "not a whole number"),
         (["--ha", "--database-url", "postgresql://localhost/x"], "", "only one of them"),
         (["--database-url", "postgresql://me:pass/word@localhost/x"], "", "percent-encoded"),
+        (["--database-url", "postgresql://me:secret@127.0.0.1:1/x"], "", "PGPASSWORD"),
+        (["--database-url", "postgresql://me@127.0.0.1:1/x?password=secret"], "", "PGPASSWORD"),
         ([], "[stores.A]\nstandin = { dealy = '1s' }", "Did you mean delay?"),
         ([], "[stores.A]\nstandin = { rate = 'fast' }", "store A: 'fast' is not a size"),
         ([], "[stores.'../A']", "../A"),

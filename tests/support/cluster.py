@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import psutil
 import psycopg
@@ -53,7 +54,10 @@ class Cluster:
         self.dir = Path(folder).resolve()
         self.directory = Directory(self.dir)
         self._settings = {"standin.stores_per_process": 8} | (settings or {})
-        self._options = [*(["--ha"] if ha else []), *(["--database-url", database_url] if database_url else [])]
+        self._options, self._variables = ["--ha"] if ha else [], {}
+        if database_url:
+            self._variables["PGPASSWORD"] = password = urlsplit(database_url).password
+            self._options += ["--database-url", database_url.replace(f":{password}@", "@")]
         self._grid = grid
 
     def __enter__(self):
@@ -61,7 +65,8 @@ class Cluster:
         if isinstance(self._grid, str):
             (self.dir / "grid.toml").write_text(self._grid)
             self._grid = self.dir / "grid.toml"
-        self.start(*self._options, *(["--grid", self._grid] if self._grid else []), settings=self._settings)
+        options = [*self._options, *(["--grid", self._grid] if self._grid else [])]
+        self.start(*options, settings=self._settings, env=self.environment | self._variables)
         return self
 
     def __exit__(self, *_):
@@ -72,10 +77,10 @@ class Cluster:
             if path.is_dir() and path.name != "logs":
                 shutil.rmtree(path)
 
-    def start(self, *options, settings=None):
+    def start(self, *options, settings=None, **running):
         """After `stop`, this resumes. The cluster never outlives this process."""
         pairs = [f"--set={key}={value}" for key, value in (settings or {}).items()]
-        self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280)
+        self.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *pairs, *options, timeout=280, **running)
 
     def stop(self):
         self.cli("down", timeout=280)

@@ -1,6 +1,7 @@
 """The verifier: checks uploads, confirms arrival on tape, probes suspects, scrubs, and rescues lost files."""
 
 import asyncio
+import random
 from datetime import timedelta
 from functools import partial
 
@@ -35,7 +36,7 @@ class Verifier:
         self._record = batched_writes(context.db, replicas.record, pace=0.02)
         self._times_asked = batched_reads(context.db, probes.times_asked, pace=0.05, eager=True)
         self._dismiss = batched_writes(context.db, probes.dismiss, pace=0.05)
-        self._soundness: dict[int, Batcher[None, None]] = {}
+        self._soundness: dict[int, Batcher[int, None]] = {}
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
         if not (file := await self._look(id_)):
@@ -96,13 +97,13 @@ class Verifier:
         if fault == MISSING:
             if replica.store not in self._soundness:
                 self._soundness[replica.store] = Batcher(partial(self._require_sound, replica.store))
-            await self._soundness[replica.store](None)
+            await self._soundness[replica.store](file.id)
         return fault or ("its tape is lost" if locality is Locality.LOST else None)
 
-    async def _require_sound(self, store: int, askers: list[None]) -> list[Exception | None]:
+    async def _require_sound(self, store: int, askers: list[int]) -> list[Exception | None]:
         """One look at the marker serves all who heard "not found" before it began."""
         try:
-            await require_sound(self._context, self._context.db.grid.stores[store])
+            await require_sound(self._context, self._context.db.grid.stores[store], random.choice(askers))
         except (Later, StorageError) as obstacle:
             return [obstacle] * len(askers)
         return [None] * len(askers)

@@ -4,6 +4,7 @@ import secrets
 from datetime import datetime, timedelta
 
 from kestrel.model.files import DidState, File, Replica, ReplicaState
+from kestrel.model.names import sealed
 from kestrel.model.stores import Store
 
 # An abandoned copy goes on writing until the store notices, which takes XRootD one progress marker.
@@ -25,7 +26,8 @@ def begin(
     incarnation: int | None = None,
 ) -> Replica:
     """Records an attempt to write the file, under a path that has never been used."""
-    replica = Replica(incarnation or secrets.randbits(63), store, state, task=task, keep_until=keep_until)
+    incarnation = incarnation or sealed(secrets.randbits(63), file.bytes, file.adler32)
+    replica = Replica(incarnation, store, state, task=task, keep_until=keep_until)
     file.replicas += (replica,)
     return replica
 

@@ -16,12 +16,15 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Lookout, servers_in
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import reprieves
 from kestrel.catalogue.erasure.restore import pause_deletion
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.people import access, passwords, revocations
 from kestrel.catalogue.views import feed
 from kestrel.client.private_files import move_durably, write_private
+from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import binaries
+from kestrel.launcher.credentials import new_password, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.plan import Plan
@@ -36,7 +39,7 @@ _JOBS = "--jobs=4"
 
 class Restored(NamedTuple):
     replaced: str  # The old database's new name.
-    notes: list[str]  # On access.
+    notes: list[str]  # On what differs from the backup.
 
 
 async def back_up(url: str, folder: Path) -> None:
@@ -68,23 +71,38 @@ async def restore(plan: Plan, directory: Directory, folder: Path) -> Restored:
         owner = await admin.fetchval("SELECT datdba::regrole::text FROM pg_database WHERE datname = $1", live)
         await admin.execute(f"CREATE DATABASE {_quoted(staged)} OWNER {owner} TEMPLATE template0")
         try:
-            await _load(folder, _with_database(url, staged), plan)
+            root_password = await _current_root_password(url, plan.founding.root_password, directory)
+            await _load(folder, _with_database(url, staged), plan, password := root_password or new_password())
             token_life = await _delete_token_life(url)
             await _pause(_with_database(url, staged), token_life)
-            notes = await _repeat_revocations(url, _with_database(url, staged))
+            notes = await _repeat_withdrawals(url, _with_database(url, staged))
             await _swap(admin, admin_url, live, staged, replaced)
         finally:
             with suppress(asyncpg.InterfaceError):
                 await admin.execute(f"DROP DATABASE IF EXISTS {_quoted(staged)} WITH (FORCE)")
+    if not root_password:
+        write_client_config(directory, plan.api_urls, password, replace_login=True)
+        notes.append(f"root has a new password, which is in {directory.client_config}.")
     await _pause(url, token_life)  # Again, since the old catalogue went on deciding deletions until the swap.
     return Restored(replaced, notes)
 
 
-async def _load(folder: Path, url: str, plan: Plan) -> None:
+async def _current_root_password(url: str, first: str, directory: Directory) -> str | None:
+    """The one in the cluster's folder, unless it was changed since or the replaced catalogue cannot say."""
+    with suppress(asyncpg.PostgresError):
+        async with connected(url) as connection:
+            current = await connection.fetchval("SELECT password_hash FROM identities WHERE name = $1", ROOT)
+        for password in filter(None, (first, read_rucio_config(directory.client_config).password)):
+            if await passwords.matches(current, password.encode()):
+                return password
+    return None
+
+
+async def _load(folder: Path, url: str, plan: Plan, root_password: str) -> None:
     async def adapt(tx: Tx) -> None:
         """The backup may come from another cluster."""
         assert plan.founding
-        await access.set_password(tx, ROOT, await passwords.hashed(plan.founding.root_password))
+        await access.set_password(tx, ROOT, await passwords.hashed(root_password))
         await settings.change(tx, {TOKEN_ISSUER.key: plan.founding.contents.settings[TOKEN_ISSUER.key]})
         await access.revoke_all(tx)  # Some may have been revoked since the backup.
         await feed.restart(tx)
@@ -107,14 +125,21 @@ async def _delete_token_life(url: str) -> timedelta:
     return timedelta()
 
 
-async def _repeat_revocations(live_url: str, staged_url: str) -> list[str]:
-    try:
-        async with connected(live_url) as connection, connection.transaction(isolation="repeatable_read"):
-            newer = await revocations.read(Tx(connection, Grid(), "restore"))
-    except asyncpg.PostgresError as error:
-        return [f"The replaced catalogue cannot be read ({error}), so revoke again what was revoked since the backup."]
+async def _repeat_withdrawals(live_url: str, staged_url: str) -> list[str]:
+    """Of access and of erasures."""
     with closing(Database(staged_url, "restore", size=1)) as database:
-        return await database.run(lambda tx: revocations.repeat(tx, newer), long=True)
+        orders = await database.run(reprieves.orders, long=True)
+        try:
+            async with connected(live_url) as connection, connection.transaction(isolation="repeatable_read"):
+                live = Tx(connection, Grid(), "restore")
+                rights, erasing = await revocations.read(live), await reprieves.read(live, orders)
+        except asyncpg.PostgresError as error:
+            return [
+                f"The replaced catalogue cannot be read ({error}), "
+                "so repeat the revocations, and the undoing of erasures, since the backup."
+            ]
+        notes = await database.run(lambda tx: revocations.repeat(tx, rights), long=True)
+        return notes + await database.run(lambda tx: reprieves.repeat(tx, orders, erasing), long=True)
 
 
 async def _pause(url: str, old_token_life: timedelta) -> None:

@@ -37,12 +37,16 @@ def issue_certificates(home: Directory, *, renew: bool) -> None:
     write_private(home.identity.ca_file, service.trusted())
 
 
-def write_client_config(directory: Directory, api_urls: list[str], root_password: str) -> None:
+def write_client_config(
+    directory: Directory, api_urls: list[str], root_password: str, *, replace_login: bool = False
+) -> None:
     """The user's own changes, such as a new password, are kept. Paths follow the folder if it has moved."""
     config = configparser.ConfigParser(interpolation=None)
-    config["client"] = {"auth_type": "userpass", "account": "root", "username": "root", "password": root_password}
+    login = {"auth_type": "userpass", "account": "root", "username": "root", "password": root_password}
+    config["client"] = login
     config.read(directory.client_config, encoding="utf-8-sig")
     config["client"].update(
+        login if replace_login else {},
         rucio_host=api_urls[0],
         auth_host=api_urls[0],
         kestrel_hosts=" ".join(api_urls),

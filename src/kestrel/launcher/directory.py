@@ -58,6 +58,11 @@ class Directory:
         """For etcd and Patroni, which obey any certificate of their authority, and so have one of their own."""
         return Identity(self.root / "tls" / "consensus")
 
+    def make(self) -> None:
+        """Users' files and the logs are for the cluster's owner alone. The root may be a folder that others share."""
+        for name in ("stores", "logs"):
+            (self.root / name).mkdir(0o700, parents=True, exist_ok=True)
+
     def authority(self, identity: Identity) -> Path:
         return self.root / "authorities" / identity.folder.name
 

@@ -1,8 +1,10 @@
 """The plan of a whole cluster on one machine."""
 
 import copy
+import os
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import parse_qs, quote, urlsplit
 
 from kestrel.catalogue.db.primary import servers_in
 from kestrel.launcher.catalogues import External, Replicated, Single
@@ -52,7 +54,7 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
 def _new_plan(request: Request) -> Plan:
     catalogue: Single | Replicated | External
     if request.database_url:
-        catalogue = External(address=request.database_url)
+        catalogue = External(address=_with_password(request.database_url))
     elif request.ha:
         group = [Address(name, "127.0.0.1", *free_ports(4)) for name in NODE_NAMES]
         catalogue = Replicated(
@@ -73,15 +75,29 @@ def _check_catalogue(plan: Plan, request: Request) -> None:
         servers_in(request.database_url or "")
     except ValueError:  # Its message may quote a part of the password.
         raise LaunchError(
-            "Write --database-url as postgresql://USER:PASSWORD@HOST:PORT/NAME, percent-encoded."
+            "Write --database-url as postgresql://USER@HOST:PORT/NAME, percent-encoded, and set PGPASSWORD."
         ) from None
     if request.database_url and isinstance(plan.catalogue, External):
-        plan.catalogue = External(address=request.database_url)
+        plan.catalogue = External(address=_with_password(request.database_url))
     elif request.database_url or (request.ha and not isinstance(plan.catalogue, Replicated)):
         raise LaunchError(
             "This cluster was made with another kind of catalogue, and keeps it. "
             "To change, use `kestrel backup` here and `kestrel restore` in a new cluster."
         )
+
+
+def _with_password(url: str) -> str:
+    """It is kept in the plan, so that resuming needs no PGPASSWORD."""
+    parts = urlsplit(url)
+    if parts.password or "password" in parse_qs(parts.query):
+        raise LaunchError(
+            "Other users can read a command line for as long as the cluster runs. "
+            "Leave the password out of --database-url, and set PGPASSWORD."
+        )
+    if not (password := os.environ.get("PGPASSWORD")):
+        return url
+    user, _, hosts = parts.netloc.rpartition("@")
+    return url.replace(f"//{parts.netloc}", f"//{user.rstrip(':')}:{quote(password, safe='')}@{hosts}", 1)
 
 
 def _place_standins(plan: Plan, grid_file: Path) -> GridFile:

@@ -37,7 +37,6 @@ class Machine:
         clear_leftovers(self._directory, self._plan)
         require_free(self._plan.bind, self._plan.ports())
         shutil.rmtree(self._directory.holds, ignore_errors=True)
-        self._directory.log("supervisor").parent.mkdir(exist_ok=True)
         stop = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)

@@ -38,7 +38,7 @@ def up(
         let_go()
 
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
-    directory.root.mkdir(parents=True, exist_ok=True)
+    directory.make()
     with ExitStack() as stack:
         try:
             stack.enter_context(locked(directory.lock, wait=False))

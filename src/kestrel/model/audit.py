@@ -6,7 +6,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from kestrel.model.names import INCARNATION_SUFFIX, Did
+from kestrel.model.names import INCARNATION_SUFFIX, Did, incarnation_of, sealed
 
 DUMPS_FOLDER = "dumps"
 LARGEST_PART = 8 << 20  # Of a dump, in one request and one row.
@@ -21,11 +21,13 @@ def is_data_path(path: str) -> bool:
     return not reserved and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, segments))
 
 
-def did_in_path(path: str) -> Did | None:
-    """The file for which Kestrel wrote this path, unless its name was too long to be spelt out."""
+def did_in_path(path: str, size: int, adler32: int) -> Did | None:
+    """The file for which Kestrel wrote this path, if these are its bytes and its name was not too long to spell out."""
+    if not (ids := incarnation_of(path)) or sealed(ids[1], size, adler32) != ids[1]:
+        return None
     scope, _, rest = path.partition("/")
-    name, found = INCARNATION_SUFFIX.subn("", rest.partition("/")[2])
-    return Did(scope, name.replace("~", "/")) if found and 0 < len(name) < 200 else None
+    name = INCARNATION_SUFFIX.sub("", rest.partition("/")[2])
+    return Did(scope, name.replace("~", "/")) if 0 < len(name) < 200 else None
 
 
 class DumpState(StrEnum):

@@ -9,6 +9,7 @@ _SCOPE = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,24}")
 _STORE_WORD = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
 _NAME = re.compile(r"[A-Za-z0-9/][A-Za-z0-9_./-]{0,249}")
 _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
+_PRIME_OF_20_BITS = 1_048_573
 INCARNATION_SUFFIX = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
 
 
@@ -56,6 +57,11 @@ def parse_adler32(text: str) -> int:
     if not _ADLER32.fullmatch(text):
         raise InvalidObject(f"{text!r} is not an adler32 checksum: it has up to 8 hexadecimal digits.")
     return int(text, 16)
+
+
+def sealed(incarnation: int, size: int, adler32: int) -> int:
+    """Puts a digest of the file into the last 20 bits, so that the path alone tells whole bytes from others."""
+    return incarnation >> 20 << 20 | (size << 32 | adler32) % _PRIME_OF_20_BITS
 
 
 def replica_path(scope: str, name: str, file_id: int, incarnation: int) -> str:

@@ -27,6 +27,7 @@ class Store:
     sick_writing_since: datetime | None = None
     sickness: str | None = None
     marker: str | None = None  # A folder that Kestrel made under the root. A store that lacks it has lost its mount.
+    rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
 
     @property
     def site(self) -> str:

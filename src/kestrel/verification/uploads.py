@@ -52,7 +52,7 @@ class UploadChecker:
                 waits.append(max(1, min(left, age / 2).total_seconds()))
                 continue
             if fault == MISSING:
-                await require_sound(self._context, self._context.db.grid.stores[task.store])
+                await require_sound(self._context, self._context.db.grid.stores[task.store], id_)
             elif fault and await self._is_growing(file, replica, fault):
                 waits.append(1)
                 continue

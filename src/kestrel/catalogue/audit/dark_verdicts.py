@@ -1,7 +1,7 @@
 """The last look at the catalogue before a dark file is suspected, adopted or handed to deletion."""
 
 from collections.abc import Iterable
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import dark
@@ -21,6 +21,8 @@ from kestrel.model.settings import AUDIT_GRACE, DELETE_TOKEN_LIFE, DELETION_PAUS
 from kestrel.model.tasks import Job, Queue
 
 SQL = statements_beside(__file__)
+
+_MTIME_STEP = timedelta(seconds=1)  # Stores round a file's time down to it.
 
 
 class Sighting(NamedTuple):
@@ -101,16 +103,20 @@ def _short_of_a_claim(
         return Change(file, DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED, one.bytes)
     if grid[DELETION_PAUSED] or not grid.stores[store].open_for_deletion(now):
         return Change(file, file.state)
-    if file.state is DarkState.CONDEMNED and unsure and _predates(one, unsure, grid):
+    if file.state is not DarkState.CONDEMNED:
+        return None
+    # The grace period allows for the store's clock, and for uploads that were under way.
+    if _predates(one, unsure, grid[AUDIT_GRACE]):
         return Change(file, DarkState.HELD, note="it may be older than a restore, an import or a refused registration")
+    if _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP):
+        return Change(file, DarkState.HELD, note="it may have been there before the store was added")
     return None
 
 
-def _predates(one: Sighting, moment: datetime, grid: Grid) -> bool:
-    """The grace period allows for the store's clock, and for uploads that were under way."""
-    if (approved := one.file.approved_at) and approved > moment:
+def _predates(one: Sighting, moment: datetime | None, margin: timedelta) -> bool:
+    if not moment or ((approved := one.file.approved_at) and approved > moment):
         return False
-    return one.modified is None or one.modified < moment + grid[AUDIT_GRACE]
+    return one.modified is None or one.modified < moment + margin
 
 
 async def _claim(tx: Tx, store: int, sightings: list[Sighting], found: dict[str, Original]) -> list[Change]:

@@ -56,6 +56,12 @@ async def page_at(tx: Tx, store: Store, after: int, verified_before: datetime) -
     return list((await files.look(tx, ids)).values()), ids[-1] if len(ids) == files.MOST_HELD else first + STRIDE
 
 
+async def neighbours(tx: Tx, store: Store, id_: int, count: int) -> list[str]:
+    """Random paths of available replicas at the store, of files that were registered at about the same time."""
+    found = await files.look(tx, await tx.column(SQL.neighbours, store.id, id_ - STRIDE // 2, id_ + STRIDE // 2, count))
+    return [file.path(replica) for file in found.values() for replica in file.at(store.id, ReplicaState.AVAILABLE)]
+
+
 async def declare(tx: Tx, store: Store, gone: Iterable[File], reason: str) -> None:
     await replicas.declare_bad(tx, [(file.id, store.id) for file in gone], reason, tx.actor)
 

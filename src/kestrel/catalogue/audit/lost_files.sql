@@ -11,3 +11,7 @@ UPDATE stores SET marker = NULL WHERE id = $1;
 -- name: erased
 SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
 WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
+
+-- name: neighbours
+SELECT file FROM replicas WHERE file >= $2 AND file <= $3 AND store = $1 AND state = 'available'
+ORDER BY random() LIMIT $4;

@@ -41,7 +41,8 @@ CREATE TABLE stores (
     sick_reading_since timestamptz,
     sick_writing_since timestamptz,
     sickness           text,
-    marker             text
+    marker             text,
+    rooted_at          timestamptz NOT NULL DEFAULT now()
 );
 
 CREATE TRIGGER changed BEFORE INSERT OR UPDATE OR DELETE ON settings EXECUTE FUNCTION raise_grid_version();

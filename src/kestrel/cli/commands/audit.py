@@ -130,7 +130,7 @@ def dumps(store: str) -> None:
 def manifest(store: str) -> None:
     """Print a store's dark files as a manifest for `kestrel register`, as after a restore.
 
-    Read it first: what an unfinished write left looks like a whole file, and only paths that Kestrel wrote have a name.
+    A file has a name only if Kestrel wrote its path and its bytes are whole. Remove the other lines, or name them.
     """
     files = connect().stream("GET", route("v1", "audit", store, "manifest"), timeout=600)
     if output.wants_json():

@@ -21,7 +21,7 @@ from kestrel.model.spelling import suggestion
 @directory_option
 @click.option("--grid", type=FILE, help="A TOML file of stores, accounts and quotas. A new cluster gets a demo grid.")
 @click.option("--ha", is_flag=True, help="Run three catalogue nodes, which survive the loss of one.")
-@click.option("--database-url", metavar="URL", help="Use this PostgreSQL database, and start none.")
+@click.option("--database-url", metavar="URL", help="Use this PostgreSQL database. Put its password in PGPASSWORD.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="Change a setting. It stays changed.")
 @click.option("--detach", is_flag=True, help="Return once the cluster is ready, and leave it running.")
 @click.option("--until-exit-of", "owner", type=int, metavar="PID", help="Stop when that process has ended.")

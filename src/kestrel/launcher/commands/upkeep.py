@@ -104,7 +104,7 @@ def restore(directory: Directory, folder: Path) -> None:
 
     replaced, notes = in_catalogue(restore(Plan.load(directory), directory, folder))
     output.show(
-        {"replaced": replaced, "access": notes},
+        {"replaced": replaced, "notes": notes},
         f"Restored. The catalogue that it replaced is kept as the database {replaced}.\n"
         "Expiry, erasure and deletion are paused, because the stores are now ahead of the catalogue.\n"
         "The page docs/backup.md says how to find the newer files again, and how to resume.",

@@ -64,7 +64,7 @@ class Pause(Input):
 
 
 class Unlisted(msgspec.Struct):
-    did: str | None  # If Kestrel wrote the path.
+    did: str | None  # If Kestrel wrote the path, for just these bytes.
     path: str
     bytes: int
     adler32: str
@@ -108,8 +108,10 @@ async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
         facts = await call.context.driver.stat(store, path)
     except StorageError as error:
         raise ServiceUnavailable(str(error)) from None
-    did = did_in_path(path)
-    return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}") if facts else None
+    if not facts:
+        return None
+    did = did_in_path(path, facts.bytes, facts.adler32)
+    return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}")
 
 
 @route("POST", "/v1/import/pause", Who.ADMIN)
