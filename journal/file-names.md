@@ -13,7 +13,11 @@ choices were reasoned, not measured.
 
 The second was chosen. Its collision is refused, never silent, and the refusal offers `--prefix`, which gives the third.
 Unfit names are refused before anything is sent. Renaming them quietly was rejected: the scientist's scripts would look
-for a name that does not exist, and could never correct it.
+for a name that does not exist, and could never correct it. Refusal alone proved too little: a test folder with
+`_SUCCESS`, `notes.txt~` and `E=13.6TeV/` could not go up without being changed, which a read-only one cannot be. So
+`--rename` does it on request and says so, and `--exclude` leaves files out. Two files that would get one name are still
+refused. A reversible escape was rejected: every valid character already stands for itself, so a download could not
+tell an escaped name from a plain one.
 
 For a dataset that exists, the upload's rule was at first added before the files. An upload that was then refused, by a
 closed dataset say, would have left a rule that copied the whole dataset to that store. Now the rule is tried as a dry run first, and

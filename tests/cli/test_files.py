@@ -13,6 +13,7 @@ site = "home"
 [stores.AWAY]
 site = "away"
 [stores.FLAKY]
+[stores.LONE]
 [stores.HUNG]
 site = "hung"
 [stores.SLOW]
@@ -198,3 +199,43 @@ def test_a_download_leaves_a_hung_store_for_another(cluster, run):
     with cluster.faulty("HUNG", "hang"):
         assert cluster.json("download", run.did, "--to", run.out, "--site", "hung")["reported"] == []
     assert read(run.out) == run.contents
+
+
+def test_a_folder_with_odd_names_goes_up_renamed_and_without_what_is_excluded(cluster, run):
+    (run.folder / f"{run.tag} é.txt").write_bytes(b"odd")
+    (run.folder / "notes~").touch()
+    command = ("upload", run.folder, "--to", "HOME", "--dataset", run.did, "--rename", "--exclude", "*~")
+    notes = cluster.cli(*command).stderr
+    assert f"is demo:{run.tag}_e.txt" in notes and "Excluded 1 name" in notes
+    again = cluster.json(*command)
+    assert (again["skipped"], list(again["renamed"])) == (13, [f"demo:{run.tag}_e.txt"])
+    cluster.cli("download", run.did, "--to", run.out)
+    assert read(run.out) == run.contents | {f"{run.tag}_e.txt": b"odd"}
+
+
+def test_a_list_of_names_can_be_cut_down_and_downloaded(cluster, run):
+    upload(cluster, run)
+    listed = cluster.cli("dataset", "files", run.did, "--names").stdout.splitlines()
+    assert sorted(listed) == sorted(f"demo:{name}" for name in run.contents)
+    cluster.cli("download", "--from-file", "-", "--to", run.out, input="\n".join(listed[:3]))
+    assert read(run.out) == {name: content for name, content in run.contents.items() if f"demo:{name}" in listed[:3]}
+
+
+def test_one_file_and_a_store_that_is_away_mean_try_again(cluster, run):
+    send = ("upload", run.folder / f"{run.tag}-0", "--to", "LONE", "--dataset", run.did)
+    fetch = ("download", run.did, "--to", run.out)
+    for command in (send, fetch):
+        with cluster.faulty("LONE", "down"):
+            result = cluster.cli(*command, check=False)
+        assert (result.returncode, "LONE is not answering" in result.stderr) == (75, True)
+        cluster.wait_until(lambda command=command: cluster.cli(*command, check=False).returncode == 0)
+    assert read(run.out) == {f"{run.tag}-0": run.contents[f"{run.tag}-0"]}
+
+
+def test_a_failure_that_repeating_cannot_mend_outweighs_a_store_that_is_away(cluster, run):
+    files = [run.folder / f"{run.tag}-{number}" for number in range(2)]
+    cluster.cli("upload", files[0], "--to", "HOME", "--dataset", run.did)
+    files[0].write_bytes(b"changed")
+    with cluster.faulty("LONE", "down"):
+        result = cluster.cli("upload", *files, "--to", "LONE", "--dataset", run.did, "--no-rule", check=False)
+    assert (result.returncode, "LONE is not answering" in result.stderr) == (1, True)

@@ -51,7 +51,7 @@ def test_every_odd_name_is_reported_at_once(tmp_path):
     assert refusal.value.details == {"problems": 5}
     for part in ("'run 7.dat' is not a valid name", "données.dat", "pipe is not an ordinary file.", "leads nowhere"):
         assert part in refusal.value.message
-    assert refusal.value.message.count("Rename such files") == 1
+    assert refusal.value.message.count("--rename") == 1
 
 
 def test_links_are_followed_but_not_in_circles(tmp_path):
@@ -78,3 +78,50 @@ def test_any_names_get_different_paths_inside_the_folder(dids):
     for path in paths:
         assert {"", ".", ".."}.isdisjoint(path.split("/"))
         assert set(paths).isdisjoint(map(str, PurePosixPath(path).parents))
+
+
+def test_a_circle_of_links_is_reported_with_the_other_problems(tmp_path):
+    make(tmp_path, "day1/a b")
+    (tmp_path / "day1/up").symlink_to("..")
+    with pytest.raises(InvalidObject, match=r"(?s)'day1/a b' is not a valid name.*day1/up leads back"):
+        names(tmp_path)
+
+
+def test_an_unfit_prefix_is_not_blamed_on_the_files(tmp_path):
+    make(tmp_path, "a")
+    with pytest.raises(InvalidObject, match="the prefix 'run 8/' is not a valid name"):
+        names(tmp_path, prefix="run 8/", rename=True)
+
+
+def test_patterns_exclude_by_base_name_or_by_path(tmp_path):
+    make(tmp_path, "a", "a~", "day1/b", "day1/b~", "day1/tmp/c", "day2/b", "day2/tmpfile")
+    (tmp_path / "day1/up").symlink_to("..")
+    found = name_files([tmp_path], "demo", exclude=["*~", "tmp/", "up", "./day2/b"])
+    assert [did.name for did in found.files] == ["a", "day1/b", "day2/tmpfile"]
+    assert found.excluded == [tmp_path / name for name in ("a~", "day1/b~", "day1/tmp", "day1/up", "day2/b")]
+
+
+def test_unfit_names_are_made_to_fit_on_request(tmp_path):
+    fitted = {
+        "Notes de réunion.txt": "Notes_de_reunion.txt",
+        "mac/re\u0301union": "mac/reunion",
+        "E=13.6TeV/12:00.dat": "E_13.6TeV/12_00.dat",
+        "_SUCCESS": "x_SUCCESS",
+        os.fsdecode(b"latin\xe9"): "latin_",
+    }
+    make(tmp_path, "day1/_good", *fitted)
+    found = name_files([tmp_path], "demo", rename=True)
+    assert found.renamed == {Did("demo", new): tmp_path / old for old, new in fitted.items()}
+    assert found.files == found.renamed | {Did("demo", "day1/_good"): tmp_path / "day1/_good"}
+
+
+@pytest.mark.parametrize("rival", ["a+b", "a_b"])
+def test_renaming_never_merges_two_files(tmp_path, rival):
+    make(tmp_path, "a b", rival)
+    with pytest.raises(InvalidObject, match=r"would both be named demo:a_b\. Rename one yourself"):
+        names(tmp_path, rename=True)
+
+
+def test_files_that_are_given_one_by_one_can_be_excluded_and_are_never_hidden(tmp_path):
+    make(tmp_path, "a", "a.log", ".b")
+    assert names(*tmp_path.iterdir(), prefix="r/", exclude=["*.log"]) == ["r/.b", "r/a"]

@@ -71,6 +71,12 @@ DURATION = Parsed("DURATION", parse_duration)
 DURATION_TEXT = Parsed("DURATION", checked_duration)  # For the API, which takes units too.
 PAIR = Parsed("KEY=VALUE", parse_pair)
 
+sentence_argument = click.argument(
+    "sentence",
+    metavar="[SENTENCE]",
+    nargs=-1,
+    callback=lambda _context, _argument, words: " ".join(words) if words else None,
+)
 from_file_option = click.option(
     "--from-file", type=click.File(encoding="utf-8-sig"), help="Read DIDs from this file, one a line, or from -."
 )

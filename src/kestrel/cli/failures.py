@@ -10,7 +10,8 @@ from kestrel.cli.root import Exit
 SHOWN = 10
 
 
-def exit_if_any(failures: Mapping[str, str], *advice: str, noun: str = "file") -> None:
+def exit_if_any(failures: Mapping[str, str], *advice: str, noun: str = "file", passing: bool = False) -> None:
+    """`passing` says that every failure came from a store that was away."""
     if not failures:
         return
     output.warn(f"{output.plural(len(failures), noun)} failed:")
@@ -20,4 +21,4 @@ def exit_if_any(failures: Mapping[str, str], *advice: str, noun: str = "file") -
         output.warn(f"  ... and {len(failures) - SHOWN:,} more, which --json lists.")
     for line in advice:
         output.warn(line)
-    click.get_current_context().exit(Exit.FAILED)
+    click.get_current_context().exit(Exit.TRY_AGAIN if passing else Exit.FAILED)

@@ -23,7 +23,7 @@ class Progress:
     def __init__(self, label: str, files: int = 0, size: int = 0, *, unit: str = "files") -> None:
         self.label, self.unit = label, unit
         self.total_files, self.total_size = files, size
-        self.note = ""
+        self.note = ""  # What is in the way. Meanwhile there is no telling the time left.
         self._files = self._size = 0
         self._terminal = sys.stderr.isatty()
         self._drawn_at = time.monotonic()
@@ -76,7 +76,7 @@ class Progress:
             parts.append(format_size(self._size))
         if now > then and self._size > size_then:
             parts.append(f"{format_size((self._size - size_then) / (now - then))}/s")
-        if now > then and gained > 0 and total > done:
+        if now > then and gained > 0 and total > done and not self.note:
             parts.append(f"{format_duration(timedelta(seconds=int((total - done) * (now - then) / gained) + 1))} left")
         bar = min(BAR, shutil.get_terminal_size().columns - len("  ".join(parts)) - len(self.note) - 5)
         if total and self._terminal and bar >= BAR // 4:

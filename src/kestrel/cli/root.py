@@ -12,7 +12,7 @@ import click
 from kestrel import __version__
 from kestrel.cli import output
 from kestrel.client import Client
-from kestrel.model.errors import KestrelError, ServiceUnavailable, TooManyRequests
+from kestrel.model.errors import KestrelError, ScopeNotFound, ServiceUnavailable, TooManyRequests
 
 DAILY = ("login", "upload", "download", "dataset", "rule", "replica", "search", "quota", "erase", "status", "dashboard")
 
@@ -41,12 +41,27 @@ class Command(click.Command):
         )
 
 
-class Group(click.Group):
+class Suggesting(click.Group):
+    """Answers an unknown command with the one that was probably meant. It never runs that one."""
+
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        if args[0] not in (known := self.list_commands(ctx)) and not ctx.resilient_parsing:
+            from kestrel.cli.guesses import guess
+
+            ctx.fail(
+                f"There is no command {args[0]!r}.{guess(ctx.command.name if ctx.parent else None, args[0], known)}"
+            )
+        return super().resolve_command(ctx, args)
+
+
+class Group(Suggesting):
     command_class = Command
     group_class = type
 
 
-class Root(click.Group):
+class Root(Suggesting):
     command_class = Command
     group_class = Group
 
@@ -84,20 +99,13 @@ class Root(click.Group):
             with formatter.section(section):
                 formatter.write_dl(rows)
 
-    def resolve_command(
-        self, ctx: click.Context, args: list[str]
-    ) -> tuple[str | None, click.Command | None, list[str]]:
-        if args[0] not in (known := self.list_commands(ctx)) and not ctx.resilient_parsing:
-            from kestrel.model.spelling import suggestion
-
-            ctx.fail(f"There is no command {args[0]!r}.{suggestion(args[0], known)}")
-        return super().resolve_command(ctx, args)
-
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
         except KestrelError as error:
             output.report_error(type(error).__name__, error.message, error.details)
+            if isinstance(error, ScopeNotFound):
+                output.warn("Names are written SCOPE:NAME. To see the scopes: kestrel scope list")
             ctx.exit(Exit.TRY_AGAIN if isinstance(error, ServiceUnavailable | TooManyRequests) else Exit.FAILED)
         except BrokenPipeError:
             raise  # Click ends quietly when `head` has seen enough.
@@ -141,6 +149,6 @@ def cli() -> None:
       0    done
       1    refused or failed
       2    the command line is wrong
-      75   not done yet, or the server is away: it is safe to repeat the command
+      75   not done yet, or the server or a store is away: it is safe to repeat the command
       130  interrupted
     """

@@ -73,6 +73,8 @@ class Client(Transport):
         dataset: Name,
         prefix: str = "",
         hidden: bool = False,
+        exclude: Iterable[str] = (),
+        rename: bool = False,
         rule: bool = True,
         workers: int = WORKERS,
         patience: float = 60,
@@ -85,14 +87,15 @@ class Client(Transport):
         from kestrel.client.upload import Upload
 
         dataset = _did(dataset)
-        files, left_out = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden)
-        if not files:
-            raise InvalidObject("There are no files to upload there.")
+        named = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden, exclude=exclude, rename=rename)
+        if not (files := named.files):
+            but = ", but for hidden or excluded ones" if named.left_out or named.excluded else ""
+            raise InvalidObject(f"There are no files to upload there{but}.")
         if dataset in files:
             raise InvalidObject(f"Nothing was uploaded: {files[dataset]} would have the name of its own dataset.")
         rule_owed = self.prepare_dataset(dataset, to, rule)
         done = Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
-        done.left_out = left_out
+        done.left_out, done.excluded, done.renamed = named.left_out, named.excluded, named.renamed
         if rule_owed and len(done.failed) < len(files):  # Only now, so that a refused upload leaves no rule behind.
             self.add_owed_rule(dataset, to)
         return done
@@ -186,6 +189,8 @@ class Client(Transport):
 
     def rule_id(self, prefix: str) -> str:
         """The whole id of the one rule whose id starts so."""
+        if ":" in prefix:
+            raise InvalidObject(f"{prefix} names data, and not a rule. For its rules' ids: kestrel rule list {prefix}")
         digits = prefix.replace("-", "").lower()
         return digits if len(digits) == 32 else str(self.get("/v1/rule-id", prefix=digits)["id"])
 

@@ -85,6 +85,7 @@ class Download:
         """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""
         listed = self._api.post("/v1/downloads", {"dids": [str(did) for did in wanted], **self._preference})
         found = {entry["did"]: msgspec.convert(entry["sources"], list[Source]) for entry in listed}
+        self._result.unanswered.difference_update(wanted)
         suspects: list[tuple[Did, str]] = []
         again = []
         for did in wanted:
@@ -94,6 +95,7 @@ class Download:
                 self._result.fetched.append(did)
                 self._result.failed.pop(did, None)
                 self._result.on_tape.discard(did)
+                self._result.unanswered.discard(did)
                 self._crew.advance(1)
                 continue
             if any(source.tape for source in sources):
@@ -116,6 +118,7 @@ class Download:
         for source in sources:
             if self._silences[source.store] >= SILENCES:
                 failures.append(f"{source.store} is not answering")
+                self._result.unanswered.add(did)
                 continue
             meter = Meter(self._crew)
             patience = PATIENT if source is sources[-1] or did in self._result.failed else HASTY
@@ -126,8 +129,9 @@ class Download:
                 failures.append(f"{source.store} sent the wrong bytes")
                 suspects.append((did, source.store))
             except StoreFailure as failure:
-                failures.append(f"{source.store}: {failure}")
+                failures.append(f"{source.store}{'' if failure.status else ' is not answering'}: {failure}")
                 if failure.status is None:
+                    self._result.unanswered.add(did)
                     self._silences[source.store] += 1
                 elif failure.status in (404, 410):
                     suspects.append((did, source.store))

@@ -83,7 +83,8 @@ def _cells(line: str, delimiter: str) -> list[str]:
 
 
 def _heading(lines: Iterator[tuple[int, str]]) -> tuple[str, list[str | None]]:
-    for _, line in islice(lines, 20):
+    lacking = ""
+    for number, line in islice(lines, 20):
         for delimiter in DELIMITERS:
             columns = [
                 HEADINGS.get(re.sub(r"[^a-z0-9]", "", cell.lower())) for cell in _cells(line[:10_000], delimiter)
@@ -92,8 +93,10 @@ def _heading(lines: Iterator[tuple[int, str]]) -> tuple[str, list[str | None]]:
                 if twice := [column for column in columns if column and columns.count(column) > 1]:
                     raise InvalidObject(f"The manifest has two columns for {twice[0]}. Remove one.")
                 return delimiter, columns
+            if len(absent := set(REQUIRED) - set(columns)) == 1:
+                lacking = f"The heading on line {number} of the manifest has no column {absent.pop()}."
     raise InvalidObject(
-        "The manifest has no heading such as did,path,bytes,adler32. Its separator may be , ; | or a tab."
+        lacking or "The manifest has no heading such as did,path,bytes,adler32. Its separator may be , ; | or a tab."
     )
 
 

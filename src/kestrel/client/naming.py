@@ -1,8 +1,11 @@
 """The names that local files get in Kestrel, and the paths that Kestrel's files get in a local folder."""
 
 import os
+import re
+import unicodedata
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from fnmatch import fnmatchcase
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
@@ -10,57 +13,109 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did, checked_did
 
 SHOWN = 10
+UNFIT = """A name has up to 250 ASCII letters, digits and _ . / -, and starts with a letter or a digit.
+--rename puts _ for other characters, and --exclude PATTERN leaves files out. To keep such names, pack them with tar."""
 
 
 class Named(NamedTuple):
     files: dict[Did, Path]
-    left_out: list[Path]
+    left_out: list[Path]  # Their names start with a dot.
+    excluded: list[Path]
+    renamed: dict[Did, Path]
 
 
-def name_files(paths: Iterable[Path], scope: str, prefix: str = "", *, hidden: bool = False) -> Named:
+def name_files(
+    paths: Iterable[Path],
+    scope: str,
+    prefix: str = "",
+    *,
+    hidden: bool = False,
+    exclude: Iterable[str] = (),
+    rename: bool = False,
+) -> Named:
     """A file is named by its base name, and a folder's files by their paths within it.
 
     Raises with every problem at once. Within folders, names that start with a dot are left out unless `hidden`.
+    The patterns in `exclude` are tried on every base name, and on every path within a folder.
     """
-    named: dict[Did, Path] = {}
-    left_out: list[Path] = []
-    problems = []
-    advice = []
-    for given in paths:
-        for path in _files_in(given, None if hidden else left_out):
-            name = prefix + (path.name if path is given else path.relative_to(given).as_posix())
+    _check_prefix(scope, prefix)
+    named = Named({}, [], [], {})
+    patterns = [pattern.removeprefix("./").rstrip("/") for pattern in exclude]
+
+    def wanted(path: Path, within: str | None = None) -> bool:
+        if any(fnmatchcase(name, pattern) for pattern in patterns for name in (path.name, within or path.name)):
+            named.excluded.append(path)
+        elif within and path.name.startswith(".") and not hidden:
+            named.left_out.append(path)
+        else:
+            return True
+        return False
+
+    problems, advice = [], []
+    for given in filter(wanted, paths):
+        for path, within in _files_in(given, "", wanted) if given.is_dir() else [(given, given.name)]:
             if not path.is_file():
-                problems.append(f"{path} is not an ordinary file{'' if path.exists() else ': it leads nowhere'}.")
+                problems.append(_why_no_file(path))
                 continue
+            name = prefix + within
             try:
-                did = checked_did(scope, name)
-            except InvalidObject as error:
-                problems.append(f"{path}: {error.message}")
-                advice = ["Rename such files, or pack them into one with tar, which keeps their names."]
+                did = checked_did(scope, _fitted(name) if rename else name)
+            except InvalidObject:
+                problems.append(f"{path}: {name!r} is {'too long' if rename else 'not a valid name'}.")
+                advice = [UNFIT]
                 continue
-            if (rival := named.setdefault(did, path)) is not path and not rival.samefile(path):
-                problems.append(f"{rival} and {path} would both be named {did}. Upload their parent folder instead.")
+            if did.name != name:
+                named.renamed[did] = path
+            if (rival := named.files.setdefault(did, path)) is not path and not rival.samefile(path):
+                way_on = "Rename one yourself" if did in named.renamed else "Upload their parent folder instead"
+                problems.append(f"{rival} and {path} would both be named {did}. {way_on}.")
     if problems:
         more = [f"... and {len(problems) - SHOWN:,} more."] if len(problems) > SHOWN else []
         listed = "\n  ".join(["Nothing was uploaded:", *problems[:SHOWN], *more])
         raise InvalidObject("\n".join([listed, *advice]), problems=len(problems))
-    return Named(named, left_out)
+    return named
 
 
-def _files_in(path: Path, dotted: list[Path] | None, above: frozenset[Path] = frozenset()) -> Iterator[Path]:
-    """Follows links, since data folders are often made of them. Sets dot names aside in `dotted`, if given."""
-    if not path.is_dir():
-        yield path
+def _check_prefix(scope: str, prefix: str) -> None:
+    try:
+        if prefix:
+            checked_did(scope, prefix)
+    except InvalidObject as error:
+        raise InvalidObject(f"Nothing was uploaded: the prefix {error.message}") from None
+
+
+def _fitted(name: str) -> str:
+    """A valid name stays as it is. Accents go first, so that it does not matter how a file system spells them."""
+    plain = "".join(c for c in unicodedata.normalize("NFD", name) if not unicodedata.combining(c))
+    fitted = re.sub(r"[^A-Za-z0-9_./-]", "_", plain)
+    return f"x{fitted}" if fitted.startswith(("_", ".", "-")) else fitted
+
+
+def _why_no_file(path: Path) -> str:
+    if path.is_dir():
+        return f"The link {path} leads back into a folder that holds it."
+    return f"{path} is not an ordinary file{'' if path.exists() else ': it leads nowhere'}."
+
+
+def _files_in(
+    folder: Path, within: str, wanted: Callable[[Path, str], bool], above: frozenset[Path] = frozenset()
+) -> Iterator[tuple[Path, str]]:
+    """With their paths within the first folder. Follows links, since data folders are often made of them.
+
+    A link that leads in a circle is given as if it were a file.
+    """
+    if (real := folder.resolve()) in above:
+        yield folder, within
         return
-    if (real := path.resolve()) in above:
-        raise InvalidObject(f"Nothing was uploaded: the link {path} leads back into a folder that holds it.")
-    with os.scandir(path) as entries:
+    with os.scandir(folder) as entries:
         found = sorted((entry.name, entry.is_dir()) for entry in entries)
     for name, is_folder in found:
-        if dotted is not None and name.startswith("."):
-            dotted.append(path / name)
+        if not wanted(path := folder / name, within + name):
+            continue
+        if is_folder:
+            yield from _files_in(path, f"{within}{name}/", wanted, above | {real})
         else:
-            yield from _files_in(path / name, dotted, above | {real}) if is_folder else [path / name]
+            yield path, within + name
 
 
 def local_paths(dids: Iterable[Did]) -> dict[Did, str]:

@@ -102,7 +102,10 @@ class Uploaded(Struct):
     pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
     failed: dict[Did, str] = field(default_factory=dict)
     names_taken: list[Did] = field(default_factory=list)  # Those of the failed that a new name would mend.
+    unanswered: set[Did] = field(default_factory=set)  # Those of the failed for which the store was away.
     left_out: list[Path] = field(default_factory=list)  # Files and folders whose names start with a dot.
+    excluded: list[Path] = field(default_factory=list)  # Files and folders that matched a pattern.
+    renamed: dict[Did, Path] = field(default_factory=dict)  # Files whose own names were unfit.
     size: int = 0  # Of the files sent.
 
 
@@ -112,6 +115,7 @@ class Downloaded(Struct):
     skipped: list[Did] = field(default_factory=list)  # Already in the folder, with the right checksum.
     failed: dict[Did, str] = field(default_factory=dict)
     on_tape: set[Did] = field(default_factory=set)  # Those of the failed that a recall would mend.
+    unanswered: set[Did] = field(default_factory=set)  # Those of the failed for which a store was away.
     reported: set[tuple[Did, str]] = field(default_factory=set)  # Replicas found missing or damaged, by store.
     size: int = 0  # Of the files fetched.
 

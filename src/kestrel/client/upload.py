@@ -58,6 +58,7 @@ class Upload:
 
     def _try(self, facts: Mapping[Did, Facts], md5s: Mapping[Did, str]) -> dict[Did, str]:
         """Returns the failures that another try might mend."""
+        self._result.unanswered.difference_update(facts)
         wanted = [
             {"did": str(did), "bytes": size, "adler32": f"{sum_:08x}", "md5": md5s[did]}
             for did, (size, sum_) in facts.items()
@@ -92,13 +93,17 @@ class Upload:
         try:
             self._stores.put(url, self._files[did], size, meter)
         except StoreFailure as failure:
-            self._silences = self._silences + 1 if failure.status is None else 0
+            if failure.status is not None:
+                self._silences = 0
+                return f"{self._store} did not take it: {failure}."
+            self._silences += 1
+            self._result.unanswered.add(did)
+            away = f"{self._store} is not answering: {failure}."
             if self._silences >= SILENCES:
                 raise ServiceUnavailable(
-                    f"{self._store} is not answering: {failure}. Repeat the command later to send the rest, "
-                    "or choose another store."
+                    f"{away} Repeat the command later to send the rest, or choose another store."
                 ) from None
-            return f"{self._store} did not take it: {failure}."
+            return away
         self._silences = 0
         return None
 

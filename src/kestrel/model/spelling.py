@@ -7,5 +7,7 @@ from collections.abc import Iterable
 def suggestion(word: str, known: Iterable[str]) -> str:
     """A sentence to follow an error about an unknown word, or nothing."""
     spellings = {name.lower(): name for name in known}
-    close = difflib.get_close_matches(word.lower(), spellings, n=1)
-    return f" Did you mean {spellings[close[0]]}?" if close else ""
+    close = difflib.get_close_matches(word.lower(), spellings, n=3)
+    likeness = {name: difflib.SequenceMatcher(a=name, b=word.lower()).ratio() for name in close}
+    best = sorted(spellings[name] for name in close if likeness[name] == likeness[close[0]])
+    return f" Did you mean {' or '.join(best)}?" if best else ""

@@ -1,3 +1,4 @@
+import sys
 from typing import IO, Any
 
 import click
@@ -88,8 +89,12 @@ def _describe(found: dict[str, Any]) -> None:
 
 @dataset.command()
 @click.argument("did", type=DID, metavar="DID")
-def files(did: Did) -> None:
+@click.option("--names", is_flag=True, help="Only their DIDs, one a line, as --from-file takes them.")
+def files(did: Did, names: bool) -> None:
     """List the files of a dataset or container."""
+    if names and not output.wants_json():
+        sys.stdout.writelines(f"{file.did}\n" for file in connect().files(did))
+        return
     output.listing(
         connect().files(did),
         ["file", "size", "adler32"],

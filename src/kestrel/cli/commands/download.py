@@ -1,36 +1,45 @@
 import time
 from pathlib import Path
+from typing import IO
 
 import click
 
 from kestrel.cli import cli, connect, failures, output
-from kestrel.cli.arguments import DID, parallel_option
+from kestrel.cli.arguments import DID, dids_given, from_file_option, parallel_option
 from kestrel.cli.progress import Progress
 from kestrel.model.names import Did
 from kestrel.model.spelling import suggestion
 
 
 @cli.command()
-@click.argument("dids", metavar="DID...", nargs=-1, required=True, type=DID)
+@click.argument("dids", metavar="[DID...]", nargs=-1, type=DID)
 @click.option("--to", "folder", type=click.Path(file_okay=False, path_type=Path), default=".", help="The folder.")
 @click.option("--where", metavar="EXPRESSION", help="Read only from these stores.")
 @click.option("--site", envvar="KESTREL_SITE", show_envvar=True, help="Where you are, so that near stores come first.")
 @click.option("--overwrite", is_flag=True, help="Replace local files that differ.")
+@from_file_option
 @parallel_option
 def download(
-    dids: tuple[Did, ...], folder: Path, where: str | None, site: str | None, overwrite: bool, parallel: int
+    dids: tuple[Did, ...],
+    folder: Path,
+    where: str | None,
+    site: str | None,
+    overwrite: bool,
+    from_file: IO[str] | None,
+    parallel: int,
 ) -> None:
     """Download files, datasets or containers.
 
     Each file's checksum is checked before it gets its name. A replica that is missing or damaged is reported, and the
     next one is tried. Repeat the command to resume.
     """
+    wanted = dids_given(dids, from_file)
     if site and site not in (sites := {store["site"] for store in connect().get("/v1/stores")}):
         output.warn(f"No store is at the site {site!r}, so none counts as near.{suggestion(site, sites)}")
     started = time.monotonic()
     with Progress("Downloading") as progress:
         done = connect().download(
-            *dids, to=folder, where=where, site=site, overwrite=overwrite, workers=parallel, watcher=progress
+            *wanted, to=folder, where=where, site=site, overwrite=overwrite, workers=parallel, watcher=progress
         )
     result = {
         "folder": folder,
@@ -49,5 +58,9 @@ def download(
     if done.reported:
         stores = ", ".join(sorted({store for _, store in done.reported}))
         output.warn(f"Reported {output.plural(len(done.reported), 'missing or damaged replica')} at {stores}.")
-    recalls = [f"To recall from tape: kestrel rule add {did} --where type=disk --lifetime 7d --wait" for did in dids]
-    failures.exit_if_any(failed, *(recalls if done.on_tape else []))
+    # A list may be long, so it gets one line.
+    recalled = [] if not done.on_tape else ["DID"] if from_file else dids
+    recalls = [
+        f"To recall from tape: kestrel rule add {did} --where type=disk --lifetime 7d --wait" for did in recalled
+    ]
+    failures.exit_if_any(failed, *recalls, passing=done.unanswered == done.failed.keys())

@@ -44,6 +44,8 @@ def _describe(erasure: dict[str, Any]) -> None:
     did = erasure["did"]
     for rule in erasure["ended_rules"]:
         output.say(f"Ended rule {rule}.")
+    if erasure["ended_rules"]:
+        output.say("Copies that no other rule wants go now. The last copy of each file stays until the erasure.")
     if erasure["waits_for"]:
         output.say(f"The erasure of {did} waits for:\n" + "\n".join(f"  {one}" for one in erasure["waits_for"]))
     else:

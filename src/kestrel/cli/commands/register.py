@@ -34,6 +34,8 @@ def register(
     client, started = connect(), time.monotonic()
     reading = (file, dataset.scope if dataset else None, [prefix] if prefix else _roots(client, store))
     total = sum(1 for _ in manifest.read_manifest(*reading))  # A bad line is found before anything is changed.
+    if not total:
+        raise InvalidObject(f"{file.name} has a heading, and no files below it.")
     if dry_run:
         entries_read = (entry._asdict() for entry in manifest.read_manifest(*reading))
         output.listing(entries_read, manifest.Entry._fields[:4], lambda entry: list(entry.values())[:4])

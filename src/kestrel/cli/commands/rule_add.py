@@ -6,7 +6,7 @@ import click
 import msgspec
 
 from kestrel.cli import connect, output
-from kestrel.cli.arguments import DID, DURATION_TEXT
+from kestrel.cli.arguments import DID, DURATION_TEXT, sentence_argument
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option, wait_and_show
 from kestrel.client.records import Placement
 from kestrel.model.names import Did
@@ -63,7 +63,7 @@ def report(placed: Placement, headline: str, dry_run: bool, wait: bool, timeout:
 
 @rule.command()
 @click.argument("did", type=DID, metavar="DID")
-@click.argument("sentence", required=False)
+@sentence_argument
 @click.option("--lifetime", type=DURATION_TEXT, help="End the rule after this long. The last copy stays.")
 @term_options
 def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, **options: Any) -> None:

@@ -5,6 +5,7 @@ import click
 import msgspec
 
 from kestrel.cli import connect
+from kestrel.cli.arguments import sentence_argument
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option
 from kestrel.cli.commands.rule_add import check_options, report, term_options
 from kestrel.client import route
@@ -15,7 +16,7 @@ _CLEARING = {"lifetime": "forever", "weight": "none", "source": "none"}
 
 @rule.command()
 @click.argument("rule_id", metavar="ID")
-@click.argument("sentence", required=False)
+@sentence_argument
 @click.option("--lifetime", metavar="DURATION", help="Counted from now, or `forever`.")
 @term_options
 def update(rule_id: str, sentence: str | None, wait: bool, timeout: timedelta | None, **options: Any) -> None:

@@ -32,7 +32,8 @@ def search(pattern: str, conditions: tuple[str, ...], kind: str) -> None:
         if (key := found[1].strip() + _SUFFIXES[found[2]]) in wanted:
             raise click.UsageError(f"{text!r} repeats a condition on {found[1]}.")
         wanted[key] = found[3].strip()
-    list_matches([scope], kind, wanted, empty="Nothing matches.")
+    no_collection = "No dataset or container matches. To find files, add --type file."
+    list_matches([scope], kind, wanted, empty=no_collection if kind == "collection" else "Nothing matches.")
 
 
 def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty: str) -> None:

@@ -8,6 +8,7 @@ from kestrel.cli import cli, connect, failures, output
 from kestrel.cli.arguments import DID, DURATION, parallel_option
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
+from kestrel.client.records import Uploaded
 from kestrel.model.names import Did
 
 
@@ -17,6 +18,13 @@ from kestrel.model.names import Did
 @click.option("--dataset", type=DID, required=True, help="The dataset that they join. It is made if need be.")
 @click.option("--prefix", default="", help="Put this before each file's name, such as run7/.")
 @click.option("--hidden", is_flag=True, help="In folders, also take what starts with a dot.")
+@click.option(
+    "--exclude",
+    metavar="PATTERN",
+    multiple=True,
+    help="Leave out files and folders that match, such as '*.log' or tmp.",
+)
+@click.option("--rename", is_flag=True, help="Make unfit names fit: drop accents, and put _ for other characters.")
 @click.option("--no-rule", is_flag=True, help="Do not give the dataset a rule at this store.")
 @parallel_option
 @click.option("--timeout", type=DURATION, default="60s", show_default=True, help="How long to wait for verification.")
@@ -26,6 +34,8 @@ def upload(
     dataset: Did,
     prefix: str,
     hidden: bool,
+    exclude: tuple[str, ...],
+    rename: bool,
     no_rule: bool,
     parallel: int,
     timeout: timedelta,
@@ -43,6 +53,8 @@ def upload(
             dataset=dataset,
             prefix=prefix,
             hidden=hidden,
+            exclude=exclude,
+            rename=rename,
             rule=not no_rule,
             workers=parallel,
             patience=timeout.total_seconds(),
@@ -55,16 +67,14 @@ def upload(
         "bytes": done.size,
         "skipped": len(done.skipped),
         "left_out": list(map(str, done.left_out)),
+        "excluded": list(map(str, done.excluded)),
+        "renamed": {str(did): str(path) for did, path in done.renamed.items()},
         "pending": sorted(map(str, done.pending)),
         "failed": (failed := {str(did): reason for did, reason in done.failed.items()}),
     }
     text = f"Uploaded and verified {output.moved(len(done.sent), done.size, started)} at {store}, in {dataset}."
     output.show(result, text + (f" {len(done.skipped):,} already there." if done.skipped else ""))
-    if done.left_out:
-        output.warn(
-            f"Left out {output.plural(len(done.left_out), 'name that starts', 'names that start')} with a dot, such as "
-            f"{done.left_out[0]}. --hidden takes those too."
-        )
+    _note_names(done)
     if done.pending:
         output.warn(
             f"{output.plural(len(done.pending), 'file')} written but not yet verified, or not yet on tape. Kestrel "
@@ -75,6 +85,20 @@ def upload(
         f"A name stands for one content throughout its scope. To use new names, add: --prefix {dataset.name}/"
         if done.names_taken
         else "Repeating the command sends only what is missing.",
+        passing=done.unanswered == done.failed.keys(),
     )
     if done.pending:
         click.get_current_context().exit(Exit.TRY_AGAIN)
+
+
+def _note_names(done: Uploaded) -> None:
+    if done.left_out:
+        output.warn(
+            f"Left out {output.plural(len(done.left_out), 'name that starts', 'names that start')} with a dot, such as "
+            f"{done.left_out[0]}. --hidden takes those too."
+        )
+    if done.excluded:
+        output.warn(f"Excluded {output.plural(len(done.excluded), 'name')}, such as {done.excluded[0]}.")
+    if done.renamed:
+        did, path = next(iter(done.renamed.items()))
+        output.warn(f"Renamed {output.plural(len(done.renamed), 'file')}: {path} is {did}. --json lists them.")
