@@ -174,7 +174,10 @@ CREATE TABLE rules (
     ended             boolean NOT NULL DEFAULT false,  -- The row goes once its locks have.
     shortfall         text,  -- Why some copies could not be placed.
     announced         text NOT NULL DEFAULT 'REPLICATING',  -- The last state told to the event feed.
-    stuck_since       timestamptz
+    stuck_since       timestamptz,
+    avoid             integer[] NOT NULL DEFAULT '{}',  -- Stores that get new copies only if nothing else fits.
+    erases            boolean NOT NULL DEFAULT false,  -- Its expiry erases its DID: the owner's "delete after".
+    by_upload         boolean NOT NULL DEFAULT false  -- Made with an upload, so such an erasure ends it too.
 ) WITH (fillfactor = 80);
 CREATE UNIQUE INDEX rules_did ON rules (did, account, md5(clauses::text)) WHERE NOT ended;
 CREATE INDEX rules_account ON rules (account, id);
@@ -249,7 +252,7 @@ RETURN greatest(now(), (SELECT turn + length_of_turn(size) FROM pending
                         WHERE account = of_account AND bulk = in_bulk AND turn > now() - interval '2 s'
                         ORDER BY turn DESC LIMIT 1));
 
-CREATE TYPE task_job AS ENUM ('copy', 'reap', 'upload', 'archive', 'probe', 'rescue');
+CREATE TYPE task_job AS ENUM ('copy', 'reap', 'upload', 'archive', 'probe', 'rescue', 'check');
 
 -- Files that need work at one store. A task only says where to look: the work is decided from the files' state.
 CREATE TABLE tasks (
@@ -266,10 +269,13 @@ CREATE TABLE tasks (
     holder   bigint,  -- The worker that has claimed it.
     attempts integer NOT NULL DEFAULT 0,  -- Failed ones.
     error    text,
-    blamed   integer  -- The store at fault, if known.
+    blamed   integer,  -- The store at fault, if known.
+    sources  integer[] NOT NULL DEFAULT '{}',  -- Where a copy's files were available when they were queued. A hint.
+    written  xid8 NOT NULL DEFAULT pg_current_xact_id(),
+    recall   jsonb  -- The tape store and the request that last staged its files.
 ) WITH (autovacuum_vacuum_cost_delay = 0,
     autovacuum_vacuum_scale_factor = 0.01, autovacuum_vacuum_threshold = 2000, vacuum_truncate = false);
-CREATE INDEX tasks_free ON tasks (job, store, urgency, due) WHERE holder IS NULL;
+CREATE INDEX tasks_free ON tasks (job, store, urgency, due) WHERE holder IS NULL AND job <> 'copy';
 CREATE INDEX tasks_held ON tasks (holder) WHERE holder IS NOT NULL;
 CREATE INDEX tasks_failing ON tasks (rule) WHERE attempts > 0;
 

@@ -1,10 +1,5 @@
 -- Re-placing rules, erasure, metadata and subscriptions.
 
-ALTER TABLE rules
-    ADD avoid     integer[] NOT NULL DEFAULT '{}',  -- Stores that get new copies only if nothing else fits.
-    ADD erases    boolean NOT NULL DEFAULT false,  -- Its expiry erases its DID: the owner's "delete after".
-    ADD by_upload boolean NOT NULL DEFAULT false;
-
 -- A store as it was before a change that may have put it outside some rules.
 CREATE TABLE drifts (
     id         bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,

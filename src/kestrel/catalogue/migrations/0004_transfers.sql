@@ -1,13 +1,6 @@
 -- Copy tasks are not claimed one by one. A mover leases their store, and learns of new ones by the transaction that
 -- wrote them.
 
-ALTER TABLE tasks
-    ADD sources integer[] NOT NULL DEFAULT '{}',  -- Where its files were available when they were queued. A hint.
-    ADD written xid8 NOT NULL DEFAULT pg_current_xact_id(),
-    ADD recall jsonb;  -- The tape store and the request that last staged its files.
-
-DROP INDEX tasks_free;
-CREATE INDEX tasks_free ON tasks (job, store, urgency, due) WHERE holder IS NULL AND job <> 'copy';
 CREATE INDEX tasks_written ON tasks (store, written, id) WHERE job = 'copy';
 CREATE INDEX tasks_rule ON tasks (rule, store, sources) WHERE rule IS NOT NULL;
 

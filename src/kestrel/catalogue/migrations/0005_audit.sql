@@ -1,7 +1,5 @@
 -- Keeping the catalogue true to storage: dumps, dark files, suspicions, losses and paths that Kestrel did not write.
 
-ALTER TYPE task_job ADD VALUE 'check';
-
 -- Paths that Kestrel did not write. Registering one and cleaning it up both insert its row, so only one of them wins.
 -- A row is never removed: once its replica has gone, the path was handed to deletion and cannot be registered.
 CREATE TABLE claimed_paths (
