@@ -11,7 +11,7 @@ from kestrel.launcher import postgres
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha import etcd, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
-from kestrel.launcher.ha.node import Address, Node, tls_url
+from kestrel.launcher.ha.node import Address, Node, program_name, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
 from kestrel.launcher.supervisor import Program, kestrel_run
 
@@ -108,9 +108,9 @@ class Replicated(Catalogue):
             node = self.node(directory, name)
             manage = partial(patroni.command, node, sizing)
             watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--node={name}")
-            members.append(Program("etcd", f"{name}-etcd", partial(etcd.command, node), patience=2))
-            managers.append(Program("patroni", f"{name}-patroni", manage, patience=_SHUTDOWN_SECONDS))
-            watchdogs.append(Program("watchdog", f"{name}-watchdog", watch))
+            members.append(Program("etcd", program_name(name, "etcd"), partial(etcd.command, node), patience=2))
+            managers.append(Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS))
+            watchdogs.append(Program("watchdog", program_name(name, "watchdog"), watch))
         return [members, managers, watchdogs]
 
     async def primary(self, directory: Directory) -> str | None:

@@ -78,8 +78,12 @@ class Directory:
             else [Directory(plan.parent) for plan in self.root.glob("machines/*/plan.json")]
         )
 
+    @property
+    def logs(self) -> Path:
+        return self.root / "logs"
+
     def log(self, name: str) -> Path:
-        return self.root / "logs" / f"{name}.log"
+        return self.logs / f"{name}.log"
 
     def store_root(self, store: str) -> Path:
         return self.root / "stores" / store / "files"

@@ -4,6 +4,7 @@ from typing import Any
 
 from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha.node import program_name
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster, find_postmaster
 
@@ -19,7 +20,7 @@ async def list_processes(directory: Directory) -> list[dict[str, Any]]:
         for name in nodes:
             data = directory.postgres_data(name)
             server = find_postmaster(data)
-            program = name if name in entries else f"{name}-patroni"
+            program = name if name in entries else program_name(name, "patroni")
             row = {"role": "catalogue", "name": name, "pid": server and server.pid, "program": program}
             rows.append(row | {"primary": name == primary and server is not None, "data": str(data)})
     for entry in entries.values():

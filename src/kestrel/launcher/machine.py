@@ -58,7 +58,7 @@ class Machine:
             supervisor.failure,
         ]
         while not (await asyncio.wait(outcomes, timeout=20, return_when=asyncio.FIRST_COMPLETED))[0]:
-            log.warning("Still waiting for %s. The logs are in %s.", self._awaited, self._directory.log("x").parent)
+            log.warning("Still waiting for %s. The logs are in %s.", self._awaited, self._directory.logs)
         if not starting.done():
             starting.cancel()
             raise LaunchError(

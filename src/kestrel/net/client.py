@@ -70,7 +70,6 @@ class _Connection(Wire):
     def _expect_answer(self, method: str, timeout: float) -> Reply:
         # A new parser each time, as it cannot be told that an answer to HEAD has no body.
         self._parser = httptools.HttpResponseParser(self)
-        self.feed = self._parser.feed_data
         self.in_head, self._bodiless = True, method == "HEAD"
         self.message = Reply(self, timeout)
         return self.message

@@ -114,7 +114,6 @@ class _Connection(Wire):
         super().__init__()
         self._server = server
         self._parser = httptools.HttpRequestParser(self)
-        self.feed = self._parse
         self.message = Request(self, 0)
         self.message.complete = True
         self._requests: deque[Request] = deque()  # The first is being answered.
@@ -143,7 +142,7 @@ class _Connection(Wire):
             self.transport.write(_whole(text(400, f"This is not HTTP/1.1: {cause}."), last=True))
         super().refuse(cause)
 
-    def _parse(self, data: bytes) -> None:
+    def feed(self, data: bytes) -> None:
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserUpgrade as offer:
@@ -154,7 +153,7 @@ class _Connection(Wire):
             lines = [b"%b %b HTTP/1.%d" % (request.method.encode(), request.target, request.takes_chunks)]
             lines += map(b": ".join, request.headers.items())
             self._parser = httptools.HttpRequestParser(self)
-            self._parse(b"\r\n".join([*lines, b"", data[offer.args[0] :]]))
+            self.feed(b"\r\n".join([*lines, b"", data[offer.args[0] :]]))
 
     def on_message_begin(self) -> None:
         if len(self._requests) >= MOST_PIPELINED:

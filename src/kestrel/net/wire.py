@@ -1,7 +1,7 @@
 """One HTTP/1.1 connection, as both clients and servers use it. httptools (llhttp) does the parsing."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import cast
 
 import httptools
@@ -70,7 +70,6 @@ class Wire(asyncio.Protocol):
 
     transport: asyncio.Transport
     message: Message
-    feed: Callable[[bytes], None]
     _parser: httptools.HttpRequestParser | httptools.HttpResponseParser
 
     def __init__(self) -> None:
@@ -143,7 +142,7 @@ class Wire(asyncio.Protocol):
             self._timer.cancel()
         self.wake()
         # These refer back to it. The collector seldom runs, and does not know how large the transport's buffers are.
-        del self.feed, self.message, self._parser
+        del self.message, self._parser
         note_closed_connection()
 
     def pause_writing(self) -> None:
@@ -162,6 +161,9 @@ class Wire(asyncio.Protocol):
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self.refuse(str(error.__context__ or error))
         self.wake()
+
+    def feed(self, data: bytes) -> None:
+        self._parser.feed_data(data)
 
     def end_head(self) -> None:
         self.in_head, self._head_bytes = False, 0

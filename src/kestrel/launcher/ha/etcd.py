@@ -10,7 +10,7 @@ from typing import Any
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
-from kestrel.launcher.ha.node import Node
+from kestrel.launcher.ha.node import Node, program_name
 
 log = logging.getLogger(__name__)
 
@@ -70,7 +70,7 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
 
 def _ran_out_of_room(node: Node) -> bool:
     """By the member's last words, since room may have been made meanwhile."""
-    with suppress(FileNotFoundError), node.directory.log(f"{node.name}-etcd").open("rb") as said:
+    with suppress(FileNotFoundError), node.directory.log(program_name(node.name, "etcd")).open("rb") as said:
         return any(b"no space left on device" in line for line in deque(said, maxlen=1))
     return False
 

@@ -31,6 +31,11 @@ class Address(msgspec.Struct, frozen=True):
         return f"https://{self.host}:{port}"
 
 
+def program_name(node: str, role: str) -> str:
+    """Under which a node's etcd, Patroni or watchdog is supervised and logs."""
+    return f"{node}-{role}"
+
+
 def tls_url(user: str, password: str, addresses: Iterable[Address], directory: Directory) -> str:
     """For the database that has the user's name."""
     hosts = ",".join(f"{address.host}:{address.postgres}" for address in addresses)
