@@ -20,6 +20,11 @@ def rucio_value(text: str) -> str | bool:
     return {"true": True, "false": False}.get(text.lower(), text)
 
 
+def rucio_id(id_: int) -> str:
+    """Rucio's ids are UUIDs, written as 32 hexadecimal digits."""
+    return f"{id_:032x}"
+
+
 def rucio_adler32(value: int | None) -> str | None:
     """The client compares it as text, so the leading zeros matter."""
     return None if value is None else f"{value:08x}"

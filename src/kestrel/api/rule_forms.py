@@ -8,7 +8,7 @@ from kestrel.api.table import Input
 from kestrel.catalogue.people import accounts
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.names import Did
-from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, Terms
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
 
 
@@ -43,7 +43,7 @@ class RucioRule(Input, kw_only=True):
             self.weight,
             self.source_replica_expression,
             self.activity or DEFAULT_ACTIVITY,
-            3 if self.priority is None else self.priority,
+            DEFAULT_PRIORITY if self.priority is None else self.priority,
             bool(self.locked),
             bool(self.purge_replicas),
             self.comment,

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from kestrel.api.rucio_forms import rucio_date
+from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import progress, rule_listings
@@ -87,7 +87,7 @@ def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> R
         locked=terms.locked,
         purge_replicas=terms.purge,
         comments=terms.comment,
-        subscription_id=None if rule.subscription is None else f"{rule.subscription:032x}",
+        subscription_id=None if rule.subscription is None else rucio_id(rule.subscription),
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),
         updated_at=rucio_date(rule.updated_at),

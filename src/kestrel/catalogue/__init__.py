@@ -1,1 +1,1 @@
-"""All SQL and every state change. Each module keeps its statements in a .sql file of the same name."""
+"""All SQL and every state change. A module with many statements keeps them in a .sql file of the same name."""

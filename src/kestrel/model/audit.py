@@ -10,6 +10,7 @@ from kestrel.model.names import INCARNATION_SUFFIX, Did, incarnation_of, sealed
 
 DUMPS_FOLDER = "dumps"
 LARGEST_PART = 8 << 20  # Of a dump, in one request and one row.
+_DEEPEST = 30  # Folders in front of a store's root.
 # Servers read ? and \ in ways of their own, so a path with one could reach another file than it names.
 _PLAIN_SEGMENT = re.compile(r"(?!\.\.?$)[^\x00-\x1f\x7f?\\]+")
 
@@ -19,6 +20,11 @@ def is_data_path(path: str) -> bool:
     segments = path.split("/")
     reserved = segments[0] == DUMPS_FOLDER or segments[0].startswith(".kestrel-")
     return not reserved and len(path) <= 4096 and all(map(_PLAIN_SEGMENT.fullmatch, segments))
+
+
+def tails(path: str) -> list[str]:
+    """The path, and what is left of it after each folder: any of them may be relative to a store's root."""
+    return [path.split("/", depth)[-1] for depth in range(min(_DEEPEST, path.count("/") + 1))]
 
 
 def did_in_path(path: str, size: int, adler32: int) -> Did | None:

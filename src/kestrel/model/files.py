@@ -94,6 +94,10 @@ class File(Struct, array_like=True, gc=False):
     def at(self, store: int, state: ReplicaState) -> list[Replica]:
         return [replica for replica in self.replicas if replica.store == store and replica.state is state]
 
+    def verified(self, store: int) -> list[Replica]:
+        """What is available there, or else on its way to tape."""
+        return self.at(store, ReplicaState.AVAILABLE) or self.at(store, ReplicaState.ARCHIVING)
+
     def still(self, earlier: Replica) -> Replica | None:
         """The replica as it is now, if it is still that incarnation in that state."""
         for replica in self.replicas:

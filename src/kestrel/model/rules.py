@@ -1,14 +1,16 @@
 """A rule: an account's wish for copies of everything beneath a DID."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from datetime import datetime, timedelta
 from enum import StrEnum
-from typing import NamedTuple
 from uuid import UUID, uuid4
+
+from msgspec import Struct
 
 from kestrel.model.names import Did
 
 DEFAULT_ACTIVITY = "User Subscriptions"
+DEFAULT_PRIORITY = 3
 
 
 class Grouping(StrEnum):
@@ -43,7 +45,7 @@ class Terms:
     weight: str | None = None
     source_expression: str | None = None
     activity: str = DEFAULT_ACTIVITY
-    priority: int = 3
+    priority: int = DEFAULT_PRIORITY
     locked: bool = False
     purge: bool = False
     comment: str | None = None
@@ -69,6 +71,9 @@ class Terms:
         if len(self.clauses) == 1:
             return self.clauses[0].expression
         return "|".join(f"({clause.expression})" for clause in self.clauses)
+
+
+OPTIONS = tuple(one.name for one in fields(Terms) if one.name != "clauses")  # They are columns of `rules` too.
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +111,7 @@ class Rule:
         return self.stores is None and self.terms.grouping is Grouping.NONE
 
 
-class Progress(NamedTuple):
+class Progress(Struct, frozen=True):
     state: RuleState
     ok: int  # Locks.
     replicating: int

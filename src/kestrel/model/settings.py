@@ -53,7 +53,7 @@ API_CALLS_AT_ONCE = _define(
     "api.calls_at_once", "10000", parse_positive, "Calls in progress in one API process; an account may have half."
 )
 OIDC_ISSUER = _define("oidc.issuer", "", str, "The https URL of an OpenID Connect issuer whose tokens are accepted.")
-OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that those tokens must name.")
+OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that OpenID Connect tokens must name.")
 
 UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a client has to start writing an upload.")
 UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")
@@ -79,7 +79,7 @@ RESTORED_AT = _define(
     "deletion.restored_at", "never", parse_moment, "The last restore or import. Older dark files wait for an operator."
 )
 RESUME_AFTER = _define(
-    "deletion.resume_after", "never", parse_moment, "When the delete tokens from before that restore have expired."
+    "deletion.resume_after", "never", parse_moment, "When the delete tokens from before the last restore have expired."
 )
 ERASURE_WINDOW = _define("erasure.window", "3d", parse_duration, "How long an erasure can be undone.")
 DELETE_TOKEN_LIFE = _define(
@@ -101,5 +101,5 @@ AUDIT_DARK_SHARE = _define(
     "audit.dark_share", "5%", parse_share, "With more of a store's files dark, their clean-up waits for an operator."
 )
 SCRUB_EVERY = _define("scrub.every", "30d", parse_period, "How long the scrubber takes over all replicas, or never.")
-SCRUB_FILES = _define("scrub.files_per_day", "500000", parse_positive, "The most replicas that it checks at a store.")
-SCRUB_BYTES = _define("scrub.bytes_per_day", "1TB", parse_size, "The most that it has really read at a store.")
+SCRUB_FILES = _define("scrub.files_per_day", "500000", parse_positive, "The most replicas checked at a store.")
+SCRUB_BYTES = _define("scrub.bytes_per_day", "1TB", parse_size, "The most bytes really read at a store.")

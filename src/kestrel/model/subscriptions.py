@@ -11,7 +11,7 @@ import msgspec
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.grid import Grid
 from kestrel.model.metadata import BUILT_IN, as_text
-from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, Terms
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Terms
 from kestrel.model.sentences import parse_sentence
 from kestrel.model.units import lifetime_of
 
@@ -69,7 +69,7 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     weight: str | None = None
     source_replica_expression: str | None = None
     activity: str = DEFAULT_ACTIVITY
-    priority: int = 3
+    priority: int = DEFAULT_PRIORITY
     locked: bool = False
     purge_replicas: bool = False
     comment: str | None = None

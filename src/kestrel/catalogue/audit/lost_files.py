@@ -12,6 +12,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
 from kestrel.decisions import transitions
+from kestrel.model.audit import tails
 from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidState, File, ReplicaState
@@ -34,13 +35,13 @@ async def named_at(tx: Tx, store: Store, names: Iterable[str]) -> Declared:
     found = await dids.find(tx, {name: did for name in names if (did := _as_did(name))}.values())
     by_did = await files.look(tx, (entry.id for entry in found.values()))
     known = {str(file.did): file for file in by_did.values() if file.at(store.id, ReplicaState.AVAILABLE)}
-    tails = {name: [name.split("/", depth)[-1] for depth in range(min(30, name.count("/") + 1))] for name in names}
-    listed = await paths.listed(tx, store.id, {tail for name in tails.keys() - known for tail in tails[name]})
-    for name in tails.keys() - known:
-        for file, replica in [listed[tail] for tail in tails[name] if tail in listed][:1]:
+    cuts = {name: tails(name) for name in names}
+    listed = await paths.listed(tx, store.id, {tail for name in cuts.keys() - known for tail in cuts[name]})
+    for name in cuts.keys() - known:
+        for file, replica in [listed[tail] for tail in cuts[name] if tail in listed][:1]:
             if replica.state is ReplicaState.AVAILABLE:
                 known[name] = file
-    return Declared(list({file.id: file for file in known.values()}.values()), [n for n in tails if n not in known])
+    return Declared(list({file.id: file for file in known.values()}.values()), [n for n in cuts if n not in known])
 
 
 def _as_did(name: str) -> Did | None:

@@ -180,7 +180,7 @@ def _open(
     dataset = datasets[upload.dataset] if upload.dataset else None
     if dataset and dataset.id not in file.datasets:
         collections.check_open(dataset)
-    if there := file.at(store.id, ReplicaState.AVAILABLE) or file.at(store.id, ReplicaState.ARCHIVING):
+    if there := file.verified(store.id):
         replica = there[0]
     else:
         if len(file.at(store.id, ReplicaState.UPLOADING)) >= MOST_OPEN:

@@ -62,8 +62,12 @@ async def scope_owners(tx: Tx, scopes: Iterable[str]) -> dict[str, int]:
     return {row["name"]: row["account"] for row in await tx.rows(SQL.scope_owners, list(set(scopes)))}
 
 
-def check_scope(owners: Mapping[str, int], scope: str, author: Author) -> None:
+def owner_of(owners: Mapping[str, int], scope: str) -> int:
     if scope not in owners:
         raise ScopeNotFound(f"There is no scope {scope!r}. An administrator can add it.")
-    if not author.admin and owners[scope] != author.account:
+    return owners[scope]
+
+
+def check_scope(owners: Mapping[str, int], scope: str, author: Author) -> None:
+    if owner_of(owners, scope) != author.account and not author.admin:
         raise AccessDenied(f"Only the owner of the scope {scope!r} or an administrator may add to it.")

@@ -6,7 +6,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
-from kestrel.model.errors import Duplicate, ScopeNotFound
+from kestrel.model.errors import Duplicate
 from kestrel.model.events import Event
 from kestrel.model.names import checked_scope
 
@@ -14,9 +14,7 @@ SQL = statements_beside(__file__)
 
 
 async def owner(tx: Tx, scope: str) -> int:
-    if (account := (await dids.scope_owners(tx, [scope])).get(scope)) is None:
-        raise ScopeNotFound(f"There is no scope {scope!r}. An administrator can add it.")
-    return account
+    return dids.owner_of(await dids.scope_owners(tx, [scope]), scope)
 
 
 async def everything(tx: Tx) -> dict[str, str]:

@@ -18,7 +18,7 @@ from kestrel.decisions.plans import Plan
 from kestrel.model.errors import DuplicateRule
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
-from kestrel.model.rules import Grouping, Rule, Terms
+from kestrel.model.rules import OPTIONS, Grouping, Rule, Terms
 
 SQL = statements_beside(__file__)
 
@@ -112,8 +112,7 @@ def _as_sets(stores: Stores | None, placements: dict[int, Stores]) -> object:
 
 
 def _difference(old: Rule, new: Rule) -> str:
-    names = ("grouping", "weight", "source_expression", "activity", "priority", "locked", "purge", "comment")
     pairs = [("copies", old.terms.wish, new.terms.wish)]
-    pairs += [(name, getattr(old.terms, name), getattr(new.terms, name)) for name in names]
+    pairs += [(name, getattr(old.terms, name), getattr(new.terms, name)) for name in OPTIONS]
     changes = [f"{name} {before} -> {after}" for name, before, after in pairs if before != after]
     return ", ".join(changes + ["another account"] * (old.account != new.account))

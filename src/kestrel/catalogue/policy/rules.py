@@ -32,7 +32,7 @@ from kestrel.model.errors import (
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Clause, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
 
 SQL = statements_beside(__file__)
@@ -48,11 +48,8 @@ class Accepted(NamedTuple):
 
 
 def from_row(row: asyncpg.Record) -> Rule:
-    terms = Terms(
-        tuple(Clause(**clause) for clause in row["clauses"]),
-        Grouping(row["grouping"]),
-        *(row[name] for name in ("weight", "source_expression", "activity", "priority", "locked", "purge", "comment")),
-    )
+    grouping, *others = map(row.__getitem__, OPTIONS)
+    terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
     stores = None if row["stores"] is None else tuple(row["stores"])
     same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
     columns = {name: row[name] for name in (*same, "stuck_since", "erases")}

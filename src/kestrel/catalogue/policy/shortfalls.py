@@ -11,9 +11,7 @@ SQL = statements_beside(__file__)
 
 
 class Outlook(NamedTuple):
-    room: dict[
-        tuple[int, int, str], float
-    ]  # The quota left at each store that it may write to, by clause, id and site.
+    room: dict[tuple[int, int, str], float]  # The quota left at each writable store, by clause, id and site.
     unplaced: int  # Bytes.
 
     def is_better_than(self, earlier: "Outlook") -> bool:

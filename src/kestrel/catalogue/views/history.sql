@@ -15,7 +15,7 @@ SELECT * FROM (
     UNION ALL
     SELECT e.* FROM (SELECT DISTINCT ancestor FROM above(ARRAY(SELECT dataset FROM contents WHERE file = $1))) a, LATERAL (
         SELECT * FROM events WHERE did = a.ancestor AND kind LIKE 'rule.%'
-            AND kind NOT IN ('rule.ok', 'rule.replicating', 'rule.stuck') OFFSET 0) e) found
+            AND kind NOT IN ('rule.ok', 'rule.stuck') OFFSET 0) e) found
 WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: beneath

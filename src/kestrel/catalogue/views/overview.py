@@ -6,6 +6,7 @@ from typing import Literal
 from uuid import UUID
 
 import asyncpg
+from msgspec.structs import asdict
 
 from kestrel.catalogue.db.statements import like_pattern, statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -119,7 +120,7 @@ async def summaries(tx: Tx, ids: list[int]) -> list[RuleSummary]:
             where=rule.terms.expression,
             created_at=rule.created_at,
             expires_at=rule.expires_at,
-            **states[rule.id]._asdict(),
+            **asdict(states[rule.id]),
         )
         for row in await tx.rows(SQL.described, ids)
         if (rule := rules.from_row(row)).id in states

@@ -14,14 +14,13 @@ from kestrel.daemons.auditor.fetching import fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.daemons.auditor.scratch import scratch_folder
 from kestrel.decisions.dump_times import taken_between
-from kestrel.model.audit import Dump, is_data_path
+from kestrel.model.audit import Dump, is_data_path, tails
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 
 START = 4 << 20  # More than any block of bzip2 or xz needs.
 LOOKED_UP, PROBED = 300, 20  # Paths.
-DEEPEST = 30  # Folders in a prefix.
 
 
 async def inspect(context: Context, store: Store) -> None:
@@ -79,8 +78,7 @@ def _spread(lines: list[str], most: int) -> list[str]:
 
 def _readings(lines: list[str]) -> list[tuple[str, str]]:
     """Each way to cut each line into a prefix and a path."""
-    cuts = ((line, line.split("/", depth)[-1]) for line in lines for depth in range(min(DEEPEST, line.count("/") + 1)))
-    return [(line.removesuffix(path), path) for line, path in cuts if is_data_path(path)]
+    return [(line.removesuffix(path), path) for line in lines for path in tails(line) if is_data_path(path)]
 
 
 def _as_prefix(text: str) -> str:

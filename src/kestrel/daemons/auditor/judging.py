@@ -46,13 +46,8 @@ async def judge(context: Context, store: Store) -> None:
 
 class Judgement:
     def __init__(self, context: Context, store: Store, dump: Dump, comparison: Comparison) -> None:
-        self._context, self._db, self._store, self._dump, self._comparison = (
-            context,
-            context.db,
-            store,
-            dump,
-            comparison,
-        )
+        self._context, self._db = context, context.db
+        self._store, self._dump, self._comparison = store, dump, comparison
         self._notes: list[str] = []
 
     async def make(self, folder: Path) -> None:

@@ -89,10 +89,6 @@ def _open_uploads(file: File, store: Store) -> list[Replica]:
     return sorted(file.at(store.id, ReplicaState.UPLOADING), key=lambda one: one.keep_until or file.seen_at)[::-1]
 
 
-def _verified(file: File, store: Store) -> list[Replica]:
-    return file.at(store.id, ReplicaState.AVAILABLE) or file.at(store.id, ReplicaState.ARCHIVING)
-
-
 async def _file_named(call: Call, did: Did) -> File:
     if file := await FILES.one(call, (await ENTRIES.one(call, did)).id):
         return file
@@ -170,7 +166,7 @@ async def _claim(call: Call, store: Store, file: File) -> None:
         if not isinstance(outcome, KestrelError):
             return
         refusals.append(outcome)
-    if not _verified(file, store):
+    if not file.verified(store.id):
         raise refusals[0] if refusals else _not_written(file.did, store)
 
 
@@ -190,7 +186,7 @@ async def _path(call: Call, store: Store, did: Did, writing: bool) -> str:
         if not writing:
             raise
         return await call.write(lambda tx: early_paths.reserve(tx, did, store, call.author))
-    verified = _verified(file, store)
+    verified = file.verified(store.id)
     # The client skips a file that is at its URL, and then never attaches it. So an upload that stopped between
     # the write and the attach must be written once more.
     unfinished = writing and file.owner == call.caller.id and not (file.datasets or file.locks)

@@ -115,6 +115,6 @@ async def _is_available(call: Call, file_id: int, incarnation: int) -> bool:
             if after is None:
                 return False
             file = after
-        if file.at(replica.store, ReplicaState.AVAILABLE) or file.at(replica.store, ReplicaState.ARCHIVING):
+        if file.verified(replica.store):
             return bool(file.at(replica.store, ReplicaState.AVAILABLE))
     raise ReplicaNotFound("This upload failed its check or ran out of time. Start it again.")

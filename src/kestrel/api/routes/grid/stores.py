@@ -9,7 +9,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
-from kestrel.api.rucio_forms import rucio_date
+from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import store_removal, stores
@@ -121,7 +121,7 @@ def _protocols(store: Store) -> list[Protocol]:
 def _info(store: Store) -> RseInfo:
     now = datetime.now(UTC)
     switches = store.readable(now), store.writable(now), store.can_delete
-    return RseInfo(f"{store.id:032x}", store.name, "TAPE" if store.tape else "DISK", *switches, _protocols(store))
+    return RseInfo(rucio_id(store.id), store.name, "TAPE" if store.tape else "DISK", *switches, _protocols(store))
 
 
 @route("GET", "/rses", Who.USER)

@@ -7,7 +7,7 @@ import msgspec
 
 from kestrel.api import sources
 from kestrel.api.call import Call
-from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date
+from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date, rucio_id
 from kestrel.api.subjects import DESCRIPTIONS, ENTRIES
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
@@ -116,7 +116,7 @@ def _file_columns(file: lookups.Listed) -> tuple[str, str, int, str, str | None,
 def _dataset_replicas(grid: Grid, found: Iterable[Presence]) -> list[DatasetReplica]:
     return [
         DatasetReplica(
-            *(one.scope, one.name, grid.stores[one.store].name, f"{one.store:032x}"),
+            *(one.scope, one.name, grid.stores[one.store].name, rucio_id(one.store)),
             "AVAILABLE" if one.available_length == one.length else "UNAVAILABLE",
             *(one.available_length, one.available_bytes, one.length, one.bytes),
         )

@@ -7,6 +7,7 @@ from typing import Annotated, Any
 import msgspec
 
 from kestrel.api.call import Call
+from kestrel.api.rucio_forms import rucio_id
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
@@ -78,7 +79,7 @@ def _local_usage(standing: Standing, grid: Grid, wanted: list[Store]) -> list[Us
         tightest = min(covering, key=room.__getitem__, default=None)
         limit, left = (standing.limits[tightest], room[tightest]) if tightest else (0, 0)
         used = standing.files[store.id], standing.bytes[store.id]
-        found.append(Usage(*used, _amount(limit), _amount(left), store.name, f"{store.id:032x}"))
+        found.append(Usage(*used, _amount(limit), _amount(left), store.name, rucio_id(store.id)))
     return found
 
 

@@ -21,7 +21,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.policy import revision, rule_listings, rules
 from kestrel.model.errors import InvalidObject, KestrelError, UnsupportedOperation
 from kestrel.model.names import Did
-from kestrel.model.rules import Clause, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.sentences import parse_sentence
 from kestrel.model.units import lifetime_of, parse_duration
 
@@ -167,8 +167,7 @@ def _new_terms(rule: Rule, change: Change, clauses: tuple[Clause, ...] | None) -
     if change.without:
         exclusion = f"\\({change.without})"
         clauses = tuple(replace(one, expression=one.expression.removesuffix(exclusion) + exclusion) for one in clauses)
-    names = ("grouping", "weight", "source_expression", "activity", "priority", "locked", "purge", "comment")
-    given = {name: getattr(change, name) for name in names if getattr(change, name) is not UNSET}
+    given = {name: getattr(change, name) for name in OPTIONS if getattr(change, name) is not UNSET}
     terms = replace(rule.terms, clauses=clauses, **given)
     if rule.terms.locked and terms.locked and clauses != rule.terms.clauses:
         raise UnsupportedOperation(f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies or stores.")

@@ -22,7 +22,7 @@ from kestrel.catalogue.policy.rules import Accepted
 from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.grid import Grid
 from kestrel.model.names import parse_did
-from kestrel.model.rules import DEFAULT_ACTIVITY, Clause, Grouping, RuleRequest, RuleState, Terms
+from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Progress, RuleRequest, Terms
 from kestrel.model.sentences import Sentence, parse_sentence
 from kestrel.model.units import parse_duration
 
@@ -41,7 +41,7 @@ class NewRule(Input):
     weight: str | None = None
     source: str | None = None
     activity: str = DEFAULT_ACTIVITY
-    priority: int = 3
+    priority: int = DEFAULT_PRIORITY
     locked: bool = False
     purge: bool = False
     comment: str | None = None
@@ -67,17 +67,6 @@ class RucioRules(RucioRule, kw_only=True):
 
 class RuleIds(Input):
     ids: Annotated[list[UUID], MANY]
-
-
-class RuleProgress(msgspec.Struct):
-    state: RuleState
-    ok: int
-    replicating: int
-    stuck: int
-    bytes: int
-    bytes_ok: int
-    pending: bool
-    error: str | None
 
 
 class Removal(Input):
@@ -139,18 +128,18 @@ async def add_rucio_rules(call: Call, body: RucioRules) -> list[str]:
     return [accepted.uuid.hex for accepted in await _ADDITIONS.together(call, requests)]
 
 
-async def _progress(tx: Tx, calls: list[list[UUID]]) -> list[dict[str, RuleProgress]]:
+async def _progress(tx: Tx, calls: list[list[UUID]]) -> list[dict[str, Progress]]:
     found = await rules.get(tx, {id_ for ids in calls for id_ in ids})
     states = await progress.of(tx, [rule.id for rule in found.values()])
-    known = {id_: RuleProgress(*states[rule.id]) for id_, rule in found.items() if rule.id in states}
+    known = {id_: states[rule.id] for id_, rule in found.items() if rule.id in states}
     return [{id_.hex: known[id_] for id_ in ids if id_ in known} for ids in calls]
 
 
-_PROGRESS: Merged[list[UUID], dict[str, RuleProgress]] = Merged(_progress, writes=False, weigh=len)
+_PROGRESS: Merged[list[UUID], dict[str, Progress]] = Merged(_progress, writes=False, weigh=len)
 
 
 @route("POST", "/v1/rules/progress", Who.USER)
-async def show_progress(call: Call, body: RuleIds) -> dict[str, RuleProgress]:
+async def show_progress(call: Call, body: RuleIds) -> dict[str, Progress]:
     return await _PROGRESS.one(call, body.ids)
 
 

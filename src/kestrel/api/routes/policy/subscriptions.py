@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
-from kestrel.api.rucio_forms import rucio_date
+from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.rule_views import RuleInfo, describe
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
@@ -80,7 +80,7 @@ async def add_subscription(call: Call, account: str, name: str, body: Order) -> 
     async def work(tx: Tx) -> int:
         return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
 
-    return text(201, f"{await call.write(work):032x}")
+    return text(201, rucio_id(await call.write(work)))
 
 
 @route("PUT", "/subscriptions/{account}/{name}", Who.ADMIN, status=201)
@@ -117,7 +117,7 @@ async def _find(call: Call, account: str | None, name: str | None) -> list[Stand
 async def _listed(call: Call, account: str | None = None, name: str | None = None) -> list[SubscriptionInfo]:
     return [
         SubscriptionInfo(
-            id=f"{one.id:032x}",
+            id=rucio_id(one.id),
             account=owner,
             name=one.name,
             state="ACTIVE" if one.active else "INACTIVE",
