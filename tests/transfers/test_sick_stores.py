@@ -124,7 +124,8 @@ async def test_failure_4_a_corrupting_destination_is_blamed_and_no_source_is_con
         await rig.place("set", "A")
         rule = await rig.add_rule("set", "B")
         assert "is wrong" in await rig.until(SICK, "B")
-        assert (await rig.progress(rule))[:2] == ("STUCK", 0)
+        now = await rig.progress(rule)
+        assert (now.state, now.ok) == ("STUCK", 0)
         rig.fault("B", "ok")
         await rig.until_state(rule)
         await rig.until_true(lambda: len(rig.files_at("B")) == 60)  # The leftovers need no dump.
