@@ -1,12 +1,14 @@
 import asyncio
 import os
 import time
+from dataclasses import replace
 
 import pytest
 
 from kestrel.standin.dialects import Dialect
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.selftest import check_store
 from kestrel.storage.tape import Locality, Recall, Tape
 from tests.support.standins import Standins
 
@@ -105,3 +107,9 @@ async def test_a_disk_store_has_no_tape_and_that_is_not_a_missing_file(tape, sta
     with pytest.raises(StorageError, match="offers no tape API") as raised:
         await tape.localities(standins["disk"].store, ["a"])
     assert raised.value.kind is Failure.OTHER
+
+
+@pytest.mark.parametrize(("store", "passes"), [("states", True), ("disk", False)])
+async def test_the_self_test_tries_the_tape_api_of_a_store_that_is_said_to_have_tape(driver, standins, store, passes):
+    checks = await check_store(driver, replace(standins[store].store, tape=True))
+    assert [check.name for check in checks if check.problem] == ([] if passes else ["tape API"])
