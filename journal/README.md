@@ -1,0 +1,68 @@
+# Journal
+
+Each entry records a decision or an investigation: the problem, what was tried, with numbers, and what was chosen. Entries
+are as of their time, and [docs/](../docs/architecture.md) describes the present. A folder of the same name holds an entry's prototypes and raw results.
+
+## The catalogue
+
+- [The schema: plain rows, one entrance](schema.md)
+- [One entrance: hold, change in memory, derive the rest](one-entrance.md)
+- [Revising a rule in place, and reserving quota that is sure to fit](revising-rules.md)
+- [Metadata as one indexed row for each key](metadata-index.md)
+- [Checking the catalogue in ranges](checking-in-ranges.md)
+- [The event feed's cursor](event-feed.md)
+- [Packed rows and shards](packed-and-sharded.md)
+
+## Deleting
+
+- [Erasure: the one way to lose a last copy](erasure.md)
+- [Keeping a bad replica until it is replaced](bad-replicas.md)
+- [Reading the last other copy before a good one goes](rotten-witness.md)
+- [Draining a store](draining.md)
+- [Were locked replicas deleted under overload?](reports-of-p4.md)
+
+## Audits
+
+- [Comparing a dump with the catalogue](dump-comparison.md)
+- [From a stale dump to a verdict](dump-verdicts.md)
+
+## Transfers
+
+- [Scheduling transfers](scheduling.md)
+- [HTTP under the storage driver and the stand-ins](storage-http.md)
+
+## The API
+
+- [What a look-up may cost](api-hot-path.md)
+- [Pauses that start from nothing](spells.md)
+- [Late tries](late-tries.md)
+- [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
+- [Clients that give up](impatient-clients.md)
+- [Overload: levelling off instead of collapsing](overload.md)
+
+## Clients
+
+- [The client's HTTP: libcurl for bytes, the standard library for the API](client-http.md)
+- [What an uploaded file is called, and where a downloaded one goes](file-names.md)
+- [The dashboard: no library, and a grid that zooms](dashboard.md)
+
+## Running a cluster
+
+- [One launcher for a laptop and for a thousand machines](launcher.md)
+- [Failing over in seconds without losing a write](failover.md)
+- [Restoring under a running cluster](backup.md)
+- [How a running process notices a migration](noticing-a-migration.md)
+
+## Looking for faults
+
+- [Fault testing](fault-testing.md)
+- [What a reading of the safety core found](review.md)
+
+## Measuring
+
+- [Measuring K without fooling ourselves](mix-benchmark.md)
+- [Following the bottleneck of the daily mix](the-mix.md)
+- [The one row in which Rucio was faster](rucio-comparison.md)
+- [What timing every interface found](breadth.md)
+- [A thousand stores, and separate machines](thousand-stores.md)
+- [A catalogue larger than its memory](larger-than-memory.md)
