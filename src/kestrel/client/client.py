@@ -3,13 +3,13 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from itertools import islice
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 from uuid import uuid4
 
 import msgspec
 
+from kestrel.client.batches import batches
 from kestrel.client.profile import Profile, find_profile
 from kestrel.client.records import (
     WORKERS,
@@ -64,6 +64,12 @@ class Client(Transport):
 
     def whoami(self) -> str:
         return str(self.get("/accounts/whoami")["account"])
+
+    def store(self, name: str) -> dict[str, Any]:
+        """The store's entry in GET /v1/stores."""
+        self.get(route("rses", name))  # Its refusal suggests a spelling.
+        stores: list[dict[str, Any]] = self.get("/v1/stores")
+        return next(one for one in stores if one["name"] == name)
 
     def upload(
         self,
@@ -229,6 +235,4 @@ def _did(name: Name) -> Did:
 
 
 def _in_calls(names: Iterable[Name]) -> Iterator[list[dict[str, str]]]:
-    left = iter([_did(name)._asdict() for name in names])
-    while some := list(islice(left, NAMES_A_CALL)):
-        yield some
+    return batches([_did(name)._asdict() for name in names], NAMES_A_CALL)

@@ -5,13 +5,11 @@ import re
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 from kestrel.client.transport import Transport
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import checked_did, parse_adler32, parse_did
-
-T = TypeVar("T")
 
 AT_ONCE = 500
 CHECKING = 600.0  # Seconds. A store may have to read the files to give their checksums.
@@ -45,11 +43,6 @@ class Outcome(NamedTuple):
     entry: Entry
     new: bool
     error: str | None
-
-
-def batches(items: Iterable[T], size: int = AT_ONCE) -> Iterator[list[T]]:
-    remaining = iter(items)
-    return iter(lambda: list(islice(remaining, size)), [])
 
 
 def register(api: Transport, store: str, entries: list[Entry], account: str | None = None) -> list[Outcome]:

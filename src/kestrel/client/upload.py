@@ -6,6 +6,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from kestrel.client.batches import batches
 from kestrel.client.crew import BATCH_FILES, Crew, Meter
 from kestrel.client.records import Uploaded
 from kestrel.client.stores import SILENCES, Facts, StoreFailure, Stores, facts_of
@@ -34,8 +35,8 @@ class Upload:
         while self._pending and time.monotonic() < give_up:
             time.sleep(0.3)
             waiting, self._pending = list(self._pending.items()), {}
-            for start in range(0, len(waiting), BATCH_FILES):
-                self._result.failed |= self._finish(dict(waiting[start : start + BATCH_FILES]))
+            for some in batches(waiting, BATCH_FILES):
+                self._result.failed |= self._finish(dict(some))
         self._result.pending = list(self._pending.values())
         self._result.size = sum(sizes[did] for did in self._result.sent)
         return self._result

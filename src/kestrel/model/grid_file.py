@@ -12,7 +12,7 @@ from kestrel.model.accounts import Kind
 from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import check_setting
 from kestrel.model.spelling import suggestion
-from kestrel.model.units import parse_duration, parse_size
+from kestrel.model.units import parse_duration, parse_limit
 
 T = TypeVar("T", bound=msgspec.Struct)
 Scalar = str | bool | int | float
@@ -80,10 +80,6 @@ class _Tables(msgspec.Struct, forbid_unknown_fields=True):
 
 def as_text(value: Scalar) -> str:
     return str(value).lower() if isinstance(value, bool) else str(value)
-
-
-def parse_limit(text: str) -> int | None:
-    return None if text.lower() == "unlimited" else parse_size(text)
 
 
 def parse_grid_file(content: bytes) -> GridFile:

@@ -59,6 +59,10 @@ def parse_size(text: str) -> int:
     return size
 
 
+def parse_limit(text: str) -> int | None:
+    return None if text.lower() == "unlimited" else parse_size(text)
+
+
 def parse_flag(text: str) -> bool:
     if text.lower() not in ("true", "false"):
         raise InvalidObject(f"{text!r} is neither true nor false.")

@@ -9,7 +9,8 @@ from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import Membership
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
-from kestrel.model.grid_file import GridFile, parse_limit
+from kestrel.model.grid_file import GridFile
+from kestrel.model.units import parse_limit
 
 
 class Difference(NamedTuple):

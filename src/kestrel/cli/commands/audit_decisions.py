@@ -11,6 +11,7 @@ from kestrel.cli.arguments import DID, dids_given, from_file_option, listed_line
 from kestrel.cli.commands.audit import LOSS_HEADINGS, audit, audits_of, loss_row, streamed
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
+from kestrel.client.batches import batches
 from kestrel.client.transport import route
 from kestrel.model.audit import DarkState
 from kestrel.model.findings import Declaration, Loss, SoleCopy
@@ -52,9 +53,7 @@ def write_off(dids: tuple[Did, ...], from_file: IO[str] | None, yes: bool) -> No
     _confirm(f"Write off {output.plural(len(names), 'file')}? This cannot be undone.", yes, final=True)
     client = connect()
     answers = [
-        answer
-        for start in range(0, len(names), AT_ONCE)
-        for answer in client.post("/v1/lost/write-off", {"dids": names[start : start + AT_ONCE]})
+        answer for some in batches(names, AT_ONCE) for answer in client.post("/v1/lost/write-off", {"dids": some})
     ]
     output.show(answers, f"Wrote off {output.plural(sum(not one['error'] for one in answers), 'file')}.")
     _fail_if_any(one["error"]["ExceptionMessage"] for one in answers if one["error"])
@@ -129,8 +128,7 @@ def _declarations(store: str, names: list[str] | None, terms: dict[str, Any]) ->
         while page.next is not None:
             yield (page := declare(after=page.next, before=page.before))
     else:
-        names = list(dict.fromkeys(names))
-        yield from (declare(names=names[start : start + AT_ONCE]) for start in range(0, len(names), AT_ONCE))
+        yield from (declare(names=some) for some in batches(dict.fromkeys(names), AT_ONCE))
 
 
 def _print_declaration(store: str, replicas: int, size: int, sole: list[SoleCopy], dry_run: bool) -> None:

@@ -2,7 +2,7 @@ import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.client import route
-from kestrel.model.units import parse_size
+from kestrel.model.units import parse_limit
 
 
 @cli.group()
@@ -47,7 +47,7 @@ def set_quota(account: str, expression: str, size: str) -> None:
 
     SIZE has a unit, as in 50TB, or is `unlimited`.
     """
-    limit = None if size.lower() == "unlimited" else parse_size(size)
+    limit = parse_limit(size)
     connect().post(
         route("accounts", account, "limits", "global", expression), {"bytes": -1 if limit is None else limit}
     )

@@ -8,7 +8,7 @@ from kestrel.cli import cli, connect, failures, output
 from kestrel.cli.arguments import DID
 from kestrel.cli.progress import Progress
 from kestrel.client import Client, manifest
-from kestrel.client.transport import route
+from kestrel.client.batches import batches
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did
 
@@ -44,7 +44,7 @@ def register(
     new = size = 0
     failed: dict[str, str] = {}
     with Progress("Registering", total) as progress:
-        for batch in manifest.batches(manifest.read_manifest(*reading)):
+        for batch in batches(manifest.read_manifest(*reading), manifest.AT_ONCE):
             entries = [entry._replace(dataset=str(dataset) if dataset else None) for entry in batch]
             for entry, is_new, error in manifest.register(client, store, entries, account):
                 new, size = new + is_new, size + is_new * entry.bytes
@@ -64,6 +64,5 @@ def register(
 
 def _roots(client: Client, store: str) -> list[str]:
     """The ways in which a full path or URL may spell the store's root."""
-    client.get(route("rses", store))
-    url = next(one["url"] for one in client.get("/v1/stores") if one["name"] == store)
+    url = client.store(store)["url"]
     return [url, url.replace("https", "davs", 1), urlsplit(url).path]

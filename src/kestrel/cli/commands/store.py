@@ -40,7 +40,7 @@ def list_stores(where: str | None) -> None:
 @click.argument("name", metavar="STORE")
 def show(name: str) -> None:
     """Show a store and its attributes."""
-    one = _named(name)
+    one = connect().store(name)
     shown = {
         "Store": one["name"],
         "URL": one["url"],
@@ -66,7 +66,7 @@ def add(name: str, **entry: str | None) -> None:
     if any(one["name"] == name for one in connect().get("/v1/stores")):
         raise Duplicate(f"There is a store {name} already. To change it: kestrel store set {name}")
     _apply(name, entry)
-    output.show(_named(name), f"Added {name}. To try it: kestrel store test {name}")
+    output.show(connect().store(name), f"Added {name}. To try it: kestrel store test {name}")
 
 
 @store.command("set")
@@ -85,7 +85,7 @@ def change(name: str, attributes: tuple[tuple[str, str], ...], **options: object
     given = {key: value for key, value in options.items() if value is not None}
     if not (given or attributes):
         raise click.UsageError("Give something to change.")
-    one = _named(name)
+    one = connect().store(name)
     entry = {key: given[key] for key in GRID_KEYS if key in given}
     if attributes:
         entry["attributes"] = {key: value for key, value in (one["attributes"] | dict(attributes)).items() if value}
@@ -93,13 +93,7 @@ def change(name: str, attributes: tuple[tuple[str, str], ...], **options: object
         _apply(name, entry | {"url": one["url"]})
     if switches := {f"availability_{key}": given[key] for key in SWITCHES if key in given}:
         connect().put(route("rses", name), switches)
-    output.show(_named(name), f"Changed {name}.")
-
-
-def _named(name: str) -> dict[str, Any]:
-    connect().get(route("rses", name))  # Its refusal suggests a spelling.
-    stores: list[dict[str, Any]] = connect().get("/v1/stores")
-    return next(one for one in stores if one["name"] == name)
+    output.show(connect().store(name), f"Changed {name}.")
 
 
 def _apply(name: str, entry: Mapping[str, object]) -> None:

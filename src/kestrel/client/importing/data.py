@@ -8,6 +8,7 @@ from email.utils import parsedate_to_datetime
 from typing import Any
 
 from kestrel.client import Client, manifest
+from kestrel.client.batches import batches
 from kestrel.client.importing.grid import GridImport
 from kestrel.client.importing.ledger import Ledger
 from kestrel.client.importing.source import Rucio
@@ -44,7 +45,7 @@ class DataImport:
         self._in_batches("collections", names("collection"), BATCH, self._create_collections)
         self._in_batches("memberships", names("collection"), SMALL_BATCH, self._fill_collections)
         ends = {rule.id: rule.expires_at for rule in self._kestrel.rules() if rule.expires_at and not rule.locked}
-        for batch in manifest.batches(self._rucio.values("/rules/"), BATCH):
+        for batch in batches(self._rucio.values("/rules/"), BATCH):
             self._import_rules(batch)
             for rule in batch:
                 if rule["id"] in ends:
@@ -53,7 +54,7 @@ class DataImport:
     def _in_batches(self, step: str, names: Iterable[str], size: int, work: Callable[[list[str]], bool]) -> None:
         running: deque[Future[None]] = deque()
         with ThreadPoolExecutor(THREADS) as pool:
-            for batch in manifest.batches(names, size):
+            for batch in batches(names, size):
                 running.append(pool.submit(self._ledger.once, step, batch, work))
                 if len(running) >= THREADS:
                     running.popleft().result()
