@@ -19,7 +19,7 @@ from kestrel.decisions.pacing import Delay
 from kestrel.decisions.routing import route
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import Later, Obstructed
+from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
 from kestrel.model.units import format_size
 from kestrel.runner.batcher import Batcher, BatchWork, batched_writes, on_free_files
 from kestrel.runner.context import Context
@@ -90,6 +90,8 @@ class Copier:
                 fault = await fault_of(self._context, file, replica)
             except StorageError as error:
                 self._ledger.failed(copy.lane, file.id, Mishap(str(error), Side.DESTINATION))
+                if copy.opened.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
+                    await books.record(Observation(file.id, replica, Verdict.FAULTY))
                 raise
             await books.record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.GOOD, "adopted"))
 
@@ -119,7 +121,8 @@ class Copier:
             self._measure(copy, lane, file, began)
         self._scheduler.free_slot(copy)
         if mishap:
-            await books.record(Observation(file.id, replica, Verdict.FAULTY))
+            if not copy.unchecked:  # Else it stays open, and the next try checks it as an orphan.
+                await books.record(Observation(file.id, replica, Verdict.FAULTY))
             if mishap.suspect:
                 await self._suspect((file.id, lane.source))
             blamed = lane.store if mishap.side is Side.DESTINATION else lane.source
@@ -143,10 +146,13 @@ class Copier:
             if error.store == destination.id and error.kind in SILENT:
                 return Mishap(str(error), Side.DESTINATION)
             complaint = error
+        copy.unchecked = not complaint
         try:
             fault = await fault_of(self._context, file, replica)
         except StorageError as error:
+            copy.unchecked &= error.kind in SILENT
             return Mishap(str(complaint or error), Side.DESTINATION)
+        copy.unchecked = False
         if not fault:
             return None
         text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")

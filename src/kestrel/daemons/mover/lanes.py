@@ -88,6 +88,7 @@ class Copy:
     heard_at: float = -math.inf  # Its last progress.
     done: int = 0  # Bytes.
     owed: int = 0  # Bytes that count in its lane's meter.
+    unchecked: bool = False  # The destination says that it has the file, and has yet to answer our check.
     at_desk: bool = False
     has_choice: bool = False  # Of sources.
     followers: list[Opened] = field(default_factory=list)  # Other tasks that want the same file at the same store.

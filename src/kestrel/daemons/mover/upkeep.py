@@ -70,6 +70,8 @@ class Upkeep:
             return True
         if not lane or now - copy.heard_at < MARKER_GAP:
             return False
+        if copy.unchecked:  # The source has done its part.
+            return lane.store in self._grid.down
         if lane.source in self._grid.down or lane.store in self._grid.down:
             return True
         # Only once, since a store that is merely slow would never finish a copy.

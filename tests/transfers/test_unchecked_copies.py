@@ -1,0 +1,102 @@
+"""A copy that its destination has finished is not made again just because its check went unanswered."""
+
+import asyncio
+
+import pytest
+
+from kestrel.daemons import evaluator, mover
+from kestrel.daemons.mover import upkeep
+from kestrel.runner import worker
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
+
+SICK = "SELECT sickness FROM stores WHERE name = $1"
+AT_B = "SELECT array_agg(r.state::text) FROM replicas r JOIN stores s ON s.id = r.store WHERE s.name = 'B'"
+
+
+def before_first_check(monkeypatch, action):
+    stat = Driver.stat
+
+    async def first(driver, store, path, *rest):
+        monkeypatch.setattr(Driver, "stat", stat)
+        await action(path)
+        return await stat(driver, store, path, *rest)
+
+    monkeypatch.setattr(Driver, "stat", first)
+
+
+@pytest.mark.parametrize(("landed", "copies"), [(b"physics", 1), (b"psychic", 2)])
+async def test_a_copy_whose_check_timed_out_is_checked_again(start, monkeypatch, landed, copies):
+    rig = await start()
+    await rig.upload("f", "A")
+
+    async def time_out(path):
+        if landed != b"physics":
+            rig.files_at("B")[0].unlink()
+            rig.sites["B"].plant(path, landed)
+        raise StorageError("no answer", store=rig.store("B").id, kind=Failure.TIMEOUT)
+
+    before_first_check(monkeypatch, time_out)
+    async with rig.running(evaluator, mover):
+        await rig.place("f", "B")
+    assert len(rig.events("B")) == copies
+
+
+@pytest.mark.parametrize("rule_ends", [False, True])
+async def test_a_copy_whose_store_hangs_before_its_check_waits_for_it(start, monkeypatch, rule_ends):
+    rig = await start()
+    monkeypatch.setattr(upkeep, "MARKER_GAP", 0)
+    await rig.upload("f", "A")
+
+    async def hang(_):
+        rig.fault("B", "hang")
+
+    async with rig.running():
+        await rig.place("f", "A")
+        before_first_check(monkeypatch, hang)
+        rule = await rig.add_rule("f", "B")
+        await rig.until(SICK, "B")
+        await asyncio.sleep(1)  # For the mover to stop the copy.
+        assert await rig.value(AT_B) == ["copying"]
+        if rule_ends:
+            await rig.remove_rule(rule)
+            await rig.until(f"SELECT ({AT_B}) = '{{leftover}}'")
+        rig.fault("B", "ok")
+        await (rig.until_true(lambda: not rig.files_at("B")) if rule_ends else rig.until_state(rule))
+    assert len(rig.events("B")) == 1
+
+
+async def test_a_source_that_goes_down_during_the_check_does_not_stop_the_copy(start, monkeypatch):
+    rig = await start()
+    monkeypatch.setattr(upkeep, "MARKER_GAP", 0)
+    await rig.upload("f", "A")
+
+    async def lose_source(_):
+        rig.fault("A", "down")
+        await rig.until(SICK, "A")
+        await asyncio.sleep(1)
+
+    before_first_check(monkeypatch, lose_source)
+    async with rig.running(evaluator, mover):
+        rule = await rig.add_rule("f", "B")
+        await rig.until(f"SELECT ({AT_B}) <> '{{copying}}'")
+        assert await rig.value(AT_B) == ["available"]
+        await rig.until_state(rule)
+
+
+async def test_a_copy_that_can_never_be_checked_is_made_again(start, monkeypatch):
+    """As when the one disk server that has it is dead."""
+    rig = await start()
+    monkeypatch.setattr(worker, "LONGEST_BACKOFF", 0.1)
+    await rig.upload("f", "A")
+    stat = Driver.stat
+
+    async def never_the_first(driver, store, path, *rest):
+        if path == rig.events("B")[0].path:
+            raise StorageError("no answer", store=store.id, kind=Failure.TIMEOUT)
+        return await stat(driver, store, path, *rest)
+
+    monkeypatch.setattr(Driver, "stat", never_the_first)
+    async with rig.running(evaluator, mover):
+        await rig.place("f", "B")
+    assert len(rig.events("B")) == 2
