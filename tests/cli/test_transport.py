@@ -81,10 +81,9 @@ def test_a_foreign_error_is_still_a_kestrel_error(server):
             Client.at(server.url, token="t").post("/x")
 
 
-def test_a_busy_server_and_a_lost_answer_get_the_same_body_again(server, tmp_path):
-    (tmp_path / "dump").write_bytes(b"lines")
+def test_a_busy_server_and_a_lost_answer_get_the_same_body_again(server):
     server.script = [(503, refusal("ServiceUnavailable")), b"", (429, refusal("TooManyRequests"))]
-    assert Client.at(server.url, token="t").post("/x", tmp_path / "dump") == "t"
+    assert Client.at(server.url, token="t").post("/x", b"lines") == "t"
     assert server.seen == [("/x", b"lines")] * 4
 
 

@@ -5,7 +5,6 @@ import ssl
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from typing import IO
 from urllib.parse import urlsplit
 
 from kestrel.model.errors import InvalidObject
@@ -13,8 +12,6 @@ from kestrel.model.errors import InvalidObject
 CONNECT_TIMEOUT = 3.0  # Includes the TLS handshake, which is where a hung server shows on a new connection.
 BLOCK = 1 << 16
 BROKEN = (OSError, http.client.HTTPException)
-
-Body = bytes | IO[bytes] | None
 
 
 class Absent(OSError):
@@ -82,7 +79,7 @@ class Server:
                 return
         raise InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
 
-    def send(self, method: str, path: str, body: Body, headers: Mapping[str, str], timeout: float) -> Reply:
+    def send(self, method: str, path: str, body: bytes | None, headers: Mapping[str, str], timeout: float) -> Reply:
         """Raises one of BROKEN if the server is silent for `timeout` seconds."""
         try:
             connection = self._idle.pop()

@@ -13,7 +13,7 @@ from urllib.parse import quote_plus, urlencode
 import msgspec
 
 from kestrel import __version__
-from kestrel.client.connections import BROKEN, Absent, Body, Reply, Server, trusting
+from kestrel.client.connections import BROKEN, Absent, Reply, Server, trusting
 from kestrel.client.profile import Profile
 from kestrel.client.session import load_session, save_session
 from kestrel.model import errors
@@ -74,7 +74,7 @@ class Transport:
     ) -> Any:
         """The decoded answer: a JSON value, a list for a stream of them, or else text.
 
-        `body` is sent as JSON, except that bytes, or a Path's, are sent as they are. None in `query` is left out.
+        `body` is sent as JSON, except that bytes are sent as they are. None in `query` is left out.
         """
         response = self._authorised(method, path, body, query, timeout, streaming=False)
         match response.content_type:
@@ -128,17 +128,11 @@ class Transport:
     ) -> Reply:
         if given := {key: value for key, value in (query or {}).items() if value is not None}:
             path = f"{path}?{urlencode(given, doseq=True)}"
+        content = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
         token = None
         for _ in range(2):
             token = self.token(refused=token)
-            headers = {"X-Rucio-Auth-Token": token}
-            if isinstance(body, Path):
-                headers["Content-Length"] = str(body.stat().st_size)
-                with body.open("rb") as file:
-                    response = self._persist(method, path, file, headers, timeout, streaming)
-            else:
-                content = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
-                response = self._persist(method, path, content, headers, timeout, streaming)
+            response = self._persist(method, path, content, {"X-Rucio-Auth-Token": token}, timeout, streaming)
             if response.status != 401:
                 break
         if response.status >= 300:
@@ -149,7 +143,7 @@ class Transport:
         self,
         method: str,
         path: str,
-        body: Body,
+        body: bytes | None,
         headers: dict[str, str],
         timeout: float,
         streaming: bool,
@@ -163,8 +157,6 @@ class Transport:
         call = os.urandom(16).hex()
         while True:
             headers["X-Kestrel-Try"] = f"{call}/{tries}"
-            if body is not None and not isinstance(body, bytes):
-                body.seek(0)
             try:
                 response = self._servers[url].send(method, path, body, headers, timeout)
                 if not streaming or response.status != 200:
