@@ -5,12 +5,13 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from kestrel.daemons.mover import crawls
+from kestrel.daemons.mover import crawls, scheduler
 from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, Breakers
 from kestrel.runner.context import Context
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
 from kestrel.storage.driver import Driver
+from tests.support import standins
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
 WELL = "SELECT sickness IS NULL FROM stores WHERE name = $1"
@@ -259,6 +260,40 @@ async def test_a_long_copy_on_a_slow_link_outlasts_every_timeout_and_trips_nothi
         await rig.place("long", "B")
     assert await rig.value(TRIPPED) is None
     assert len(rig.events("B", outcome=None)) == 31
+
+
+@pytest.fixture
+async def two_sources(start, monkeypatch):
+    """A and B have the dataset "set", and A is known to be the faster. A store that is slow still answers at once."""
+    monkeypatch.setattr(standins, "_SERVE", "import kestrel.standin.front as f; f.SLOW_DELAY = 0" + standins._SERVE)
+    rig = await start(B={"delay": 0.5})
+    await rig.fill("set", "B", 1, size=4_000_000)  # 80 s at a crawl.
+    await rig.fill("at-a", "A", 1, size=4_000_000)
+    await rig.fill("at-b", "B", 1)
+    async with rig.running():
+        await rig.place("set", "B", "A")
+        await asyncio.gather(rig.place("at-a", "C"), rig.place("at-b", "C"))
+        yield rig
+
+
+async def test_a_copy_leaves_a_source_that_crawls_and_answers_promptly(two_sources):
+    rig = two_sources
+    rig.fault("A", "slow")
+    await rig.place("set", "C")
+    assert len(await rig.until_true(lambda: rig.events("C", outcome="failed"))) == 1
+    assert await rig.value("SELECT detail FROM events WHERE kind = 'replica.copied' ORDER BY id DESC") == "from B"
+    assert await rig.value(TRIPPED) is None
+
+
+async def test_a_copy_to_a_store_that_crawls_changes_its_source_only_once(two_sources, monkeypatch):
+    monkeypatch.setattr(scheduler, "FIRST_JUDGED", 1.0)
+    rig = two_sources
+    rig.fault("C", "slow")
+    rule = await rig.add_rule("set", "C")
+    await rig.until_true(lambda: any(600_000 < path.stat().st_size < 4_000_000 for path in rig.files_at("C")))
+    rig.fault("C", "ok")
+    await rig.until_state(rule)
+    assert len(await rig.until_true(lambda: rig.events("C", outcome="failed"))) == 1
 
 
 async def test_stores_that_fail_together_are_saved_together(start):

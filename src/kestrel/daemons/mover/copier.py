@@ -137,7 +137,7 @@ class Copier:
         origin, destination = stores[source.store], stores[replica.store]
         complaint = None
         try:
-            progress = partial(self._progress, copy, lane)
+            progress = partial(self._progress, copy, lane, time.monotonic())
             await self._context.driver.copy(origin, file.path(source), destination, file.path(replica), progress)
         except StorageError as error:
             if error.store == origin.id:
@@ -175,9 +175,10 @@ class Copier:
             return Mishap(text, Side.DESTINATION)
         return Mishap(text, Side.EITHER, suspect=claimed_success)
 
-    def _progress(self, copy: Copy, lane: Lane, done: int) -> None:
+    def _progress(self, copy: Copy, lane: Lane, began: float, done: int) -> None:
         copy.heard_at = _advance(copy, lane, done, files=0)
         self._ledger.advanced(lane, copy.heard_at)
+        self._scheduler.judge_source(copy, lane, copy.heard_at - began, copy.heard_at)
 
     def _measure(self, copy: Copy, lane: Lane, file: File, began: float) -> None:
         now = _advance(copy, lane, file.bytes, files=1)

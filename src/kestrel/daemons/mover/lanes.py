@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -90,5 +91,7 @@ class Copy:
     owed: int = 0  # Bytes that count in its lane's meter.
     unchecked: bool = False  # The destination says that it has the file, and has yet to answer our check.
     at_desk: bool = False
-    has_choice: bool = False  # Of sources.
+    other_sources: Sequence[int] = ()  # That it may yet change to.
+    judged_at_age: float = 0.0
+    outpaced: bool = False  # Another source would be much quicker, even from the start.
     followers: list[Opened] = field(default_factory=list)  # Other tasks that want the same file at the same store.

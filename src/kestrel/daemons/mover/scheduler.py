@@ -10,7 +10,7 @@ import heapq
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 from functools import partial
 from itertools import count
 
@@ -28,6 +28,8 @@ REPAIR_WEIGHT = 4
 TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
 FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
 TAIL = 0.5  # Seconds. A link that would be done sooner keeps its file.
+FIRST_JUDGED = 4.0  # Seconds after which a copy may leave a slow source. Stores report progress every five.
+MOST_FORFEITED = 0.25  # Of its bytes, by doing so. The destination may be what is slow, and then nothing is gained.
 UNMEASURED = 1e9  # Ranks after every measured pace, but before a lane that is failing.
 MOST_IDLE_LANES = 20_000
 WOKEN = 2  # Lanes of each share for each free place, as the first may have nothing to start.
@@ -273,13 +275,12 @@ class Scheduler:
             self.reopen(lane.inlet, WOKEN)
             self.reopen(lane.outlet, WOKEN)
 
-    def choose_source(self, copy: Copy, sources: Iterable[int], size: int) -> None:
+    def choose_source(self, copy: Copy, sources: Sequence[int], size: int) -> None:
         """Moves the copy to the fastest source that has a slot, and away from the one at which it last failed."""
         now, first, shunned = time.monotonic(), copy.lane, copy.opened.ticket.blamed
         assert first
         self.free_slot(copy)
         lanes = [self._lane(source, copy.opened.flow) for source in sources]
-        copy.has_choice = len(lanes) > 1
         sooner = self._sooner(first, lanes, copy.opened.flow, size, now)
         if sooner and sooner.source != shunned and not self._closed_gate(sooner, now):
             first, lanes = sooner, [sooner]
@@ -291,6 +292,23 @@ class Scheduler:
         ]
         best = min(usable, key=lambda lane: (lane.source == shunned, self._time_for(lane, size, now)))
         self._occupy(copy, best, now)
+        if shunned is None:  # It changes only once, or it would never finish where all sources are slow.
+            copy.other_sources = [source for source in sources if source != best.source]
+
+    def judge_source(self, copy: Copy, lane: Lane, age: float, now: float) -> None:
+        """Call it when the copy has reported progress. A source that crawls but answers promptly trips no breaker."""
+        size, flow = copy.done + copy.owed, copy.opened.flow
+        if age < max(FIRST_JUDGED, 2 * copy.judged_at_age) or not 0 < copy.done < MOST_FORFEITED * size:
+            return
+        copy.judged_at_age, left = age, age * copy.owed / copy.done
+        for source in copy.other_sources:
+            rival = self._lane(source, flow)
+            afresh = max(self._pace(rival, now) * cost_of(size), rival.meter.time_for(size) or 0.0)
+            # The rival may have been measured while it had both stores to itself.
+            rounds = max(rival.inlet.active, rival.outlet.active) + flow.length / rival.window.limit
+            if afresh and not pacing.worth_using(left, afresh, rounds) and not self._closed_gate(rival, now):
+                copy.outpaced, lane.pace = True, (age + left) / cost_of(size)
+                return
 
     def _time_for(self, lane: Lane, size: int, now: float) -> float:
         """The pace alone would mislead on a full link, where it depends on how many copies happen to share it."""

@@ -66,7 +66,7 @@ class Upkeep:
 
     def _must_stop(self, copy: Copy, now: float) -> bool:
         flow, lane = copy.opened.flow, copy.lane
-        if not flow.alive or (flow.route.obstacle is Obstacle.ENDED and not copy.followers):
+        if copy.outpaced or not flow.alive or (flow.route.obstacle is Obstacle.ENDED and not copy.followers):
             return True
         if not lane or now - copy.heard_at < MARKER_GAP:
             return False
@@ -74,8 +74,7 @@ class Upkeep:
             return lane.store in self._grid.down
         if lane.source in self._grid.down or lane.store in self._grid.down:
             return True
-        # Only once, since a store that is merely slow would never finish a copy.
-        may_switch = copy.has_choice and copy.opened.ticket.blamed is None and now - lane.heard_at > SILENCE
+        may_switch = bool(copy.other_sources) and now - lane.heard_at > SILENCE
         return may_switch and lane.source in self._breakers.suspects and lane.store not in self._breakers.suspects
 
     async def review(self) -> bool:
