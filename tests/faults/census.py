@@ -18,6 +18,7 @@ async def take_census(user, lines, patience):
     collections = [call.about["did"] for call in calls if call.op == "create"]
     damaged = [line for line in lines if isinstance(line, Damage) and line.how != "dark"]
     mortal = {call.about["rule"] for call in calls if call.op == "add rule" and call.about["lifetime"]}
+    drains = any(call.op == "drain" for call in calls)
     batches = [rules[start : start + BATCH] for start in range(0, len(rules), BATCH)]
 
     if any(call.op == "pause" for call in calls):  # Its user may have lost power before resuming.
@@ -30,10 +31,13 @@ async def take_census(user, lines, patience):
             call.done and all(id_ not in mortal and rule["state"] == "OK" for id_, rule in call.answer.items())
             for call in answers
         )
+        settled = settled and (not drains or await user.drained())
         quiet = quiet + 1 if settled and await _idle(user.session) else 0
         await asyncio.sleep(2)
 
     await _each(lambda batch: user.progress(batch, final=True), batches)
+    if drains:
+        await user.drained(final=True)
     await _each(lambda name: user.list_files(name, final=True), collections)
     await _each(lambda name: user.look_up([name], final=True), collections)
     subscribed = [name for name in collections if name.startswith(SUBSCRIBED)]

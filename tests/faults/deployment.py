@@ -3,7 +3,7 @@
 import json
 import tomllib
 
-from tests.faults.terms import ARCHIVE_DELAY, SETTINGS, TIGHT_QUOTA
+from tests.faults.terms import ARCHIVE_DELAY, DRAINED, SETTINGS, TIGHT_QUOTA
 from tests.faults.user import FRIEND, OWNER, SCOPE, TIGHT
 
 RUNS = {"catalogue": ["catalogue"], "services": ["api", "daemons"], "lookups": ["api"], "stores": ["stores"]}
@@ -16,14 +16,14 @@ def store_names(layout):
 
 def _store(number, name, timed):
     """Every third store keeps what a failed write had written, as XRootD does."""
-    lines = [f"[stores.{name}]", f'type = "{name[:4].lower()}"', f'site = "{name.lower()}"']
+    lines = [f"[stores.{name}]", f'type = "{"tape" if name == "TAPE" else "disk"}"', f'site = "{name.lower()}"']
     lines += [f'standin.dialect = "{"plain" if number % 3 else "xrootd-5.9"}"', f'standin.rate = "{STORE_RATE}"']
     lines += [f'standin.archive_delay = "{ARCHIVE_DELAY}s"'] * (name == "TAPE")
     return "\n".join(lines[:3] if timed else lines)
 
 
 def write_cluster_file(folder, layout, settings, ports, *, timed):
-    grid = [_store(number, name, timed) for number, name in enumerate(store_names(layout))]
+    grid = [_store(number, name, timed) for number, name in enumerate([*store_names(layout), DRAINED])]
     grid += [f'[accounts.{OWNER}]\nscopes = ["{SCOPE}"]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{FRIEND}]\nquotas = {{ "*" = "1PB" }}']
     grid += [f'[accounts.{name}]\nquotas = {{ "*" = "{TIGHT_QUOTA}B" }}' for name in TIGHT]

@@ -65,12 +65,34 @@ def _has_a_twin(h, call):
 
 def sound_calls_are_accepted(h):
     for call in (call for call in h.calls["add rule"] if call.status):
-        if not call.about["account"].startswith("tight") and call.about["did"] not in h.erasures:
+        limited = call.about["account"].startswith("tight") or "fitting" in call.about
+        if not limited and call.about["did"] not in h.erasures:
             refused = h.rules[call.about["rule"]].accepted == NEVER and not _has_a_twin(h, call)
             yield "P7 a rule that fits is accepted", refused and f"{call}"
     for op, calls in h.calls.items():
         for call in calls if op not in ("get", "put", "use token", "sign out") else []:
             yield "P2 a sign-in is remembered", call.status == 401 and f"{call}"
+
+
+def quotas_are_exact(h):
+    """Rules of one size compete for a new account's limit. As many as fit must be accepted, and no more."""
+    contests = defaultdict(list)
+    for call in (call for call in h.calls["add rule"] if "fitting" in call.about):
+        contests[call.about["did"]].append(call)
+    for calls in contests.values():
+        accepted = sum(h.rules[call.about["rule"]].accepted < NEVER for call in calls)
+        unknown = sum(not call.status for call in calls)
+        right = accepted <= calls[0].about["fitting"] <= accepted + unknown
+        yield "P7 a limit holds to the byte", not right and f"{calls}"
+
+
+def complete_stores_have_every_file(h):
+    for call in (call for call in h.calls["stores"] if call.done):
+        names = h.files_under(call.about["did"], call.sent, call.answered)
+        for store in (row["store"] for row in call.answer if row["complete"]):
+            there = [c for name in names for c in h.files[name].copies if c.store == store]
+            lacking = names - {file_of(c.path) for c in there if c.there(call.sent - h.slack, call.answered + h.slack)}
+            yield "P1 a store that is called complete has every file", lacking and f"{call} lacks {lacking}"
 
 
 def tokens_last_until_revoked(h):
@@ -183,6 +205,8 @@ CHECKS = [
     metadata_is_remembered,
     forbidden_writes_are_refused,
     sound_calls_are_accepted,
+    quotas_are_exact,
+    complete_stores_have_every_file,
     tokens_last_until_revoked,
     tape_counts_once_on_tape,
     a_pause_stops_deletion,

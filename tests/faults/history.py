@@ -8,6 +8,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, Rejoined, StoreEvent
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
@@ -92,8 +94,8 @@ class History:
         self.undone = {call.about["did"]: call for call in self.calls["undo"]}
         self._follow_stores([line for line in lines if isinstance(line, OnDisk)])
         self._follow_files()
-        self._follow_links()
         self._follow_rules()
+        self._follow_links()
 
     def listings(self):
         """(call, row, file, store, path) for each replica that an answer called available."""
@@ -265,6 +267,7 @@ class History:
         for call in self.calls["extend"]:
             rule, extended = self.rules[call.about["rule"]], self.soonest(call.sent, call.about["lifetime"])
             rule.until = extended if call.done else min(rule.until, extended)
+        self._follow_dates()
         for call in self.calls["remove rule"]:
             rule = self.rules[call.about["rule"]]
             rule.until = min(rule.until, call.sent)
@@ -273,3 +276,12 @@ class History:
             for rule in self.rules_on[did]:
                 if rule.account == call.about["account"]:
                     rule.until = min(rule.until, call.sent)
+
+    def _follow_dates(self):
+        """An owner's "delete after" is an erasure that is asked for as the rule ends, unless it was removed in time."""
+        removals = {call.about["rule"]: call for call in self.calls["remove rule"]}
+        for call in (call for call in self.calls["add rule"] if call.about.get("erases")):
+            rule, removal = self.rules[call.about["rule"]], removals.get(call.about["rule"])
+            if not (removal and removal.done and removal.answered < rule.until):
+                status = call.status if rule.accepted < NEVER and not removal else 0
+                self.erasures[rule.did] = replace(call, sent=rule.until, status=status)

@@ -17,7 +17,7 @@ K_A_PROCESS = 1.5
 
 def start_users(machine, layout, config_file, record, *, k, seed, until, timed):
     """Returns their processes. The load is shared between the sites."""
-    roots = {store: machine.store_root(store) for store in machine.stores if "TAPE" not in store}
+    roots = {store: machine.store_root(store) for store in machine.stores if store.startswith("DISK")}
     share = k / len(layout["stores"])
     count = int(share // K_A_PROCESS) + 1 if roots else 0
 

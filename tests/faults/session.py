@@ -21,7 +21,7 @@ TRY_SECONDS = 4  # With the wait for a connection, as aiohttp has it, which is h
 PATIENCE_SECONDS = 60
 CONNECTIONS = 100  # To each API server.
 REPEATED = (429, 502, 503, 504)
-QUESTIONS = ("look up", "files", "progress", "quotas", "labels", "events", "its effect", "use token")
+QUESTIONS = ("look up", "files", "progress", "quotas", "labels", "events", "its effect", "use token", "stores")
 UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 ONCE = "single try"
 

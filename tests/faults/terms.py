@@ -5,6 +5,7 @@ ERASURE_WINDOW = 5
 UPLOAD_WINDOW = 30
 ARCHIVE_DELAY = 1  # The tape store's own, from a write until the file is on tape.
 TIGHT_QUOTA = 250_000
+DRAINED = "OLD"  # A disk store that is filled and drained again and again, and has no other use.
 SUBSCRIBED = "labelled"  # A subscription gives one rule to each dataset whose name starts so.
 
 SETTINGS = {

@@ -5,7 +5,7 @@ import pytest
 from tests.faults.checker import judge
 from tests.faults.history import History
 from tests.faults.record import Call, Damage, Fault, OnDisk, StoreEvent
-from tests.faults.terms import ARCHIVE_DELAY, ERASURE_WINDOW, GRACE, TIGHT_QUOTA
+from tests.faults.terms import ARCHIVE_DELAY, DRAINED, ERASURE_WINDOW, GRACE, TIGHT_QUOTA
 
 SIZE, SUM = TIGHT_QUOTA * 2 // 3, 0xABC
 PATHS = {"A": "run/0/f.1-a", "B": "run/0/f.1-b"}
@@ -145,6 +145,40 @@ def subscribed(rules):
     return [call(8, "create", did="labelled"), call(9, "rules", [{}] * rules, did="labelled", final=True)]
 
 
+def dated(*changes, deleted, erases=True):
+    """Its date is 30. Both copies are then deleted."""
+    stated = rule(10, "s", "A", lifetime=20, erases=erases)
+    return [REMOVAL, stated, *changes, at_store(deleted, "delete", "A"), at_store(deleted, "delete", "B")]
+
+
+def undone(shown):
+    return [call(8, "erase", did="set"), call(9, "undo", {"cancelled": True}, did="set"), shown]
+
+
+def erased_and_missed(moment):
+    return paused(
+        Call("lost", "erase", {"did": "set", "account": "owner"}, 30), call(moment, "look up", [], dids=["f"])
+    )
+
+
+def competing(*errors):
+    """Two rules, and room for one."""
+    terms = [rule(8, id_, "A", did="other", fitting=1).about for id_ in "st"]
+    return [call(8, "add rule", [{"error": error}], **about) for error, about in zip(errors, terms, strict=True)]
+
+
+def complete(moment):
+    return [call(moment, "stores", [{"store": "B", "complete": True}], did="set")]
+
+
+def draining(moment, done, **about):
+    """The store's one replica is deleted at 20."""
+    shown = listing(9)
+    shown.answer[0]["rses"][DRAINED] = [path := "run/0/f.1-d"]
+    life = [at_store(8, "copy", DRAINED, path), shown, call(10, "drain"), at_store(20, "delete", DRAINED, path)]
+    return [*life, call(moment, "drain status", {"done": done}, **about)]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -183,6 +217,14 @@ def breaches(extra):
         paused(REMOVAL, at_store(79, "delete", "B")),
         paused(*expired(111)),
         outgrown(ok(8, "s")),
+        dated(deleted=30 + ERASURE_WINDOW),
+        dated(call(31, "remove rule", rule="s"), deleted=99),
+        undone(ok(10, "r")),
+        erased_and_missed(111),
+        competing(None, {"ExceptionClass": "InsufficientAccountLimit"}),
+        complete(6),
+        draining(15, done=False),
+        draining(21, done=True, final=True),
         tried_once("create", 503, None, None),
         tried_once("remove rule", 503, [{}], [{}]),
         tried_once("add rule", 503, [], [{}], [{}], says="It may have been carried out."),
@@ -250,6 +292,19 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("Nothing", paused(REMOVAL, at_store(90, "delete", "B"))),
         ("No", paused(*expired(40))),
         ("P7", outgrown(ok(8, "s"), ok(9, "t"))),
+        ("P4", dated(deleted=31)),
+        ("P4", dated(deleted=99, erases=False)),
+        ("P4", dated(call(20, "remove rule", rule="s"), deleted=99)),
+        ("P4", dated(call(20, "extend", rule="s", lifetime=80), deleted=99)),
+        ("An", dated(deleted=99)[:2]),
+        ("An", undone(call(10, "progress", {}, rules=["r"]))),
+        ("Erasures", erased_and_missed(60)),
+        ("P7", competing(None, None)),
+        ("P7", competing(*[{"ExceptionClass": "InsufficientAccountLimit"}] * 2)),
+        ("P1", complete(4)),
+        ("P2", [call(10, "drain"), Call("status", "drain status", {}, 11, 12, 404)]),
+        ("Drains", draining(15, done=True)),
+        ("Drains", draining(99, done=False, final=True)),
         ("P2", tried_once("close", 200, {"is_open": True}, says="")),
         ("P2", tried_once("change rule", 200, [{"priority": 3}], says="")),
         ('"Nothing', tried_once("create", 503, None, [])),

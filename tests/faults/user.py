@@ -7,12 +7,13 @@ import uuid
 import zlib
 from datetime import UTC, datetime
 
-from tests.faults.terms import SUBSCRIBED
+from tests.faults.terms import DRAINED, SUBSCRIBED
 
 SCOPE = "run"
 OWNER, FRIEND = "owner", "friend"
 TIGHT = [f"tight{number}" for number in range(4)]
 ACCOUNTS = [OWNER, FRIEND, *TIGHT]
+_DRAIN = f"/v1/stores/{DRAINED}/drain"
 
 
 def _dids(names):
@@ -38,8 +39,9 @@ class User:
 
     async def attach(self, parent, children):
         path = f"/dids/{SCOPE}/{parent}/dids"
-        await self._call("attach", "POST", path, _dids(children), account=OWNER, did=parent, children=children)
+        call = await self._call("attach", "POST", path, _dids(children), account=OWNER, did=parent, children=children)
         await self.list_files(parent)
+        return call.done
 
     async def detach(self, parent, children):
         path = f"/dids/{SCOPE}/{parent}/dids"
@@ -48,6 +50,9 @@ class User:
 
     async def list_files(self, name, **about):
         return await self._call("files", "GET", f"/dids/{SCOPE}/{name}/files", did=name, **about)
+
+    async def list_stores(self, name):
+        await self._call("stores", "GET", f"/v1/collections/{SCOPE}/{name}/stores", did=name)
 
     async def upload(self, name, content, store, dataset, *, sends=None, finishes=True):
         """`sends` are the bytes that really go to the store. Returns whether the file became available."""
@@ -66,11 +71,29 @@ class User:
 
     async def add_rule(self, did, stores, *, copies=1, lifetime=None, account=OWNER, grouping="DATASET", at=None):
         """Returns the rule's id if it was accepted. One that is to be moved among its stores begins `at` one."""
-        id_, where = uuid.uuid4().hex, at or "|".join(stores)
-        rule = {"did": f"{SCOPE}:{did}", "where": where, "copies": copies, "id": id_, "grouping": grouping}
-        body = {"rules": [rule | ({"lifetime": f"{lifetime}s"} if lifetime else {})]}
-        about = {"rule": id_, "did": did, "stores": stores, "copies": copies, "lifetime": lifetime}
-        call = await self._call("add rule", "POST", "/v1/rules", body, account=account, **about)
+        terms = {"where": at or "|".join(stores), "copies": copies, "grouping": grouping}
+        terms |= {"lifetime": f"{lifetime}s"} if lifetime else {}
+        return await self._state_rule(did, terms, account=account, stores=stores, copies=copies, lifetime=lifetime)
+
+    async def delete_after(self, did, store, seconds, account):
+        terms = {"sentence": f"one copy on {store}, delete after {seconds} seconds"}
+        about = {"stores": [store], "copies": 1, "lifetime": seconds, "erases": account == OWNER}
+        return await self._state_rule(did, terms, account=account, **about)
+
+    async def compete_for_quota(self, did, stores, size, room):
+        """A new account gets `room` bytes for these stores together, and asks for `size` at each, all at once."""
+        payer = f"a{uuid.uuid4().hex[:20]}"
+        await self._call("add account", "POST", f"/accounts/{payer}", {"type": "USER"})
+        limit = f"/accounts/{payer}/limits/global/{'%7C'.join(stores)}"
+        if (await self._call("limit", "POST", limit, {"bytes": room})).done:
+            about = {"copies": 1, "lifetime": None, "fitting": room // size}
+            rules = (self._state_rule(did, {"where": at, "account": payer}, stores=[at], **about) for at in stores)
+            await asyncio.gather(*rules)
+
+    async def _state_rule(self, did, terms, **about):
+        id_ = uuid.uuid4().hex
+        body = {"rules": [{"did": f"{SCOPE}:{did}", "id": id_, **terms}]}
+        call = await self._call("add rule", "POST", "/v1/rules", body, rule=id_, did=did, **about)
         await self.progress([id_])
         return id_ if call.done and not call.answer[0]["error"] else None
 
@@ -170,6 +193,17 @@ class User:
 
     async def resume_deletion(self):
         await self._call("resume", "POST", "/v1/deletion/resume")
+
+    async def drain(self, to):
+        return (await self._call("drain", "PUT", _DRAIN, {"to": to})).done
+
+    async def drained(self, **about):
+        """Whether no drain is under way."""
+        call = await self._call("drain status", "GET", _DRAIN, **about)
+        return call.answer["done"] if call.done else bool(call.status)
+
+    async def cancel_drain(self):
+        return bool((await self._call("cancel drain", "DELETE", _DRAIN)).status)
 
     async def quotas(self):
         await self._call("quotas", "GET", "/v1/quotas")

@@ -10,14 +10,15 @@ from contextlib import suppress
 from tests.faults import single_tries
 from tests.faults.record import Damage
 from tests.faults.session import path_of
-from tests.faults.terms import GRACE, SUBSCRIBED
-from tests.faults.user import FRIEND, SCOPE, TIGHT
+from tests.faults.terms import DRAINED, GRACE, SUBSCRIBED
+from tests.faults.user import FRIEND, OWNER, SCOPE, TIGHT
 
 DATASETS_A_SECOND = 2.3  # For K = 1. With 10 files each, that is the daily mix's rate of uploads.
 LOOK_UPS_A_SECOND = 100
 SINGLE_TRIES_A_SECOND = 6  # For each process, whatever K.
 SIGN_INS_A_SECOND = 2  # Likewise.
 PAUSE_SECONDS = 135  # Deletions may go on landing until its `quiet_at`, which is 110 s away.
+DRAIN_SECONDS = 90  # A drain that takes longer is cancelled half way.
 MOST_AT_ONCE = 1000
 SMALL = (1024, 16384)
 LARGE = (2**20 + 1, 2_000_000)  # Over `verify.read_directly`, so that their stores check them.
@@ -33,6 +34,7 @@ class Workload:
         self._recorder = user.session.recorder
         self._numbers, self._turns = itertools.count(), itertools.count()
         self._recent = deque(maxlen=2000)
+        self._sizes = {}
 
     async def run(self, k, until, *, audits):
         """Datasets that are still in hand 20 s after the end are dropped, as by a client that dies."""
@@ -46,6 +48,8 @@ class Workload:
                     tasks.create_task(self._at_rate(SIGN_INS_A_SECOND, self._sign_in_and_out, until, tasks))
                 if audits and self._disks[0] in self._roots and until - time.time() > 3 * PAUSE_SECONDS:
                     tasks.create_task(self._pause_deletion(until))
+                if audits and self._disks[1] in self._roots:
+                    tasks.create_task(self._fill_and_drain(until))
                 for store in self._roots if audits else []:
                     tasks.create_task(self._audit(store, until))
 
@@ -94,14 +98,15 @@ class Workload:
         self._recent += files
         await asyncio.gather(user.list_files(name), user.wait(passing))
         endings = [self._extend, self._churn, self._share, self._overdraw, self._erase, self._let_go, self._label]
-        endings += [self._move, self._outgrow]
+        endings += [self._move, self._outgrow, self._delete_after, self._fill_quota]
         endings = [self._damage, *endings, self._damage] if home in self._roots else endings
         await endings[next(self._turns) % len(endings)](name, files, home, keeper)
-        await user.look_up([name])
+        await asyncio.gather(user.look_up([name]), user.list_stores(name))
 
     async def _upload(self, dataset, store):
         size = self._rng.randint(*LARGE if self._rng.random() < self._large_share else SMALL)
         name, content, dice = self._name("file"), os.urandom(size), self._rng.random()
+        self._sizes[name] = size
         if dice < 0.02:  # The right size, and the wrong bytes.
             await self._user.upload(name, content, store, dataset, sends=content[::-1])
         elif dice < 0.03:
@@ -165,6 +170,25 @@ class Workload:
             await user.wait(rule, 10)
             await user.quotas()
 
+    async def _fill_quota(self, name, files, home, keeper):
+        """Three rules compete for a limit that has room for just one or two of them, or lacks a byte for that."""
+        user, other, files = self._user, self._name("set"), files[:3]
+        if await user.create(other) and await user.attach(other, files):
+            size = sum(self._sizes[file] for file in files)
+            room = size * self._rng.randint(1, 2) - self._rng.randint(0, 1)
+            await user.compete_for_quota(other, self._other(count=3), size, room)
+
+    async def _delete_after(self, name, files, home, keeper):
+        """The date is kept, moved or cancelled. A friend's date must erase nothing."""
+        user, fate = self._user, self._rng.choice(["kept", "moved", "cancelled", "a friend's"])
+        await user.remove(keeper)
+        if rule := await user.delete_after(name, home, 12, FRIEND if fate == "a friend's" else OWNER):
+            await asyncio.sleep(self._rng.uniform(0, 12))
+            if fate == "moved":
+                await user.extend(rule, 25)
+            elif fate == "cancelled":
+                await user.remove(rule)
+
     async def _erase(self, name, files, home, keeper):
         dice = self._rng.random()
         objection = self._user.add_rule(name, [home], lifetime=25, account=FRIEND) if dice < 0.4 else asyncio.sleep(0)
@@ -226,6 +250,29 @@ class Workload:
         while time.time() < until:
             cursor, more = await self._user.read_feed(self._recorder.name, cursor)
             await asyncio.sleep(0 if more else 0.2)
+
+    # Drains.
+
+    async def _fill_and_drain(self, until):
+        user = self._user
+        while time.time() < until:
+            if await user.cancel_drain():
+                await asyncio.gather(*map(self._fill, ["locked", "held", "never locked"] * 2))
+            deadline = min(time.time() + DRAIN_SECONDS, until)
+            if await user.drain(self._rng.choice(self._disks)):
+                while not await user.drained() and time.time() < deadline:
+                    await asyncio.sleep(1)
+            await asyncio.sleep(1)
+
+    async def _fill(self, how):
+        user, name = self._user, self._name("set")
+        if await user.create(name):
+            self._recent += filter(None, await asyncio.gather(*(self._upload(name, DRAINED) for _ in range(4))))
+            if how != "never locked" and (rule := await user.add_rule(name, [DRAINED, *self._other()])):
+                await user.wait(rule, 5)
+                if how == "held":
+                    await user.remove(rule)
+            await user.look_up([name])
 
     # Dumps.
 
