@@ -146,6 +146,17 @@ def test_a_restore_does_not_bring_back_a_password_that_root_gave_up(start_cluste
     assert str(cluster.directory.client_config) in "".join(restored["notes"])
 
 
+def test_a_catalogue_that_cannot_be_read_is_replaced_all_the_same(start_cluster, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    upload(cluster, tmp_path, "doomed")
+    cluster.cli("erase", "demo:doomed-set")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.sql("DROP TABLE identities, erasures CASCADE")
+    unreadable, root = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
+    assert "cannot be read" in unreadable and "new password" in root
+    assert [one["did"] for one in cluster.json("erase", "--list")] == ["demo:doomed-set"]
+
+
 def test_a_backup_taken_under_load_is_consistent(start_cluster, tmp_path):
     cluster = start_cluster(grid=GRID)
     with Traffic(cluster.directory.client_config, map(cluster.store_root, "AB"), tmp_path):
