@@ -10,6 +10,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [Revising a rule in place, and reserving quota that is sure to fit](revising-rules.md)
 - [Metadata as one indexed row for each key](metadata-index.md)
 - [Checking the catalogue in ranges](checking-in-ranges.md)
+- [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [The event feed's cursor](event-feed.md)
 - [Packed rows and shards](packed-and-sharded.md)
 

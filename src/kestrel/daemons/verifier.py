@@ -1,9 +1,7 @@
 """The verifier: checks uploads, confirms arrival on tape, probes suspects, scrubs, and rescues lost files."""
 
 import asyncio
-import random
 from datetime import timedelta
-from functools import partial
 
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.copies import replicas
@@ -12,13 +10,14 @@ from kestrel.decisions.transitions import time_to_write
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task
-from kestrel.runner.batcher import Batcher, batched_reads, batched_writes
+from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.checks import MISSING, fault_of, require_sound
+from kestrel.verification.absences import Absences
+from kestrel.verification.checks import MISSING, fault_of
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.tape import Localities
@@ -36,7 +35,7 @@ class Verifier:
         self._record = batched_writes(context.db, replicas.record, pace=0.02)
         self._times_asked = batched_reads(context.db, probes.times_asked, pace=0.05, eager=True)
         self._dismiss = batched_writes(context.db, probes.dismiss, pace=0.05)
-        self._soundness: dict[int, Batcher[int, None]] = {}
+        self._absences = Absences(context)
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
         if not (file := await self._look(id_)):
@@ -95,18 +94,8 @@ class Verifier:
     async def _believed_fault(self, file: File, replica: Replica, locality: Locality | None) -> str | None:
         fault = await fault_of(self._context, file, replica)
         if fault == MISSING:
-            if replica.store not in self._soundness:
-                self._soundness[replica.store] = Batcher(partial(self._require_sound, replica.store))
-            await self._soundness[replica.store](file.id)
+            fault = await self._absences.second_opinion(file, replica)
         return fault or ("its tape is lost" if locality is Locality.LOST else None)
-
-    async def _require_sound(self, store: int, askers: list[int]) -> list[Exception | None]:
-        """One look at the marker serves all who heard "not found" before it began."""
-        try:
-            await require_sound(self._context, self._context.db.grid.stores[store], random.choice(askers))
-        except (Later, StorageError) as obstacle:
-            return [obstacle] * len(askers)
-        return [None] * len(askers)
 
     async def _recall(self, file: File, replica: Replica) -> None:
         """Returns only if the bytes can be read."""

@@ -113,12 +113,13 @@ def remainder_of(task: int, attempts: int, left: dict[int, Later]) -> Remainder:
 
 
 def looker(context: Context) -> Batcher[int, File | None]:
-    """Reads single files in batches, with no hold and no fence: what is done about them is decided again under both."""
+    """Reads single files in batches, with no hold: what is done about them is decided again under one.
+
+    That nothing need be done is not, so the read is fenced.
+    """
 
     async def look(ids: list[int]) -> list[File | None]:
-        found = await context.db.peek(lambda tx: files.look(tx, ids))
-        if any(replica.store not in context.db.grid.stores for file in found.values() for replica in file.replicas):
-            await context.db.refresh_grid()
+        found = await context.db.read(lambda tx: files.look(tx, ids))
         return [found.get(id_) for id_ in ids]
 
     return Batcher(look, limit=1000, pace=0.05, eager=True)

@@ -12,7 +12,8 @@ from kestrel.model.tasks import Later, Task
 from kestrel.runner.batcher import batched_writes, on_free_files
 from kestrel.runner.context import Context
 from kestrel.runner.worker import looker
-from kestrel.verification.checks import MISSING, fault_of, require_sound
+from kestrel.verification.absences import Absences
+from kestrel.verification.checks import MISSING, fault_of
 
 LONGEST_STALL = 60.0  # Seconds, of an upload whose time is over.
 
@@ -24,6 +25,7 @@ class UploadChecker:
             context.db, on_free_files(uploads.conclude, attrgetter("file")), pace=0.15, eager=True
         )
         self._look = looker(context)
+        self._absences = Absences(context)
 
     async def claimed(self, file: File, replica: Replica, person: str | None) -> File:
         """The client says that it has written this open upload. Returns the file as it is afterwards.
@@ -52,8 +54,8 @@ class UploadChecker:
                 waits.append(max(1, min(left, age / 2).total_seconds()))
                 continue
             if fault == MISSING:
-                await require_sound(self._context, self._context.db.grid.stores[task.store], id_)
-            elif fault and await self._is_growing(file, replica, fault):
+                fault = await self._absences.second_opinion(file, replica)
+            if fault and fault != MISSING and await self._is_growing(file, replica, fault):
                 waits.append(1)
                 continue
             await self._conclude(Finding(id_, replica, fault))

@@ -80,7 +80,7 @@ class Database:
     async def peek(self, work: Work[T]) -> T:
         """Runs statements with no transaction and no fence, so each write commits by itself.
 
-        For hints, claims and heartbeats: nothing may be promised on the result.
+        For hints, claims and heartbeats: nothing may be promised on the result, and no work given up.
         """
         async with self._reaching(DEADLINE) as connection:
             result = await work(tx := Tx(connection, self.grid, self.name))

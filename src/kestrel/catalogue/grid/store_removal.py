@@ -22,7 +22,7 @@ async def remove(db: Database, name: str, actor: str) -> None:
     await db.run(lambda tx: _close(tx, name), actor=actor, long=True)
     closed_at = await db.read(Tx.now)
     give_up = time.monotonic() + DEADLINE
-    while await db.peek(lambda tx: tx.value(SQL.older_transactions, closed_at)):
+    while await db.read(lambda tx: tx.value(SQL.older_transactions, closed_at)):
         if time.monotonic() > give_up:
             raise UnsupportedOperation(f"{name} is closed, but a long transaction may still use it. Try again later.")
         await asyncio.sleep(0.1)

@@ -1,4 +1,4 @@
-"""Reads the queued copies at a mover's stores. Nothing here writes, and nothing rests on what it returns."""
+"""Reads the queued copies at a mover's stores. Nothing here writes."""
 
 from collections.abc import Collection, Iterable
 

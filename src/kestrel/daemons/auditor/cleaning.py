@@ -18,7 +18,7 @@ from kestrel.storage.errors import Failure, StorageError
 
 
 async def clean(context: Context, store: Store) -> None:
-    if store.in_downtime(await context.db.peek(Tx.now)):
+    if store.in_downtime(await context.db.read(Tx.now)):
         raise UnsupportedOperation(f"{store.name} is in downtime.")
     cleaner = Cleaner(context, store)
     await cleaner.go_through(DarkState.SIGHTED)
@@ -38,7 +38,7 @@ class Cleaner:
     async def go_through(self, state: DarkState) -> None:
         """A file that the store refuses holds up no other. A store that does not answer ends the pass."""
         after = UUID(int=0)
-        while page := await self._db.peek(partial(dark.page, store=self._store.id, state=state, after=after)):
+        while page := await self._db.read(partial(dark.page, store=self._store.id, state=state, after=after)):
             await self._deal_with(page)
             if self.failure and self.failure.kind in (Failure.UNREACHABLE, Failure.TIMEOUT):
                 raise self.failure
@@ -47,7 +47,7 @@ class Cleaner:
     async def _deal_with(self, page: list[DarkFile]) -> None:
         sightings = await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in page))
         present = [one for one in sightings if one.bytes is not None]
-        alike = await self._db.peek(lambda tx: dark_verdicts.originals(tx, present))
+        alike = await self._db.read(lambda tx: dark_verdicts.originals(tx, present))
         summed = await asyncio.gather(
             *(self._noting_failure(one.file, self._sum(one)) for one in present if one.file.path in alike)
         )

@@ -22,7 +22,7 @@ async def fetch_dump(db: Database, dump: Dump, file: Path, *, enough: int | None
         for number in range(dump.parts):
             if enough and output.tell() >= enough:
                 break
-            data = await db.peek(partial(dumps.part, id_=dump.id, number=number))
+            data = await db.read(partial(dumps.part, id_=dump.id, number=number))
             digest.update(data)
             output.write(data)
     return digest.hexdigest()

@@ -1,4 +1,7 @@
-"""Keeps the backlog in step with the catalogue."""
+"""Keeps the backlog in step with the catalogue.
+
+Every read is fenced, because tasks are finished and dropped on the strength of it.
+"""
 
 import asyncio
 import time
@@ -8,13 +11,15 @@ from itertools import islice
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import backlog
 from kestrel.daemons.mover.flows import Backlog
-from kestrel.model.transfers import Ticket
+from kestrel.model.transfers import Standing, Ticket
 from kestrel.runner.context import Context
 
 PAGE = 1000
 SURVEY_EVERY = 20.0  # A failover can reuse transaction ids, and so hide a few arrivals until the next survey.
 SURVEY_SHARE = 0.02  # Of the time, at most.
 START = (0, 0, 0)
+
+News = tuple[list[Ticket], dict[int, Standing]]
 
 
 class Intake:
@@ -34,14 +39,14 @@ class Intake:
     async def take_arrivals(self) -> None:
         async with self._polling:
             if self._backlog.stores:
-                self._snapshot = await self._db.peek(self._arrivals)
+                news, self._snapshot = await self._db.read(self._arrivals)
+                self._backlog.add(*news)
             else:
                 self._snapshot = None
 
-    async def _arrivals(self, tx: Tx) -> str:
+    async def _arrivals(self, tx: Tx) -> tuple[News, str]:
         tickets, snapshot = await backlog.arrivals(tx, self._backlog.stores, self._snapshot)
-        await self._add(tx, tickets)
-        return snapshot
+        return await self._news(tx, tickets), snapshot
 
     async def survey(self) -> None:
         """Reads all the tasks of new stores, and now and then of every store."""
@@ -54,27 +59,27 @@ class Intake:
             await self.take_arrivals()  # So that whatever the survey is too early for will count as an arrival.
             position: backlog.Position | None = START
             while position:
-                position = await self._db.peek(partial(self._page, stores, position))
+                news, position = await self._db.read(partial(self._page, stores, position))
+                self._backlog.add(*news)
         except BaseException:
             self._new_stores |= stores
             raise
         if routine:
             self._next_survey = began + max(SURVEY_EVERY, (time.monotonic() - began) / SURVEY_SHARE)
 
-    async def _page(self, stores: set[int], after: backlog.Position, tx: Tx) -> backlog.Position | None:
+    async def _page(self, stores: set[int], after: backlog.Position, tx: Tx) -> tuple[News, backlog.Position | None]:
         tickets, position = await backlog.survey(tx, stores, after, PAGE)
-        await self._add(tx, tickets)
-        return position
+        return await self._news(tx, tickets), position
 
-    async def _add(self, tx: Tx, tickets: list[Ticket]) -> None:
-        if tickets := [ticket for ticket in tickets if not self._backlog.knows(ticket)]:
-            self._backlog.add(tickets, await backlog.standings(tx, {t.rule for t in tickets if t.rule}))
+    async def _news(self, tx: Tx, tickets: list[Ticket]) -> News:
+        tickets = [ticket for ticket in tickets if not self._backlog.knows(ticket)]
+        return tickets, await backlog.standings(tx, {ticket.rule for ticket in tickets if ticket.rule})
 
     async def fetch_files(self) -> None:
         flows = list(self._backlog.hungry)
         tickets = [t for flow in flows for t in islice(flow.waiting, 2 + flow.running // 20) if t.files is None]
         if tickets:
-            listed = await self._db.peek(lambda tx: backlog.files_of(tx, (ticket.id for ticket in tickets)))
+            listed = await self._db.read(lambda tx: backlog.files_of(tx, (ticket.id for ticket in tickets)))
             for ticket in tickets:
                 if ticket.files is None:  # Else it was reviewed meanwhile.
                     ticket.keep(listed.get(ticket.id, []))
@@ -86,7 +91,7 @@ class Intake:
         """Notices the removal of a rule, or a change to it, within a second of its next copy."""
         rules, self._backlog.used_rules = self._backlog.used_rules, set()
         ids = [rule for rule in rules if rule and rule in self._backlog.by_rule]
-        standings = await self._db.peek(lambda tx: backlog.standings(tx, ids)) if ids else {}
+        standings = await self._db.read(lambda tx: backlog.standings(tx, ids)) if ids else {}
         for rule in ids:
             for flow in list(self._backlog.by_rule.get(rule, ())):
                 if flow.standing and flow.standing != standings.get(rule):

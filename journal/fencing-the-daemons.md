@@ -1,0 +1,37 @@
+# Reads that let a daemon give work up
+
+Answers to clients were fenced from the start. The daemons' own reads were not, on the argument that whatever they do is
+decided again in a fenced transaction. That holds for doing something. It does not hold for deciding that nothing need be done.
+
+## How we knew
+On separate machines (seed 65002, `7e75488`), two rules stayed replicating for ever, and `kestrel check` found a missing copy
+with no task. Some 5,000 earlier faults had not shown it. The logs gave this order:
+
+| Second | |
+|---|---|
+| 0 | The primary is cut from its standbys while its Patroni is paused. It goes on answering reads |
+| 11 | Its successor is promoted |
+| 22 | The two rules are made there. Their copies wait for a sick store |
+| 24 | The successor freezes |
+| 26 | The mover gives it up. The only server that calls itself primary is the deposed one, which is demoted 1.3 s later |
+| 28 | The third node is promoted |
+
+A mover reads its rules again each second. The deposed primary had no such rules, so the mover took them as removed, and
+deleted their tasks unread. The logs do not show that read, but a test that sends this one read to an old copy of the catalogue
+leaves the same breach (`tests/catalogue/test_deposed_primary.py`).
+
+Our first guess was that a task's id had been given out again after a failover. That is possible too, and has a test, but these
+rules were on the surviving timeline.
+
+## The same fault elsewhere
+We read every unfenced call. Workers looked at a file unfenced, and finished their task if it needed nothing. On an old view a
+spare copy would stay for ever, an arrival on tape would never be confirmed, or a report of a loss would be dropped.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Never turn to a server on an earlier timeline than one already seen | It narrows the gap, but a process that starts meanwhile has seen none |
+| Check again in the statement that deletes a task | Cheap for a removed rule. Each other kind of "nothing to do" would need its own check |
+| Fence the reads | Chosen: one rule for all. It costs a commit for each batch, not for each file |
+
+What stays unfenced is a write, which waits for the standby by itself, or a poll whose wrong answer only delays the next look.

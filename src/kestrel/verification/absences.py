@@ -1,0 +1,50 @@
+"""When "not found" is believed. A store that has lost its mount says it of everything."""
+
+import asyncio
+import random
+from functools import partial
+
+from kestrel.catalogue.audit import lost_files
+from kestrel.model.files import File, Replica
+from kestrel.model.stores import Store
+from kestrel.model.tasks import Later
+from kestrel.runner.batcher import Batcher
+from kestrel.runner.context import Context
+from kestrel.storage.errors import StorageError
+from kestrel.verification.checks import fault_of
+
+NEIGHBOURS = 10  # Replicas that are asked for at a store that has no marker, as one that was never writable.
+
+
+class Absences:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._soundness: dict[int, Batcher[int, None]] = {}
+
+    async def second_opinion(self, file: File, replica: Replica) -> str | None:
+        """The fault of a replica that was just not found. Raises unless its store looks sound.
+
+        The replica is asked for again afterwards, since the mount may only just have come back.
+        """
+        if replica.store not in self._soundness:
+            self._soundness[replica.store] = Batcher(partial(self._judge, replica.store))
+        await self._soundness[replica.store](file.id)
+        return await fault_of(self._context, file, replica)
+
+    async def _judge(self, store: int, askers: list[int]) -> list[Exception | None]:
+        """One look at the marker serves all who heard "not found" before it began."""
+        try:
+            await _require_sound(self._context, self._context.db.grid.stores[store], random.choice(askers))
+        except (Later, StorageError) as obstacle:
+            return [obstacle] * len(askers)
+        return [None] * len(askers)
+
+
+async def _require_sound(context: Context, store: Store, missing: int) -> None:
+    if store.marker:
+        if not await context.driver.has_folder(store, store.marker):
+            raise Later(f"{store.name} lacks its marker folder, so it may have lost its mount.", blamed=store.id)
+        return
+    paths = await context.db.read(lambda tx: lost_files.neighbours(tx, store, missing, NEIGHBOURS))
+    if not any(await asyncio.gather(*(context.driver.describe(store, path) for path in paths))):
+        raise Later(f"{store.name} shows none of its other files, so it may have lost its mount.", blamed=store.id)
