@@ -33,6 +33,7 @@ def test_the_sentence_of_the_manual():
     ("text", "clauses", "days"),
     [
         ("two on tape, at different sites", [Clause(2, "type=tape", True)], None),
+        ("one in the North America", [Clause(1, "continent=north-america")], None),
         ("Keep 3 replicas.", [Clause(3, "*")], None),
         ("a copy at geneva_tape for two weeks", [Clause(1, "GENEVA_TAPE")], 14),
         ("one on tape; and another anywhere, keep for 7d", [Clause(1, "type=tape"), Clause(1, "*")], 7),
@@ -49,7 +50,8 @@ def test_other_wordings_never_erase(text, clauses, days):
         ("two copys on tape", "'copys'.*Did you mean copy"),
         ("one on tape, delte after 3 days", "Did you mean delete"),
         ("two copies on tape quickly", "'quickly'"),
-        ("two on disk at different continents", 'expected "sites"'),
+        ("two on disk at different continents", "give each a clause"),
+        ("one in the US", "'US': expected a store"),
         ("two on disk and tape", "'tape': expected a number"),
         ("one on tape, one on disk, at different sites", "'at': expected a number"),
         ("two copies, one on tape", "add up.*one anywhere, one on tape"),

@@ -132,7 +132,11 @@ class _Parser:
             elif not self._take(*_PREPOSITIONS):
                 break
             elif self._take("different"):
-                self._expect("sites")
+                if not self._take("sites"):
+                    raise InvalidObject(
+                        'Only "at different sites" is understood. To spread copies otherwise, give each a clause: '
+                        '"one in Europe, one in Asia".'
+                    )
                 distinct = True
             else:
                 wanted.append(self._choice())
@@ -157,7 +161,9 @@ class _Parser:
                     raise InvalidObject(f"{said!r} could mean {' or '.join(meanings.values())}. Write one of those.")
                 del self._words[:length]
                 return next(iter(meanings.values()))
-        raise self._unexpected("a store, or a value of a store's attribute")
+        if self._take("the"):
+            return self._place()
+        raise self._unexpected("a store, or a value of a store's attribute (see `kestrel store show`)")
 
     def _next(self) -> str:
         return self._words[0].lower() if self._words else ""

@@ -34,7 +34,10 @@ class DumpReader:
         self._open = partial(next(openers, lambda path: path.open("rb")), file)
         start = next(self._unpacked(HEAD), b"")
         if b"\0" in start:
-            raise InvalidObject("The dump is not UTF-8 text, plain or packed with gzip, bzip2 or xz. Is it UTF-16?")
+            raise InvalidObject(
+                "The dump holds NUL bytes, as UTF-16, a damaged file or `find -print0` gives. "
+                "It must be lines of UTF-8 text, plain or packed with gzip, bzip2 or xz."
+            )
         self.head = start.decode(errors="replace")
         self._xml = self.head.lstrip().startswith("<")
         self.first_lines = next(self._lines(HEAD), b"")
