@@ -90,10 +90,30 @@ may fill the link. A wrong trip is costly, since trials make a slow store slower
 So a store must both fall to a tenth of its own best and be slow to answer a ping, and after ten minutes its new speed is accepted.
 The price is that a store whose data path alone has collapsed does not trip. Only source choice avoids it.
 We looked at this again and left it. A timed read is as slow on a link that others have filled, and there a trip would cut our
-share to one copy's. Such a breaker would also need another sign of recovery than a ping. None of this was measured.
+share to one copy's. Such a breaker would also need another sign of recovery than a ping.
 
 The test for this found that the stand-in repeated bytes when its fault switch changed in mid-chunk. The mover had
 rejected each such copy, so it showed only as 28 copies too many.
+
+## What an untripped crawl costs
+
+We had assumed that source choice was enough. [`crawl_cost.py`](scheduling/crawl_cost.py) cuts a store from 40 MB/s to 50 kB/s while it
+answers at once, and then states a rule on four files of 500 kB each second, 20 in all. With every store well they take 0.5 to 0.6 s.
+One run each:
+
+| The rules | Before | Now |
+|---|---|---|
+| Share their source with a backlog to the crawling store | 0.6 to 0.8 s | Not rerun |
+| Share their destination with a backlog from it | 0.5 to 0.7 s | Not rerun |
+| Have it as the faster of two sources | The first five were not OK after 150 s; the rest under 1 s | 29 s, four of 5 s, the rest under 1 s |
+| The same, with neither link measured yet | The first five were not OK after 150 s; the rest under 1.4 s | 20 s, four of 6 s, the rest under 1.3 s |
+
+So bystanders lose nothing, and new copies soon avoid the store. The harm was to copies that had begun there. A breaker would not
+have helped them, since it lets copies in flight go on. They now start again from a source that is known to be much quicker.
+
+The mover cannot tell which end is slow, so a wrong guess must be cheap: a copy changes once, and only while it is under a quarter done.
+A copy that is further on stays, which probably explains the 29 and 20 s. So does one whose other links have never been used.
+Trying those blindly would restart every long copy. `bandwidth` afterwards used 97 to 99% of each link, and 98% of the two sources.
 
 ## The tail on a slow link
 
