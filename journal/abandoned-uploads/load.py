@@ -74,12 +74,13 @@ async def load(issuer, site):
     events = [event for event in read_log(site.state) if event.path in abandoned]
     print(
         f"The store took {sum(event.bytes for event in events) / 1e6:.0f} MB of their "
-        f"{sum(sizes[path] for path in abandoned) / 1e6:.0f}, the last {max(event.time for event in events) - gone:.1f} s "
+        f"{sum(sizes[path] for path in abandoned) / 1e6:.0f}, "
+        f"the last {max(event.time for event in events) - gone:.1f} s "
         f"after the load. {sum(event.outcome == 'ok' for event in events)} landed whole."
     )
 
 
-subprocess.run("ip link set lo up mtu 1500 gso_max_size 1500".split(), check=True)
+subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500", "gso_max_size", "1500"], check=True)
 with tempfile.TemporaryDirectory() as folder, Issuer(Path(folder)) as issuer:
     throttled = sys.argv[1] == "standin"
     sites = Standins(Path(folder), issuer, {"store": {"sync": False, "rate": 2e6 if throttled else None}})
