@@ -231,5 +231,17 @@ thirds to the scheduler: each tick woke every lane that waited at the account's 
 | Also without two searches that were quadratic in a file's replicas | 2.3 s; 2.1 s | 12 ms; 9.7 ms |
 
 The neighbours' load moved these figures more than the second change did, although its two lines left the top of the profile.
-In no run did half of the flood's own rules finish. Untried: recording only a few sources in a task, and counting only the locks
-that changed.
+In no run did half of the flood's own rules finish.
+
+A later profile gave 38% of a mover's time to `files.hold`, most of it to counting every lock before and after each change. By then the
+rules had become 47,000 tasks of 1.3 files and 150 sources each. We tried two throwaway changes, one run each, to see what a careful fix could gain.
+
+| On 8 shared cores | Movers' CPU a copy | Copies done, of 99,900 |
+|---|---|---|
+| As it is | 9.3 ms | About a quarter after two minutes |
+| Movers frozen until all locks were made, so each rule stayed one task | 7.3 ms | About half after 210 s |
+| Judging only the stores that changed, which also left each task one source | 5.8 ms | About half after 210 s |
+
+Neither finishes, so we kept neither. The second would not be safe as tried: whether a replica is spare depends on all of the file's locks. What
+remains is reading 2,000 rows for each change, while movers and the evaluator take turns at the same 100 files. To avoid that, a holder would have to see
+only part of a file, and the one entrance rests on its seeing the whole. A real need for hundreds of copies of one file would reopen this.
