@@ -35,3 +35,14 @@ spare copy would stay for ever, an arrival on tape would never be confirmed, or 
 | Fence the reads | Chosen: one rule for all. It costs a commit for each batch, not for each file |
 
 What stays unfenced is a write, which waits for the standby by itself, or a poll whose wrong answer only delays the next look.
+
+## Siblings found by reading
+We then read the mover, the workers and the queues for the same two shapes: work that is given up, and a fault between two
+questions to a store. Each of these has a test that failed first. No fault run had shown them.
+
+| Fault | Effect | Change |
+|---|---|---|
+| Two registered replicas were one file under two store names, and one name lacked its mount when asked for the other's marker | The stores seemed separate. If the mount returned before the deletion, the only bytes were deleted | The marker's absence counts only if it is seen before and after the store shows its own marker, or without one the top of the file's path |
+| Bytes rescued from a deletion on tape were copied aside, and that copy failed to reach tape | The rescue task had ended while its need had not, so none was queued again | The need ends while a replica there is archiving |
+| The catalogue was away as a mover tried to move a rule from a dead store | It counted as a refusal, and the next try came an hour later | It is tried again at once |
+| The catalogue was away as a mover reported that a rule had become hindered | The event `rule.stuck` was not written | The rule is reported again |

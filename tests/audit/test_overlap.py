@@ -1,6 +1,7 @@
 """One storage under two names must never look like two copies."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -8,6 +9,8 @@ from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
 from kestrel.daemons import reaper, verifier
 from kestrel.model.errors import Duplicate
+from kestrel.model.tasks import Later, Task
+from kestrel.standin.faults import set_fault
 from kestrel.verification import overlaps
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, sql
@@ -45,6 +48,36 @@ async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, fo
 
 
 @pytest.mark.parametrize("folder", ["", "inner/"])
+@pytest.mark.parametrize("marked", [True, False])
+@pytest.mark.parametrize("away_for", [1, 2, 3])
+async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, monkeypatch, folder, marked, away_for):
+    await rig.set("upload.keep", "0s")
+    only_copy = rig.sites["A"].plant(f"{folder}old/f", b"physics")
+    rig.sites["B"].plant("old/f", b"physics")
+    await audit.register("f", "A", f"{folder}old/f", b"physics")
+    await audit.register("f", "B", "old/f", b"physics")
+    alias(rig, "B", rig.sites["A"].root / folder)
+    if not marked:
+        await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    asked, call = [], rig.context.driver.session.call
+
+    async def unmounted_at_first(store, method, *arguments, **options):
+        asked.append(store.name)
+        away = asked.count("A") <= away_for and method != "DELETE"
+        set_fault(rig.sites["A"].state, "unmounted" if away else "ok")
+        return await call(store, method, *arguments, **options)
+
+    monkeypatch.setattr(rig.context.driver.session, "call", unmounted_at_first)
+    file = await rig.file("f")
+    task = Task(1, "reap", rig.store("A").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+    with suppress(Later):
+        await reaper.Reaper(rig.context).reap(task, file.id)
+    assert "A" in asked and only_copy.exists()
+
+
+@pytest.mark.parametrize("folder", ["", "inner/"])
 async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder):
     rig.sites["A"].plant(f"{folder}old/f", b"physics")
     alias(rig, "B", rig.sites["A"].root / folder)
@@ -53,7 +86,10 @@ async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder)
         await audit.register("f", "B", "old/f", b"physics")
 
 
-async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit):
+@pytest.mark.parametrize("marked", [True, False])
+async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit, marked):
+    if not marked:
+        await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
     await rig.set("upload.keep", "0s")
     spare, kept = (rig.sites[store].plant("old/f.root", b"physics") for store in "AB")
     for store in "AB":

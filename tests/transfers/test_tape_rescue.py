@@ -1,24 +1,31 @@
 """A lost file whose only bytes are on tape, at a path that was handed to deletion."""
 
+import asyncio
+
 import pytest
 
-from kestrel.catalogue.copies import files
+from kestrel.catalogue.copies import files, replicas
+from kestrel.catalogue.copies.replicas import Observation, Verdict
 from kestrel.daemons import verifier
 from kestrel.model.files import ReplicaState
+from kestrel.model.tasks import Job
+from kestrel.runner.worker import Worker
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import eventually
 
 
-@pytest.mark.parametrize("archive_delay", [0.3, 0])
-async def test_they_are_recalled_and_copied_to_a_new_path(start, archive_delay):
-    rig = await start(T={"tape": TapeSpec(archive_delay=archive_delay, mount_delay=0.05)})
-
+async def until_available(rig):
     async def available():
         return (await rig.file("f")).available
 
+    [replica] = await eventually(available)
+    return replica
+
+
+async def lose_to_deletion(rig):
     await rig.upload("f", "T", b"physics")
     async with rig.running(verifier):
-        [doomed] = await eventually(available)
+        doomed = await until_available(rig)
 
     async def hand_to_deletion(tx):
         async with files.hold(tx, [file.id]) as held:
@@ -27,7 +34,31 @@ async def test_they_are_recalled_and_copied_to_a_new_path(start, archive_delay):
     file = await rig.file("f")
     await rig.db.run(hand_to_deletion)
     assert (await rig.file("f")).lost
+    return file, doomed
+
+
+@pytest.mark.parametrize("archive_delay", [0.3, 0])
+async def test_they_are_recalled_and_copied_to_a_new_path(start, archive_delay):
+    rig = await start(T={"tape": TapeSpec(archive_delay=archive_delay, mount_delay=0.05)})
+    file, doomed = await lose_to_deletion(rig)
     async with rig.running():
-        [rescued] = await eventually(available)
+        rescued = await until_available(rig)
     assert file.path(rescued) != file.path(doomed)
     assert (rig.sites["T"].root / file.path(rescued)).read_bytes() == b"physics"
+
+
+async def test_they_are_rescued_again_if_the_new_copy_never_reaches_tape(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0.3, mount_delay=0.05)})
+    file, _ = await lose_to_deletion(rig)
+    rescue = verifier.Verifier(rig.context).rescue
+    rescuing = asyncio.create_task(Worker(rig.context, Job.RESCUE, rescue, room=1).run())
+    await rig.until("SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'rescue')")
+    rescuing.cancel()
+    [new] = (await rig.file("f")).at(rig.store("T").id, ReplicaState.ARCHIVING)
+
+    (rig.sites["T"].root / file.path(new)).unlink()
+    await rig.db.run(lambda tx: replicas.record(tx, [Observation(file.id, new, Verdict.FAULTY)]))
+
+    assert await rig.value("SELECT count(*) FROM tasks WHERE job = 'rescue'") == 1
+    async with rig.running():
+        await until_available(rig)

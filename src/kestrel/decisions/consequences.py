@@ -88,7 +88,9 @@ def needs(file: File) -> set[Need]:
                 found.add(Need(Job.COPY, lock.store, rule=lock.rule, account=lock.account))
                 attempted.discard(lock.store)
     elif file.state is DidState.REGISTERED:
-        found.update(Need(Job.RESCUE, replica.store) for replica in file.replicas if replica.state in DISCARDED)
+        # Rescued bytes may fail to reach tape. The need ends while they try, so that it would then arise again.
+        remains = {replica.store for replica in file.replicas if replica.state in DISCARDED}
+        found.update(Need(Job.RESCUE, store) for store in remains - supplied)
     if attempted:  # No rule's task will come to these attempts, should their mover die.
         found.update(Need(Job.COPY, store) for store in attempted)
     return found

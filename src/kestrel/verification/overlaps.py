@@ -25,13 +25,18 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
     """Whether the two are the same bytes, because one store is another name for a folder of the other.
 
     Then one path ends with the other, which never happens between two paths that Kestrel wrote. None if it cannot be
-    told: only a marker that shows at its own store proves anything by not showing at the other.
+    told: only a marker that shows at its own store proves anything by not showing at the other, and only if the
+    other has its mount. So it is asked for there both before and after a sign of that.
     """
     answer: bool | None = False
     for (outer, long), (inner, short) in ((first, second), (second, first)):
         if outer.id != inner.id and f"/{long}".endswith(f"/{short}"):
             if inner.marker and await driver.has_folder(inner, inner.marker):
-                return await driver.has_folder(outer, long.removesuffix(short) + inner.marker)
+                shows = partial(driver.has_folder, outer, long.removesuffix(short) + inner.marker)
+                if await shows():
+                    return True
+                if await driver.exists(outer, outer.marker or long.partition("/")[0]):
+                    return await shows()
             answer = None
     return answer
 

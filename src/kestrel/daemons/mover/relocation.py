@@ -7,7 +7,7 @@ from functools import partial
 
 from kestrel.catalogue.policy import revision
 from kestrel.daemons.mover.flows import FIRST_REVIEW, Backlog
-from kestrel.model.errors import KestrelError
+from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.runner.context import Context
 
@@ -32,6 +32,8 @@ class Relocation:
         for rule, store in stranded - self._tried.keys():
             try:
                 await self._db.run(partial(revision.replace, id_=rule, avoid=hopeless))
+            except ServiceUnavailable:
+                raise
             except KestrelError as refusal:
                 log.warning("a rule's copies could not be moved from %s: %s", grid.stores[store].name, refusal.message)
             self._tried[rule, store] = now

@@ -82,7 +82,11 @@ class Upkeep:
         backlog, now = self._backlog, time.monotonic()
         if rules := list(backlog.changed_rules):
             backlog.changed_rules.clear()
-            await self._db.run(lambda tx: _stir(tx, rules))
+            try:
+                await self._db.run(lambda tx: _stir(tx, rules))
+            except Exception:
+                backlog.changed_rules.update(rules)
+                raise
         due = sorted((flow for flow in backlog.hindered if flow.review_at <= now), key=lambda flow: flow.review_at)
         await self._review_opened([flow for flow in due if flow.ready][:OPENED_AT_ONCE], now)
         taken: list[tuple[Flow, Ticket]] = []
