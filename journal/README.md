@@ -31,6 +31,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 
 - [Scheduling transfers](scheduling.md)
 - [HTTP under the storage driver and the stand-ins](storage-http.md)
+- [Abandoned uploads at a throttled stand-in](abandoned-uploads.md)
 
 ## The API
 

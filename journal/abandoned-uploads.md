@@ -47,6 +47,16 @@ But a real link's backlog is bounded, and the stand-in's grew for as long as the
 
 A client that vanishes without closing its connection is not noticed. What it had in the buffers is carried as before, once.
 
+## The same seed afterwards
+
+Seed 63007 was run once at `f612546`, with the same options, in namespaces on 8 busy cores. It was not run there before the change.
+After 400 faults and 793,000 calls, all 5,001 rules were OK and all 31,879 spare copies had gone. **It still failed, for two other reasons:**
+
+- One look-up missed an upload that had been condemned as missing and was recovered 2 s later. That fits a store's brief loss of its
+  mount, which was fixed afterwards.
+- Two deletions had no event. Their reaper was restarted just after the DELETEs. Its successor waited for a witness that had been
+  verified while the catalogue's clock was two hours ahead, so their rows were still `deleting`.
+
 ## Syncing before each checksum
 
 With `standin.sync` on, a stand-in syncs a file before it gives its checksum, even if it has just done so. We measured that against
