@@ -36,7 +36,8 @@ def test_a_stuck_rule_is_explained_by_cause_and_store(cluster, tmp_path):
 
         def stuck_groups():
             groups = {g["store"]: g for g in cluster.json("rule", "explain", rule)["groups"] if g["stuck"]}
-            return groups if len(groups) == 2 and "service" in groups["B"]["cause"] else None
+            everything = sum(g["files"] for g in groups.values()) >= 6  # They may be in several tasks.
+            return groups if everything and len(groups) == 2 and "service" in groups["B"]["cause"] else None
 
         groups = cluster.wait_until(stuck_groups)
         assert [(groups[name]["files"], groups[name]["at_fault"]) for name in "BC"] == [(3, "B"), (3, "C")]

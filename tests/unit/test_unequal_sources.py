@@ -75,11 +75,12 @@ class World(copier.Copier):
         return self.files[request.file], Stub(store=HUB), False
 
     async def _pull(self, copy, lane, file, source, replica):
+        began = time.monotonic()
         await asyncio.sleep(0.025)
         streams, ended = self._streams[lane.source], asyncio.Future()
         streams[ended], wait = file.bytes, 0.25
         while not (await asyncio.wait([ended], timeout=wait))[0]:
-            self._progress(copy, lane, int(file.bytes - streams.get(ended, 0)))
+            self._progress(copy, lane, began, int(file.bytes - streams.get(ended, 0)))
             wait = self._marker_seconds
 
     async def run_until_copied(self, files):

@@ -24,6 +24,7 @@ from kestrel.verification.tape import Localities
 
 IN_FLIGHT = 1000  # Files for each store.
 PLENTY = 300  # Files in a transaction.
+MOST_TIMED = 200_000  # Witnesses. Forgetting them only makes their deletions wait longer.
 REASONS = {
     ReplicaState.AVAILABLE: "no rule wants it",
     ReplicaState.BAD: "it was bad",
@@ -37,6 +38,7 @@ class Reaper:
         self._context = context
         self._look = looker(context)
         self._outages: dict[int, tuple[datetime, float]] = {}  # By store: when it began, and when we learnt of it.
+        self._first_met: dict[tuple[int, datetime], float] = {}
         self._locality = Localities(context)
         self._commit = batched_writes(
             context.db, on_free_files(deletion.commit, attrgetter("file.id")), pace=0.15, plenty=PLENTY
@@ -71,6 +73,19 @@ class Reaper:
             self._outages[store] = sick_since, time.monotonic()
         return max(2, min(600, (time.monotonic() - self._outages[store][1]) / 3))
 
+    def _least_age(self, file: File, replica: Replica) -> float:
+        """Real stores answer before they sync, so a young copy proves nothing.
+
+        One that is dated ahead of the catalogue's clock is timed here, from when it was first met.
+        """
+        assert replica.verified_at
+        age, now = (file.seen_at - replica.verified_at).total_seconds(), time.monotonic()
+        if age >= 0:
+            return age
+        if len(self._first_met) > MOST_TIMED:
+            self._first_met.clear()
+        return now - self._first_met.setdefault((replica.incarnation, replica.verified_at), now)
+
     async def _witnesses(self, task: Task, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
         grid = self._context.db.grid
@@ -85,9 +100,8 @@ class Reaper:
                 wait = self._wait_for(store.id, store.sick_reading_since)
                 obstacle = Later(f"Its witness at {store.name} is down.", delay=wait, blamed=store.id)
                 continue
-            if (settling := (sparing.settled_at(witness, grid) - file.seen_at).total_seconds()) > 0:
-                longest = max(store.settling.total_seconds(), 5)  # More means a slow clock, which may be put right.
-                obstacle = Later(f"The copy at {store.name} is still settling.", delay=min(settling, longest))
+            if (settling := store.settling.total_seconds() - self._least_age(file, witness)) > 0:
+                obstacle = Later(f"The copy at {store.name} is still settling.", delay=settling)
                 continue
             fresh = witness.read_at is not None and fresh_from <= witness.read_at <= file.seen_at
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.

@@ -1,7 +1,6 @@
 """Which replicas may be deleted, and which copies may bear witness to that."""
 
 from collections import Counter
-from datetime import datetime
 
 from kestrel.model.files import DISCARDED, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -86,9 +85,3 @@ def witnesses(file: File, doomed: Replica, grid: Grid) -> list[Replica]:
             -replica.read_at.timestamp() if replica.read_at else 0,
         ),
     )
-
-
-def settled_at(replica: Replica, grid: Grid) -> datetime:
-    """Real stores answer before they sync, so a young copy proves nothing."""
-    assert replica.verified_at
-    return replica.verified_at + grid.stores[replica.store].settling

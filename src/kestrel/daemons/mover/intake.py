@@ -15,7 +15,7 @@ from kestrel.model.transfers import Standing, Ticket
 from kestrel.runner.context import Context
 
 PAGE = 1000
-SURVEY_EVERY = 20.0  # A failover can reuse transaction ids, and so hide a few arrivals until the next survey.
+SURVEY_EVERY = 20.0  # A safety net: arrivals should show every task.
 SURVEY_SHARE = 0.02  # Of the time, at most.
 START = (0, 0, 0)
 

@@ -87,6 +87,8 @@ class Upkeep:
             except Exception:
                 backlog.changed_rules.update(rules)
                 raise
+        for flow in [f for f in backlog.hindered if f.review_at <= now and f.route.obstacle is Obstacle.CLOSED]:
+            backlog.reroute(flow)  # It may have met a downtime that `watch` did not see.
         due = sorted((flow for flow in backlog.hindered if flow.review_at <= now), key=lambda flow: flow.review_at)
         await self._review_opened([flow for flow in due if flow.ready][:OPENED_AT_ONCE], now)
         taken: list[tuple[Flow, Ticket]] = []

@@ -1,0 +1,33 @@
+"""A young copy is no witness, since its store may yet lose it."""
+
+import asyncio
+
+import pytest
+
+from kestrel.daemons.reaper import Reaper
+from kestrel.model.tasks import Later, Task
+
+
+@pytest.mark.parametrize("stamp", ["now()", "now() + interval '2 hours'"], ids=["right clock", "clock put back since"])
+async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, stamp):
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "A")
+    await rig.evaluate()
+    file = await rig.upload("f", "B")
+    task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+    reaper = Reaper(rig.context)
+
+    async def settle_for(seconds):
+        await rig.db.run(lambda tx: tx.execute(f"UPDATE stores SET settling = '{seconds}s'"))
+
+    await rig.db.run(lambda tx: tx.execute(f"UPDATE replicas SET keep_until = NULL, verified_at = {stamp}"))
+    await settle_for(600)
+    for _ in range(2):
+        with pytest.raises(Later, match="still settling"):
+            await reaper.reap(task, file.id)
+    assert set(rig.on_disk("f")) == {"A", "B"}
+
+    await settle_for(0.2)
+    await asyncio.sleep(0.3)
+    await reaper.reap(task, file.id)
+    assert set(rig.on_disk("f")) == {"A"}
