@@ -155,7 +155,7 @@ def locked_replicas_stay(h):
             for did, since, until in h.above(file.name)
             for rule in h.rules_on[did]
             if copy.store in rule.stores and copy.deleted + h.slack < min(until, rule.until)
-            if len(left & set(rule.stores)) < rule.copies
+            if copy.store not in left and len(left & set(rule.stores)) < rule.copies
             if was_locked(file, copy, rule, max(since, rule.accepted))
         ]
         yield "P4 a locked replica stays", broken and f"{copy} was locked by {broken[0]}"

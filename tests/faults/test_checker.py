@@ -68,6 +68,11 @@ def condemned(replaced):
     return [wrong_bytes, at_store(12, "delete", "B"), at_store(replaced, "copy", "B", "run/0/f.1-c")]
 
 
+def condemned_first_of_two(replaced):
+    """The rule's other copy has yet to come."""
+    return [REMOVAL, rule(4, "s", "B", stores=["B", "C"], copies=2), *condemned(replaced)]
+
+
 def moved(arrives):
     """From B to C. The old copy goes at 14."""
     move = call(12, "move", {"error": None}, rule="s", store="C")
@@ -193,6 +198,7 @@ def breaches(extra):
         late_deletion(pending=True),
         listed_and_deleted(11),
         condemned(11),
+        condemned_first_of_two(11),
         [*moved(13), ok(13.5, "s")],
         earlier_upload(status=0),
         started_early("catalogue machine"),
@@ -256,6 +262,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", listed_and_deleted(50)),
         ("P4", [rule(0, "s", "A"), at_store(8, "delete", "A")]),
         ("P4", condemned(13)),
+        ("P4", condemned_first_of_two(13)),
         ("P4", condemned(13)[:-1]),
         ("P4", [*SHORT_RULE, Fault("skew", "service machine", "host", 14, 2, 90)]),
         ("P4", [REMOVAL, at_store(9, "delete", "A"), at_store(10, "delete", "B")]),
