@@ -46,3 +46,13 @@ questions to a store. Each of these has a test that failed first. No fault run h
 | Bytes rescued from a deletion on tape were copied aside, and that copy failed to reach tape | The rescue task had ended while its need had not, so none was queued again | The need ends while a replica there is archiving |
 | The catalogue was away as a mover tried to move a rule from a dead store | It counted as a refusal, and the next try came an hour later | It is tried again at once |
 | The catalogue was away as a mover reported that a rule had become hindered | The event `rule.stuck` was not written | The rule is reported again |
+
+## The same reading of the client and the API
+These too have tests that failed first.
+
+| Fault | Effect | Change |
+|---|---|---|
+| A store lacked its mount during `kestrel audit manifest` | The manifest lacked its files, with no error. After a restore they would have stayed dark | A file is left out only if it is not found before and after the store shows its marker |
+| A download looked for a local file of the same name only before it began | One that appeared meanwhile was replaced without `--overwrite`. Two names for one local file were both called downloaded | It looks again as it gives the name |
+| The client passed on "Nothing was changed" after a lost answer, or after earlier calls of an upload or a long detachment | The sentence was true of one try, and false of the command | The client puts what it knows in its place |
+| `kestrel upload run --exclude run/private` matched nothing, since paths were taken within the folder | The folder was uploaded | A pattern may also be the path itself |

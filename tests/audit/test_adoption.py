@@ -6,8 +6,9 @@ from datetime import UTC, datetime
 
 import pytest
 
+from kestrel.client import Client
 from kestrel.client.manifest import Entry, read_manifest
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from kestrel.model.names import replica_path, sealed
 
 CLUSTER = {"settings": {"audit.grace": "1s", "audit.every": "never"}}
@@ -108,6 +109,9 @@ def test_a_file_that_the_catalogue_has_forgotten_is_found_and_registered_again(c
     (tmp_path / "dump").write_text(path)
     cluster.cli("audit", "submit", "SAOPAULO_DISK", tmp_path / "dump", "--taken-at", datetime.now(UTC).isoformat())
     cluster.wait_until(lambda: cluster.client.get("/v1/audit", store="SAOPAULO_DISK")[0]["dark"] == {"suspected": 1})
+    impatient = Client(cluster.client.profile, patience=0)
+    with impatient, cluster.faulty("SAOPAULO_DISK", "unmounted"), pytest.raises(ServiceUnavailable, match="its mount"):
+        impatient.get("/v1/audit/SAOPAULO_DISK/manifest")  # And not a list that lacks the file.
     (tmp_path / "found.csv").write_text(cluster.cli("audit", "manifest", "SAOPAULO_DISK").stdout)
     cluster.cli("register", tmp_path / "found.csv", "--at", "SAOPAULO_DISK")
     assert next(cluster.client.replicas("demo:run9/late.root")).states == {"SAOPAULO_DISK": "AVAILABLE"}

@@ -6,6 +6,12 @@ import subprocess
 import sys
 import zlib
 from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel.model.errors import DataIdentifierNotFound, ServiceUnavailable
+from kestrel.model.names import Did
 
 GRID = """
 [stores.HOME]
@@ -239,3 +245,61 @@ def test_a_failure_that_repeating_cannot_mend_outweighs_a_store_that_is_away(clu
     with cluster.faulty("LONE", "down"):
         result = cluster.cli("upload", *files, "--to", "LONE", "--dataset", run.did, "--no-rule", check=False)
     assert (result.returncode, "LONE is not answering" in result.stderr) == (1, True)
+
+
+def test_a_local_file_that_appears_during_the_download_is_kept(cluster, run):
+    name = f"{run.tag}-0"
+    cluster.cli("upload", run.folder / name, "--to", "HOME", "--dataset", run.did)
+
+    def download(content):
+        """The file is written while the bytes are on their way."""
+        (run.out / name).unlink(missing_ok=True)
+        writer = SimpleNamespace(
+            expect=lambda *_: None, advance=lambda _, size: size and (run.out / name).write_bytes(content)
+        )
+        return cluster.client.download(run.did, to=run.out, watcher=writer)
+
+    done = download(b"my own work")
+    assert read(run.out) == {name: b"my own work"}
+    assert (done.fetched, "--overwrite" in done.failed[Did("demo", name)]) == ([], True)
+    assert not download(run.contents[name]).failed  # As when two jobs fetch one file.
+
+
+def test_two_names_for_one_local_file_are_not_both_called_downloaded(cluster, run):
+    """Here through a link. A file system that ignores case does the same to A and a."""
+    for prefix, content in (("a", b"first"), ("b", b"second")):
+        (run.folder / "x").write_bytes(content)
+        cluster.client.upload([run.folder / "x"], to="HOME", dataset=run.did, prefix=f"{run.tag}{prefix}/")
+    (run.out / f"{run.tag}a").mkdir(parents=True)
+    (run.out / f"{run.tag}b").symlink_to(f"{run.tag}a")
+    done = cluster.client.download(run.did, to=run.out, workers=1)
+    assert (len(done.fetched), len(done.failed)) == (1, 1)
+
+
+def test_a_long_detachment_that_is_refused_says_how_far_it_got(cluster, run, monkeypatch):
+    upload(cluster, run)
+    monkeypatch.setattr("kestrel.client.client.NAMES_A_CALL", 2)
+    names = [f"demo:{run.tag}-{number}" for number in range(3)]
+    cluster.client.detach(run.did, names[2:])
+    with pytest.raises(DataIdentifierNotFound, match="Nothing was detached"):
+        cluster.client.detach(run.did, names[::-1])
+    with pytest.raises(DataIdentifierNotFound, match=r"is not in demo:\w+\. Only the first 2 were detached\.$"):
+        cluster.client.detach(run.did, names)
+    assert len(list(cluster.client.files(run.did))) == 9
+
+
+def test_an_upload_that_is_turned_away_midway_does_not_say_that_nothing_was_changed(cluster, run, monkeypatch):
+    post, starts = cluster.client.post, []
+
+    def overloaded_after_one_start(path, body):
+        if path == "/v1/uploads":
+            if starts:
+                raise ServiceUnavailable("This server is overloaded. Nothing was changed; try again shortly.")
+            starts.append(body)
+        return post(path, body)
+
+    monkeypatch.setattr("kestrel.client.crew.BATCH_FILES", 2)
+    monkeypatch.setattr(cluster.client, "post", overloaded_after_one_start)
+    with pytest.raises(ServiceUnavailable, match=r"overloaded\. Some files may have been uploaded; try again"):
+        cluster.client.upload([run.folder], to="HOME", dataset=run.did, workers=1)
+    assert len(list(cluster.client.files(run.did))) == 2

@@ -1,5 +1,5 @@
 import os
-from pathlib import PurePosixPath
+from pathlib import Path, PurePosixPath
 
 import pytest
 from hypothesis import given
@@ -125,3 +125,9 @@ def test_renaming_never_merges_two_files(tmp_path, rival):
 def test_files_that_are_given_one_by_one_can_be_excluded_and_are_never_hidden(tmp_path):
     make(tmp_path, "a", "a.log", ".b")
     assert names(*tmp_path.iterdir(), prefix="r/", exclude=["*.log"]) == ["r/.b", "r/a"]
+
+
+def test_a_path_is_excluded_as_the_shell_completes_it(tmp_path, monkeypatch):
+    make(tmp_path, "run/a", "run/private/b", "run/day1/c", "run/day1/private/d")
+    monkeypatch.chdir(tmp_path)
+    assert names(Path("run"), exclude=["run/private/", str(tmp_path / "run/day1/c")]) == ["a", "day1/private/d"]

@@ -13,6 +13,7 @@ from kestrel.client.stores import StoreFailure, Stores
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import (
     CannotAuthenticate,
+    DataIdentifierNotFound,
     InsufficientAccountLimit,
     InvalidObject,
     KestrelError,
@@ -64,6 +65,9 @@ def server():
 
 def refusal(kind, message="No.", **details):
     return {"ExceptionClass": kind, "ExceptionMessage": message, "details": details}
+
+
+OVERLOADED = (503, refusal("ServiceUnavailable", "This server is overloaded. Nothing was changed; try again shortly."))
 
 
 def test_a_refusal_is_raised_as_its_class_and_not_repeated(server):
@@ -163,3 +167,22 @@ def test_a_full_local_disk_is_not_blamed_on_the_store(server):
     server.script = [(200, "x" * 2_000_000)]
     with open("/dev/full", "wb", buffering=0) as full, pytest.raises(OSError, match="No space left"):
         Stores(None).get(server.url, full, 3_000_000, int, 5)
+
+
+def test_a_repeat_does_not_say_that_nothing_was_changed_if_an_earlier_try_may_have_changed_it(server):
+    client = Client.at(server.url, token="t")
+    gone = (404, refusal("DataIdentifierNotFound", "s:a is not in s:d. Nothing was detached."))
+    for earlier in (b"", (503, refusal("ServiceUnavailable", "The catalogue is not answering.")), (504, "Gateway")):
+        server.script = [earlier, gone]
+        with pytest.raises(DataIdentifierNotFound, match=r"s:d\. An earlier try may have taken effect\.$"):
+            client.post("/x")
+    server.script = [OVERLOADED, gone]
+    with pytest.raises(DataIdentifierNotFound, match="Nothing was detached"):
+        client.post("/x")
+
+
+def test_giving_up_does_not_say_that_nothing_was_changed_if_an_answer_was_lost(server):
+    server.script = [b"", OVERLOADED]
+    two_urls = Profile((server.url, f"{server.url}/"), token="t")
+    with pytest.raises(ServiceUnavailable, match="An earlier try may have taken effect; try again shortly"):
+        Client(two_urls, patience=0).post("/x")

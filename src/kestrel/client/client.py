@@ -10,6 +10,7 @@ from uuid import uuid4
 import msgspec
 
 from kestrel.client.batches import batches
+from kestrel.client.partly_done import partly_done
 from kestrel.client.profile import Profile, find_profile
 from kestrel.client.records import (
     WORKERS,
@@ -100,10 +101,12 @@ class Client(Transport):
         if dataset in files:
             raise InvalidObject(f"Nothing was uploaded: {files[dataset]} would have the name of its own dataset.")
         rule_owed = self.prepare_dataset(dataset, to, rule)
-        done = Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
+        with partly_done("Some files may have been uploaded"):
+            done = Upload(self, Crew(workers, watcher), files, to, dataset).run(patience)
+            # Only now, so that a refused upload leaves no rule behind.
+            if rule_owed and len(done.failed) < len(files):
+                self.add_owed_rule(dataset, to)
         done.left_out, done.excluded, done.renamed = named.left_out, named.excluded, named.renamed
-        if rule_owed and len(done.failed) < len(files):  # Only now, so that a refused upload leaves no rule behind.
-            self.add_owed_rule(dataset, to)
         return done
 
     def add_owed_rule(self, dataset: Did, store: str) -> None:
@@ -156,13 +159,15 @@ class Client(Transport):
 
     def attach(self, parent: Name, children: Iterable[Name]) -> None:
         """Children that are attached already are no error."""
-        for some in _in_calls(children):
+
+        def send(some: list[dict[str, str]]) -> None:
             attachment = _did(parent)._asdict() | {"dids": some}
             self.post("/dids/attachments", {"attachments": [attachment], "ignore_duplicate": True})
 
+        _in_calls(children, "attached", send)
+
     def detach(self, parent: Name, children: Iterable[Name]) -> None:
-        for some in _in_calls(children):
-            self.delete(route("dids", *_did(parent), "dids"), {"dids": some})
+        _in_calls(children, "detached", lambda some: self.delete(route("dids", *_did(parent), "dids"), {"dids": some}))
 
     def files(self, did: Name) -> Iterator[File]:
         for file in self.stream("GET", route("dids", *_did(did), "files")):
@@ -234,5 +239,7 @@ def _did(name: Name) -> Did:
     return parse_did(name) if isinstance(name, str) else name
 
 
-def _in_calls(names: Iterable[Name]) -> Iterator[list[dict[str, str]]]:
-    return batches([_did(name)._asdict() for name in names], NAMES_A_CALL)
+def _in_calls(names: Iterable[Name], done: str, send: Callable[[list[dict[str, str]]], object]) -> None:
+    for calls, some in enumerate(batches([_did(name)._asdict() for name in names], NAMES_A_CALL)):
+        with partly_done(f"Only the first {calls * NAMES_A_CALL:,} were {done}" if calls else None):
+            send(some)

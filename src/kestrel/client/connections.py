@@ -35,6 +35,7 @@ class Reply:
         self._connection, self._idle = connection, idle
         self._response = connection.getresponse()
         self._content: bytes | None = None
+        self.doubt: str | None = None  # About the earlier tries of its call.
         self.status, self.reason = self._response.status, self._response.reason
         self.headers = self._response.headers
         self.content_type = self.headers.get_content_type()

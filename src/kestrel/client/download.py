@@ -1,6 +1,7 @@
 """Fetches files into a local folder. A file gets its final name only when it is whole and its checksum is right."""
 
 import secrets
+import threading
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -18,6 +19,11 @@ from kestrel.model.errors import KestrelError
 from kestrel.model.names import Did
 
 TRIES = 3
+TAKEN = "A different file has its name in the folder. --overwrite replaces that."
+
+
+class _Taken(Exception):
+    """Another file got the name while this one was on its way."""
 
 
 class Source(msgspec.Struct):
@@ -46,6 +52,7 @@ class Download:
         self._result = Downloaded({did: folder / path for did, path in local_paths(files).items()})
         self._folders: set[Path] = set()  # Those known to exist.
         self._silences: Counter[str] = Counter()  # By store.
+        self._naming = threading.Lock()
 
     def run(self) -> Downloaded:
         with closing(self._stores):
@@ -70,7 +77,7 @@ class Download:
             elif self._overwrite:
                 return True
             else:
-                self._result.failed[did] = "A different file has its name in the folder. --overwrite replaces that."
+                self._result.failed[did] = TAKEN
         except FileNotFoundError:
             return True
         except OSError as error:
@@ -90,7 +97,12 @@ class Download:
         again = []
         for did in wanted:
             sources = found.get(str(did), [])
-            failures = self._fetch_from_any(did, [source for source in sources if not source.tape], suspects)
+            try:
+                failures = self._fetch_from_any(did, [source for source in sources if not source.tape], suspects)
+            except _Taken:
+                self._result.failed[did] = TAKEN
+                self._result.unanswered.discard(did)
+                continue
             if failures is None:
                 self._result.fetched.append(did)
                 self._result.failed.pop(did, None)
@@ -149,9 +161,14 @@ class Download:
                 unless_saved.callback(partial.unlink)
                 if self._stores.get(url, file, facts.size, meter, patience) != facts:
                     return False
-            partial.replace(path)
-            unless_saved.pop_all()
-            return True
+            with self._naming:
+                if self._overwrite or not path.exists():
+                    partial.replace(path)
+                    unless_saved.pop_all()
+                    return True
+        if not self._is_there(did, path):
+            raise _Taken
+        return True
 
     def _report(self, suspects: list[tuple[Did, str]]) -> None:
         if new := set(suspects) - self._result.reported:

@@ -36,14 +36,17 @@ def name_files(
     """A file is named by its base name, and a folder's files by their paths within it.
 
     Raises with every problem at once. Within folders, names that start with a dot are left out unless `hidden`.
-    The patterns in `exclude` are tried on every base name, and on every path within a folder.
+    The patterns in `exclude` are tried on every base name, and on every path within a folder. One may also be
+    the path of a file or folder itself.
     """
     _check_prefix(scope, prefix)
     named = Named({}, [], [], {})
     patterns = [pattern.removeprefix("./").rstrip("/") for pattern in exclude]
+    unwanted = {os.path.abspath(pattern) for pattern in patterns if "/" in pattern}
 
     def wanted(path: Path, within: str | None = None) -> bool:
-        if any(fnmatchcase(name, pattern) for pattern in patterns for name in (path.name, within or path.name)):
+        matches = (fnmatchcase(name, pattern) for pattern in patterns for name in (path.name, within or path.name))
+        if any(matches) or (unwanted and os.path.abspath(path) in unwanted):
             named.excluded.append(path)
         elif within and path.name.startswith(".") and not hidden:
             named.left_out.append(path)

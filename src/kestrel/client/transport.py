@@ -14,6 +14,7 @@ import msgspec
 
 from kestrel import __version__
 from kestrel.client.connections import BROKEN, Absent, Reply, Server, trusting
+from kestrel.client.partly_done import NOTHING_DONE, amended
 from kestrel.client.profile import Profile
 from kestrel.client.session import load_session, save_session
 from kestrel.model import errors
@@ -23,6 +24,7 @@ ANSWER_TIMEOUT = 10.0  # Of silence. Doubles with each miss, since a proxy hides
 PATIENCE = 60.0  # Long enough for the catalogue to fail over.
 ABSENCE = 4.0  # Long enough for a killed API to be restarted, if no URL even accepts a connection.
 TRY_AGAIN = (429, 502, 503, 504)
+DOUBT = "An earlier try may have taken effect"
 _DECODER = msgspec.json.Decoder()
 
 
@@ -136,7 +138,7 @@ class Transport:
             if response.status != 401:
                 break
         if response.status >= 300:
-            raise _refusal(response)
+            raise amended(_refusal(response), response.doubt)
         return response
 
     def _persist(
@@ -154,7 +156,7 @@ class Transport:
             headers["X-Rucio-Account"] = quote_plus(self.profile.account)
         urls, url = list(self._servers), self.url
         started, allowed, tries = time.monotonic(), min(ABSENCE, self.patience), 0
-        call = os.urandom(16).hex()
+        call, doubt = os.urandom(16).hex(), None
         while True:
             headers["X-Kestrel-Try"] = f"{call}/{tries}"
             try:
@@ -164,14 +166,17 @@ class Transport:
             except BROKEN as error:
                 failure = _unreachable(url, error)
                 if not isinstance(error, Absent):
-                    allowed = self.patience
+                    allowed, doubt = self.patience, DOUBT
                 if isinstance(error, TimeoutError) and (tries + 1) % len(urls) == 0:
                     timeout *= 2
             else:
                 if response.status not in TRY_AGAIN:
                     self._prefer(url)
+                    response.doubt = doubt
                     return response
-                failure, allowed = _refusal(response), self.patience
+                failure, allowed = amended(_refusal(response), doubt), self.patience
+                if response.status != 429 and not NOTHING_DONE.search(failure.message):
+                    doubt = DOUBT
             tries += 1
             url = urls[(urls.index(url) + 1) % len(urls)]
             if tries % len(urls) == 0:

@@ -9,6 +9,7 @@ from kestrel.cli.arguments import DID
 from kestrel.cli.progress import Progress
 from kestrel.client import Client, manifest
 from kestrel.client.batches import batches
+from kestrel.client.partly_done import partly_done
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import Did
 
@@ -43,7 +44,7 @@ def register(
     rule_owed = dataset and client.prepare_dataset(dataset, store, not no_rule)
     new = size = 0
     failed: dict[str, str] = {}
-    with Progress("Registering", total) as progress:
+    with Progress("Registering", total) as progress, partly_done("Some files may have been registered"):
         for batch in batches(manifest.read_manifest(*reading), manifest.AT_ONCE):
             entries = [entry._replace(dataset=str(dataset) if dataset else None) for entry in batch]
             for entry, is_new, error in manifest.register(client, store, entries, account):

@@ -99,16 +99,24 @@ async def describe_dark_files(call: Call, store: str) -> AsyncIterator[list[Unli
     where = await call.store(store)
     for state in (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED):
         async for page in findings.pages(call.context.db, findings.dark_page, UUID(int=0), where.id, state):
-            found = await asyncio.gather(*(_unlisted(call, where, file.path) for file in page))
-            yield [one for one in found if one]
+            try:
+                yield await _still_there(call, where, [file.path for file in page])
+            except StorageError as error:
+                raise ServiceUnavailable(str(error)) from None
+
+
+async def _still_there(call: Call, store: Store, paths: list[str]) -> list[Unlisted]:
+    """A file is left out only if it is not found before and after the store shows its marker."""
+    found = await asyncio.gather(*(_unlisted(call, store, path) for path in paths))
+    if store.marker and (missing := [path for path, one in zip(paths, found, strict=True) if not one]):
+        if not await call.context.driver.has_folder(store, store.marker):
+            raise ServiceUnavailable(f"{store.name} lacks its marker folder, so it may have lost its mount.")
+        found += await asyncio.gather(*(_unlisted(call, store, path) for path in missing))
+    return [one for one in found if one]
 
 
 async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
-    try:
-        facts = await call.context.driver.stat(store, path)
-    except StorageError as error:
-        raise ServiceUnavailable(str(error)) from None
-    if not facts:
+    if not (facts := await call.context.driver.stat(store, path)):
         return None
     did = did_in_path(path, facts.bytes, facts.adler32)
     return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}")
