@@ -56,3 +56,13 @@ These too have tests that failed first.
 | A download looked for a local file of the same name only before it began | One that appeared meanwhile was replaced without `--overwrite`. Two names for one local file were both called downloaded | It looks again as it gives the name |
 | The client passed on "Nothing was changed" after a lost answer, or after earlier calls of an upload or a long detachment | The sentence was true of one try, and false of the command | The client puts what it knows in its place |
 | `kestrel upload run --exclude run/private` matched nothing, since paths were taken within the folder | The folder was uploaded | A pattern may also be the path itself |
+
+## Paths to deletion
+We also followed every path to a DELETE and to a listed replica. Each of these has a test that failed first.
+
+| Fault | Effect | Change |
+|---|---|---|
+| A spare was a locked replica under a second store name. The reaper passed over that witness, and took a third copy's word | The locked bytes were deleted. If they had just vouched for deleting the third copy, none were left | A spare must differ from every good copy, not only from its witness. The price: where paths are the same, as after an import, it waits for those stores to answer |
+| A registration, which a closed store allows, committed as that store was removed | A replica was listed at a store that no longer existed | Removal waits for registrations and dark clean-up |
+| A store changed its address or medium after a registration's check | The file was listed where it had not been checked | The registration is refused |
+| A store got a new address while a dark file's DELETE was failing | What lay at that path under the new address was deleted, though in no dump | It is held, like any file older than the address |

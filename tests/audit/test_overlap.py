@@ -24,6 +24,13 @@ def alias(rig, name, folder):
     root.symlink_to(folder)
 
 
+async def reap(rig, store):
+    file = await rig.file("f")
+    task = Task(1, "reap", rig.store(store).id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+    with suppress(Later):
+        await reaper.Reaper(rig.context).reap(task, file.id)
+
+
 async def survives_the_reaper(rig, only_copy):
     async def judged():
         return not only_copy.exists() or await sql(rig, "SELECT FROM tasks WHERE error LIKE '%same storage%'")
@@ -70,11 +77,68 @@ async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, m
         return await call(store, method, *arguments, **options)
 
     monkeypatch.setattr(rig.context.driver.session, "call", unmounted_at_first)
-    file = await rig.file("f")
-    task = Task(1, "reap", rig.store("A").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
-    with suppress(Later):
-        await reaper.Reaper(rig.context).reap(task, file.id)
+    await reap(rig, "A")
     assert "A" in asked and only_copy.exists()
+
+
+@pytest.fixture
+async def three_listed(rig, audit):
+    """The file `f` is registered at A, B and C, and locked at A. Gives its bytes there."""
+    await rig.set("upload.keep", "0s")
+    locked, _, _ = (rig.sites[store].plant("old/f", b"physics") for store in "ABC")
+    for store in "ABC":
+        await audit.register("f", store, "old/f", b"physics")
+    await rig.add_rule("f", "A")
+    await rig.evaluate()
+    return locked
+
+
+@pytest.mark.parametrize("state", ["ok", "unmounted", "down", "switched off"])
+async def test_a_locked_copy_does_not_go_under_another_name_on_the_word_of_a_third(rig, three_listed, state):
+    alias(rig, "B", rig.sites["A"].root)
+    if state == "unmounted":
+        set_fault(rig.sites["A"].state, state)
+    elif state == "down":
+        await rig.db.run(lambda tx: health.trip(tx, rig.store("A").id, Direction.BOTH, "it is down"))
+    elif state == "switched off":
+        await change_store(rig, "A", can_read=False)
+    await reap(rig, "B")
+    assert three_listed.exists()
+
+
+async def test_two_deletions_that_vouch_for_each_other_through_a_second_name_leave_a_copy(
+    rig, three_listed, monkeypatch
+):
+    alias(rig, "B", rig.sites["A"].root)
+    fault_of = reaper.fault_of
+
+    async def with_b_reaped_meanwhile(*arguments, **options):
+        monkeypatch.undo()
+        fault = await fault_of(*arguments, **options)
+        await reap(rig, "B")
+        return fault
+
+    monkeypatch.setattr(reaper, "fault_of", with_b_reaped_meanwhile)
+    await reap(rig, "C")
+    assert [store for store in "AC" if (rig.sites[store].root / "old/f").exists()] == ["A"]
+
+
+async def test_the_same_path_at_three_separate_stores_is_reaped_at_two(rig, three_listed):
+    for store in "BC":
+        await reap(rig, store)
+    assert [store for store in "ABC" if (rig.sites[store].root / "old/f").exists()] == ["A"]
+
+
+async def test_a_locked_copy_that_is_dark_at_a_store_around_its_own_stays(rig, audit):
+    alias(rig, "B", rig.sites["A"].root / "inner")
+    for store in "BC":
+        await rig.upload("f", store)
+        await rig.add_rule("f", store)
+    await rig.evaluate()
+    await audit.twice("A")
+    assert list((await audit.dark()).values()) == ["adopted"]
+    await reap(rig, "A")
+    assert list(rig.sites["A"].root.rglob("f.*"))
 
 
 @pytest.mark.parametrize("folder", ["", "inner/"])

@@ -19,7 +19,7 @@ from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_of
-from kestrel.verification.markers import may_be_one_copy
+from kestrel.verification.markers import require_own_bytes
 from kestrel.verification.tape import Localities
 
 IN_FLIGHT = 1000  # Files for each store.
@@ -88,6 +88,7 @@ class Reaper:
 
     async def _witnesses(self, task: Task, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
+        await require_own_bytes(self._context, file, doomed)
         grid = self._context.db.grid
         fresh_from = file.seen_at - grid[WITNESS_FRESHNESS]
         if doomed.state is ReplicaState.AVAILABLE:  # A good copy does not go on the strength of an earlier reading.
@@ -106,9 +107,6 @@ class Reaper:
             fresh = witness.read_at is not None and fresh_from <= witness.read_at <= file.seen_at
             read = not store.tape and file.bytes <= grid[READ_DIRECTLY]  # As cheap as asking, and it finds rot.
             try:
-                if await may_be_one_copy(self._context, file, doomed, witness):
-                    obstacle = Later(f"Its witness at {store.name} may lie on the same storage.", blamed=store.id)
-                    continue
                 fault = await fault_of(self._context, file, witness, read=read)
                 if not fault and store.tape and file.bytes and not (await self._locality(file, witness)).on_tape:
                     fault = "it is not on tape"

@@ -10,6 +10,7 @@ from kestrel.catalogue.copies import adoption
 from kestrel.catalogue.copies.adoption import Existing
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
     Duplicate,
@@ -47,6 +48,7 @@ async def adopt(
     known = {one.path for one, outcome in zip(wanted, listed, strict=True) if outcome is True}
 
     async def register(tx: Tx) -> Outcomes:
+        await stores.keep(tx, store)
         made = await adoption.register(tx, store, checked, known) if checked else []
         if refusals or any(isinstance(outcome, KestrelError) for outcome in made):
             await dark.note_refusal(tx, store.id)

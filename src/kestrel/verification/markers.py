@@ -5,11 +5,12 @@ import logging
 import secrets
 
 from kestrel.catalogue.grid import stores
-from kestrel.model.files import File, Replica
+from kestrel.model.files import DISCARDED, File, Replica
 from kestrel.model.stores import Store
+from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.verification.overlaps import one_copy
+from kestrel.verification.overlaps import ends_with, one_copy
 
 log = logging.getLogger(__name__)
 
@@ -30,9 +31,18 @@ async def _make(context: Context, store: Store) -> tuple[int, str] | None:
         return None
 
 
-async def may_be_one_copy(context: Context, file: File, first: Replica, second: Replica) -> bool:
-    """Unless the markers show that the two are different bytes. Paths that Kestrel wrote always are."""
-    if not (first.path or second.path):
-        return False
-    places = ((context.db.grid.stores[replica.store], file.path(replica)) for replica in (first, second))
-    return await one_copy(context.driver, *places) is not False
+async def require_own_bytes(context: Context, file: File, doomed: Replica) -> None:
+    """Raises unless its bytes differ from those of every good copy, which may be locked or witness another deletion.
+
+    Paths that Kestrel wrote always do. For others the markers must show it.
+    """
+    stores = context.db.grid.stores
+    place = stores[doomed.store], file.path(doomed)
+    for other in file.replicas:
+        if other.store == doomed.store or other.state in DISCARDED or not (doomed.path or other.path):
+            continue
+        store, path = stores[other.store], file.path(other)
+        if not (ends_with(path, place[1]) or ends_with(place[1], path)):
+            continue
+        if store.down or await one_copy(context.driver, place, (store, path)) is not False:
+            raise Later(f"The copy at {store.name} may lie on the same storage.", blamed=store.id)

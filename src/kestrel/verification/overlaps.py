@@ -21,6 +21,10 @@ AT_ONCE = 16
 Place = tuple[Store, str]  # A store, and a path under its root.
 
 
+def ends_with(long: str, short: str) -> bool:
+    return f"/{long}".endswith(f"/{short}")
+
+
 async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
     """Whether the two are the same bytes, because one store is another name for a folder of the other.
 
@@ -30,7 +34,7 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
     """
     answer: bool | None = False
     for (outer, long), (inner, short) in ((first, second), (second, first)):
-        if outer.id != inner.id and f"/{long}".endswith(f"/{short}"):
+        if outer.id != inner.id and ends_with(long, short):
             if inner.marker and await driver.has_folder(inner, inner.marker):
                 shows = partial(driver.has_folder, outer, long.removesuffix(short) + inner.marker)
                 if await shows():

@@ -103,10 +103,8 @@ def _short_of_a_claim(
         return Change(file, DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED, one.bytes)
     if grid[DELETION_PAUSED] or not grid.stores[store].open_for_deletion(now):
         return Change(file, file.state)
-    if file.state is not DarkState.CONDEMNED:
-        return None
     # The grace period allows for the store's clock, and for uploads that were under way.
-    if _predates(one, unsure, grid[AUDIT_GRACE]):
+    if file.state is DarkState.CONDEMNED and _predates(one, unsure, grid[AUDIT_GRACE]):
         return Change(file, DarkState.HELD, note="it may be older than a restore, an import or a refused registration")
     if _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP):
         return Change(file, DarkState.HELD, note="it may have been there before the store was added")

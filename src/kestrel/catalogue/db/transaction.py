@@ -30,6 +30,7 @@ class Gate(IntEnum):
     SPACE = 20
     EVICTION = 21
     LOANS = 22
+    STORE = 23
 
 
 class Tx:

@@ -5,7 +5,7 @@ import time
 
 from kestrel.catalogue.db.database import DEADLINE, Database
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import stores
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
@@ -36,6 +36,7 @@ async def _close(tx: Tx, name: str) -> None:
 
 async def _remove(tx: Tx, name: str) -> None:
     store = tx.grid.store_named(name)
+    await tx.lock(Gate.STORE, [store.id])
     await _refuse_if_used(tx, store)
     if (await stores.hold(tx)).get(name, store).can_write:
         raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")

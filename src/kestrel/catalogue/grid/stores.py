@@ -8,7 +8,7 @@ from itertools import pairwise
 from typing import Any
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
@@ -25,6 +25,13 @@ async def hold(tx: Tx) -> dict[str, Store]:
     """The stores by name, as they are now. Nobody else changes the grid until this transaction ends."""
     await tx.execute(SQL.hold)
     return {row["name"]: Store(**dict(row.items())) for row in await tx.rows(SQL.all)}
+
+
+async def keep(tx: Tx, store: Store) -> None:
+    """For listing what was found at a store, which may be closed. It is not removed until this transaction ends."""
+    await tx.lock(Gate.STORE, [store.id], shared=True)
+    if not await tx.value(SQL.unchanged, store.id, store.url, store.tape):
+        raise UnsupportedOperation(f"{store.name} was removed, or changed its address or medium, meanwhile.")
 
 
 async def change(tx: Tx, name: str, **fields: Any) -> Store:

@@ -4,6 +4,9 @@ SELECT FROM grid_version FOR UPDATE;
 -- name: all
 SELECT * FROM stores ORDER BY id;
 
+-- name: unchanged
+SELECT true FROM stores WHERE id = $1 AND url = $2 AND tape = $3;
+
 -- name: add
 INSERT INTO stores (name, url) SELECT * FROM unnest($1::text[], $2::text[]) RETURNING name, id;
 

@@ -7,8 +7,9 @@ from uuid import UUID
 
 from kestrel.catalogue.audit import dark, dark_verdicts
 from kestrel.catalogue.audit.dark import Change, DarkFile
-from kestrel.catalogue.audit.dark_verdicts import Sighting
+from kestrel.catalogue.audit.dark_verdicts import Sighting, Warrant
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
 from kestrel.model.audit import DarkState
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.settings import DELETION_PAUSED
@@ -52,11 +53,15 @@ class Cleaner:
             *(self._noting_failure(one.file, self._sum(one)) for one in present if one.file.path in alike)
         )
         sightings = [*summed, *(one for one in sightings if one.file.path not in alike)]
-        warrant = await self._db.run(lambda tx: dark_verdicts.decide(tx, self._store.id, sightings))
+        warrant = await self._db.run(partial(self._decide, sightings))
         if warrant.files:
             expires = warrant.expires.timestamp()
             ends = await asyncio.gather(*(self._noting_failure(f, self._delete(f, expires)) for f in warrant.files))
             await self._db.run(partial(self._record, ends))
+
+    async def _decide(self, sightings: list[Sighting], tx: Tx) -> Warrant:
+        await stores.keep(tx, self._store)
+        return await dark_verdicts.decide(tx, self._store.id, sightings)
 
     async def _look_at(self, file: DarkFile) -> Sighting:
         """A folder is no file: deleting one could take all that is in it."""
