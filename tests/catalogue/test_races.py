@@ -252,10 +252,9 @@ async def test_a_rule_that_ends_while_its_state_is_asked_for_is_not_ok(rig):
 async def test_a_deletion_is_not_put_off_by_as_much_as_the_clock_is_slow(rig):
     await unlocked_copies(rig, "AB")
     await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET verified_at = verified_at + interval '2 hours'"))
-    waits = "SELECT max(due - now()) FROM tasks WHERE error LIKE '%still settling%'"
     async with rig.running(reaper):
-        await eventually(lambda: rig.db.peek(lambda tx: tx.value(waits)))
-    assert (await rig.db.peek(lambda tx: tx.value(waits))).total_seconds() < 60
+        await eventually(lambda: rig.db.peek(lambda tx: tx.value("SELECT count(*) = 1 FROM replicas")))
+    assert len(rig.on_disk("f")) == 1
 
 
 def holding(id_):
