@@ -141,6 +141,15 @@ async def test_a_locked_copy_that_is_dark_at_a_store_around_its_own_stays(rig, a
     assert list(rig.sites["A"].root.rglob("f.*"))
 
 
+async def test_so_does_a_sole_copy_whose_path_does_not_name_its_file(rig, audit):
+    alias(rig, "B", rig.sites["A"].root / "inner")
+    only_copy = rig.sites["B"].plant("old/001.root", b"physics")
+    await audit.register("f", "B", "old/001.root", b"physics")
+    await audit.twice("A")
+    await reap(rig, "A")
+    assert only_copy.exists() and await audit.dark() == {"inner/old/001.root": "adopted"}
+
+
 @pytest.mark.parametrize("folder", ["", "inner/"])
 async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder):
     rig.sites["A"].plant(f"{folder}old/f", b"physics")

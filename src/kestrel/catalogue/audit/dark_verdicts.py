@@ -49,7 +49,7 @@ class Warrant(NamedTuple):
 
 
 async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original]:
-    """By path: a file with that size and checksum which the path names, or which is lost."""
+    """By path: a file with that size and checksum which the path names, or was registered under, or which is lost."""
     rows = []
     for one in sightings:
         path = one.file.path

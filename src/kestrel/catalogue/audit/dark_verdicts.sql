@@ -4,9 +4,14 @@ SELECT d.path, f.id, f.name, f.lost
 FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::bigint[], $5::text[], $6::text[], $7::text[])
     d (path, bytes, adler32, id, scope, name, basename),
 LATERAL (
+    -- A store that is a folder of this one has the file under an ending of its path.
+    SELECT ARRAY(SELECT file FROM claimed_paths WHERE key = ANY(ARRAY(
+        SELECT md5(array_to_string(parts[n:], '/'))::uuid
+        FROM string_to_array(d.path, '/') parts, generate_subscripts(parts, 1) n))) AS files OFFSET 0) registered,
+LATERAL (
     SELECT f.id, f.name, NOT EXISTS (SELECT FROM replicas WHERE file = f.id AND state = 'available') AS lost
     FROM dids f
-    WHERE f.id = ANY(d.id || ARRAY(
+    WHERE f.id = ANY(d.id || registered.files || ARRAY(
             SELECT id FROM dids WHERE scope = d.scope AND name IN (d.name, d.basename) AND state <> 'abandoned'
             UNION ALL (
                 SELECT l.file FROM losses l WHERE l.outcome <= 'lost' AND l.bytes = d.bytes
@@ -14,4 +19,5 @@ LATERAL (
                     AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
                 LIMIT 10)))
         AND f.state::text = 'registered' AND f.bytes = d.bytes AND f.adler32 = coalesce(d.adler32, f.adler32)
-    ORDER BY lost DESC, f.id IS NOT DISTINCT FROM d.id DESC, f.name IN (d.name, d.basename) DESC LIMIT 1) f;
+    ORDER BY lost DESC, f.id IS NOT DISTINCT FROM d.id DESC, f.id = ANY(registered.files) IS TRUE DESC,
+        f.name IN (d.name, d.basename) DESC LIMIT 1) f;

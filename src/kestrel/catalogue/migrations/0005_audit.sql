@@ -6,7 +6,7 @@ CREATE TABLE claimed_paths (
     key   uuid NOT NULL,  -- The MD5 of the path.
     file  bigint,
     store integer NOT NULL,
-    PRIMARY KEY (store, key)
+    PRIMARY KEY (key, store)
 );
 
 CREATE TYPE dump_state AS ENUM ('receiving', 'received', 'waiting', 'judging', 'judged', 'refused');
