@@ -140,7 +140,7 @@ for holding that fault.
 One new check was wrong. It called a `DuplicateRule` refusal unjust, though the earlier rule's removal had never been
 acknowledged. It now allows that refusal only if it names a like rule that may still stand.
 
-## A third listing, and the last runs
+## A third listing
 Someone new listed the promises from the design and the manual before reading the checker's code. The manual made several that only
 single tests checked, and that a fault could break: revocation, the pause of deletion, tape, the events of replicas, and the quota
 of a growing dataset. Those are checked now, as are closing a dataset and changing a rule. The planted bugs are still found.
@@ -163,15 +163,32 @@ The new check of events was wrong twice, and each change was made only after rea
 - A path can rightly be deleted twice: once before a late copy lands, and again when the audit finds it. Each write after a
   deletion now allows one more event.
 
-**K = 3 is too much for the test's throttled stores.** A large upload that is given up after 4 s still drains from the store's
-socket, and is sent again, up to four times. One link stayed full for 6.5 minutes after the load, and 13 rules missed the census.
-We left the census's patience alone, and report the run as it was judged. A second census, made by hand, found them all OK.
+**One run at K = 3 missed its census by 13 rules.** We put that down to too much load for the throttled stores, and left the census's
+patience alone. The cause was [in the stand-in](abandoned-uploads.md).
 
 **Is the test of full disks still as strict?** It had failed once, waiting for all three etcd members to need room, and was changed
 to make them need it. With the guard taken out of the product, both forms fail. Whether two members are alive to replace the third
 depends on which stops first, so a new case fills only one disk.
 
+## A fourth listing
+Someone new listed the promises from the design and the manual before reading `docs/promises.md`. The largest gaps were two ways in which
+data leaves: a drain, and a date that erases. A store is now filled and drained over and over, and dates are kept, moved, cancelled or set by
+a stranger, so that P4's checks apply to both. New checks cover a drain's end, undos, erasures during a pause, a limit that is met to the byte,
+and the stores that are said to have a whole dataset. None of them has found a breach. Older checks found these two, with new seeds:
+
+18. **Two rules stayed replicating for ever.** A mover read its rules at a deposed primary, and dropped their tasks.
+    [fencing-the-daemons.md](fencing-the-daemons.md) has the story.
+19. **Good replicas were called lost as their store's mount came back.** A store lacked its mount for 2.1 s, and probes got 404. The mount
+    returned, the look at the marker passed, and 0.1 s later the replicas were marked bad. 15 of 138,474 look-ups missed one, and some
+    showed a file with no replica. The five files that we followed were recovered or copied again within 13 s. Finding 1 was the same
+    gap in deletions, whose fix asks again after the marker. Probes now do so too (`tests/audit/test_brief_unmount.py`).
+
+The check of locked replicas was wrong once. A replica was condemned, replaced at its store and then deleted, as the manual says it may be.
+Its rule's second copy had yet to arrive elsewhere, so the check found too few stores. It now allows a deletion that leaves a good
+copy at the same store, as it always had for a rule of one copy.
+
 ## Not done
 - The cost of faults at K = 20 was not measured on separate machines.
 - None of the last runs drew a refusal that says "Nothing was changed", so that check had no case.
+- Downtimes, restores and upgrades are not among the faults.
 - The pause is checked for about 24 s after its `quiet_at`, once in a run.

@@ -2,10 +2,42 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## On 32 VMs, with the checks of the fourth listing
+
+The machines and the method were those of the last round, but no new primary was frozen on purpose. Each seed was new, and was run once.
+[The findings](../fault-testing.md#a-fourth-listing) are numbers 18 and 19, and neither had been fixed at `739d5f0`.
+
+| Seed | Commit | K | Faults | Calls | Copies | Deletions | Longest time with no write | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 67063 | `739d5f0` | 1 | 416 | 254,145 | 28,478 | 31,010 | 13 s | None |
+| 67065 | `739d5f0` | 1 | 413 | 266,425 | 28,813 | 30,359 | 52 s | 6 look-ups missed a good replica |
+| 67070 | `739d5f0` | 3 | 406 | 696,838 | 69,723 | 78,517 | 32 s | None. A wrong check reported one |
+| 67077 | `739d5f0` | 3 | 404 | 557,890 | 45,702 | 49,396 | 40 s | None |
+| 65002 | `7e75488` | 1 | 404 | 260,014 | 28,573 | 30,279 | 18 s | P3: two rules were never met |
+| 65012 | `7e75488` | 1 | 414 | 270,742 | 27,677 | 28,893 | 21 s | None |
+| 65013 | `7e75488` | 1 | 416 | 253,119 | 29,100 | 32,484 | 36 s | None |
+| 65014 | `7e75488` | 3 | 415 | 690,677 | 68,656 | 78,241 | 52 s | 15 look-ups missed a good replica. 5 of 5,048 rules were late |
+
+No file and no acknowledged write was lost. The late rules that we read waited for large files at one throttled store, before
+[the stand-in's change](../abandoned-uploads.md).
+
+## On 32 VMs, at `1d31bee`
+
+| Seed | K | Faults | Calls | Copies | Deletions | Longest time with no write | Breaches |
+|---|---|---|---|---|---|---|---|
+| 63001 | 1 | 409 | 283,202 | 32,897 | 33,512 | 25 s | None |
+| 63005 | 1 | 420 | 281,367 | 32,127 | 32,872 | 19 s | None |
+| 63006 | 1 | 415 | 265,231 | 26,572 | 28,270 | 33 s | None |
+| 63007 | 3 | 419 | 703,779 | 74,416 | 84,518 | 19 s | 13 of 4,762 rules were not OK after four minutes, and 2 spare copies had not gone |
+
+No file and no acknowledged write was lost. The late work finished unaided, and a second census of that cluster found no breach.
+The primary's clock was two hours ahead in all four runs, so the end of their timers was not judged for 1,900 to 15,000 files in each.
+`8bd7ce6` then ran in namespaces, with 149 faults and no breach (seed 64011, 240 s, K = 0.6).
+
 ## On 32 VMs, at `7e1c297`
 
 The machines and the method were those of the last round. The first two seeds were picked for putting the primary's clock two
-hours behind and ahead. [The findings](../fault-testing.md#a-third-listing-and-the-last-runs) are numbers 16 and 17.
+hours behind and ahead. [The findings](../fault-testing.md#a-third-listing) are numbers 16 and 17.
 
 | Seed | K | Faults | Calls | Copies | Deletions | Breaches |
 |---|---|---|---|---|---|---|
