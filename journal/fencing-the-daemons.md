@@ -56,6 +56,7 @@ These too have tests that failed first.
 | A download looked for a local file of the same name only before it began | One that appeared meanwhile was replaced without `--overwrite`. Two names for one local file were both called downloaded | It looks again as it gives the name |
 | The client passed on "Nothing was changed" after a lost answer, or after earlier calls of an upload or a long detachment | The sentence was true of one try, and false of the command | The client puts what it knows in its place |
 | `kestrel upload run --exclude run/private` matched nothing, since paths were taken within the folder | The folder was uploaded | A pattern may also be the path itself |
+| A store was away during `kestrel register` | It counted as a refusal, with exit code 1 | It is `ServiceUnavailable`, with exit code 75 |
 
 ## Paths to deletion
 We also followed every path to a DELETE and to a listed replica. Each of these has a test that failed first.

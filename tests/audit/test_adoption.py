@@ -116,3 +116,13 @@ def test_a_file_that_the_catalogue_has_forgotten_is_found_and_registered_again(c
     cluster.cli("register", tmp_path / "found.csv", "--at", "SAOPAULO_DISK")
     assert next(cluster.client.replicas("demo:run9/late.root")).states == {"SAOPAULO_DISK": "AVAILABLE"}
     assert cluster.json("audit", "dark", "SAOPAULO_DISK") == []
+
+
+def test_a_store_that_is_away_means_try_again(cluster, tmp_path):
+    row = "demo:patient," + plant(cluster, "CHICAGO_DISK", "old/patient", b"events")
+    (tmp_path / "manifest.csv").write_text(f"name,path,bytes,adler32\n{row}")
+    command = ("register", tmp_path / "manifest.csv", "--at", "CHICAGO_DISK")
+    with cluster.faulty("CHICAGO_DISK", "down"):
+        result = cluster.cli(*command, check=False)
+    assert (result.returncode, "could not be checked" in result.stderr) == (75, True)
+    cluster.wait_until(lambda: cluster.cli(*command, check=False).returncode == 0)

@@ -7,8 +7,8 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
-from kestrel.client.transport import Transport
-from kestrel.model.errors import InvalidObject
+from kestrel.client.transport import Transport, error_named
+from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.names import checked_did, parse_adler32, parse_did
 
 AT_ONCE = 500
@@ -42,15 +42,16 @@ class Entry(NamedTuple):
 class Outcome(NamedTuple):
     entry: Entry
     new: bool
-    error: str | None
+    error: KestrelError | None
 
 
 def register(api: Transport, store: str, entries: list[Entry], account: str | None = None) -> list[Outcome]:
     body = {"store": store, "account": account, "files": [entry._asdict() for entry in entries]}
     answers = api.call("POST", "/v1/registrations", body, timeout=CHECKING)
+    errors = (answer["error"] for answer in answers)
     return [
-        Outcome(entry, answer["new"], answer["error"] and answer["error"]["ExceptionMessage"])
-        for entry, answer in zip(entries, answers, strict=True)
+        Outcome(entry, answer["new"], error and error_named(error["ExceptionClass"], error["ExceptionMessage"], {}))
+        for entry, answer, error in zip(entries, answers, errors, strict=True)
     ]
 
 

@@ -18,13 +18,14 @@ from kestrel.model.errors import (
     InvalidObject,
     KestrelError,
     ReplicaNotFound,
+    ServiceUnavailable,
     UnsupportedOperation,
 )
 from kestrel.model.names import Did
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Facts
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import MISSING, difference
 from kestrel.verification.overlaps import Place, one_copy
 
@@ -71,7 +72,7 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     try:
         fault = difference(Facts(upload.bytes, upload.adler32), await context.driver.stat(store, path, upload.bytes))
     except StorageError as error:
-        return UnsupportedOperation(f"{upload.did} could not be checked: {error}")
+        return _unchecked(upload.did, error)
     for other in () if fault else others:
         with suppress(StorageError):  # Another store's outage must not stop this. The reaper asks again.
             if not other[0].down and await one_copy(context.driver, other, (store, path)):
@@ -80,15 +81,17 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     return kind(f"{upload.did} is not at {store.url}{path}: {fault}.") if fault else None
 
 
+def _unchecked(did: Did, error: StorageError) -> KestrelError:
+    away = error.kind in (Failure.UNREACHABLE, Failure.TIMEOUT)
+    return (ServiceUnavailable if away else UnsupportedOperation)(f"{did} could not be checked: {error}")
+
+
 async def _not_on_tape(context: Context, store: Store, present: dict[int, Existing]) -> dict[int, KestrelError]:
     asked = {index: one for index, one in present.items() if one.upload.bytes}
     try:
         found = await context.tape.localities(store, [one.path for one in asked.values()]) if asked else {}
     except StorageError as error:
-        return {
-            index: UnsupportedOperation(f"{one.upload.did} could not be checked: {error}")
-            for index, one in asked.items()
-        }
+        return {index: _unchecked(one.upload.did, error) for index, one in asked.items()}
     return {
         index: UnsupportedOperation(f"{one.upload.did} is not on tape at {store.name}. Register it once it is.")
         for index, one in asked.items()

@@ -10,7 +10,7 @@ from kestrel.cli.progress import Progress
 from kestrel.client import Client, manifest
 from kestrel.client.batches import batches
 from kestrel.client.partly_done import partly_done
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from kestrel.model.names import Did
 
 
@@ -44,13 +44,15 @@ def register(
     rule_owed = dataset and client.prepare_dataset(dataset, store, not no_rule)
     new = size = 0
     failed: dict[str, str] = {}
+    passing = True
     with Progress("Registering", total) as progress, partly_done("Some files may have been registered"):
         for batch in batches(manifest.read_manifest(*reading), manifest.AT_ONCE):
             entries = [entry._replace(dataset=str(dataset) if dataset else None) for entry in batch]
             for entry, is_new, error in manifest.register(client, store, entries, account):
                 new, size = new + is_new, size + is_new * entry.bytes
                 if error:
-                    failed[f"{entry.did} at {entry.path}"] = error
+                    failed[f"{entry.did} at {entry.path}"] = error.message
+                    passing &= isinstance(error, ServiceUnavailable)
             progress.advance(len(batch))
     if dataset and rule_owed and len(failed) < total:
         client.add_owed_rule(dataset, store)
@@ -60,7 +62,9 @@ def register(
         f"Verified and registered {output.moved(new, size, started)} at {store}."
         + (f" {skipped:,} already registered." if skipped else ""),
     )
-    failures.exit_if_any(failed, "Those were left as they are. Repeating the command tries only them again.")
+    failures.exit_if_any(
+        failed, "Those were left as they are. Repeating the command tries only them again.", passing=passing
+    )
 
 
 def _roots(client: Client, store: str) -> list[str]:

@@ -77,7 +77,7 @@ class DataImport:
             with self._ledger.trying(f"files of {owner} at {store}"):
                 for entry, _, error in manifest.register(self._kestrel, store, wanted, owner):
                     if error:
-                        self._ledger.problems[f"replica of {entry.did} at {store}"] = error
+                        self._ledger.problems[f"replica of {entry.did} at {store}"] = error.message
                     else:
                         verified.add((entry.did, store))
         arrived = {did for did, _ in verified}
