@@ -159,3 +159,13 @@ async def test_a_store_that_stops_being_a_cache_gives_up_what_it_cached(rig):
         assert set(rig.on_disk("f")) == {"A", "B"}
         await change_store(rig, "B", cache=False)
         await rig.until_on_disk("f", "A")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_a_late_repeat_of_an_ended_rule_is_no_twin_of_a_new_one_in_its_batch(rig, order):
+    await rig.upload("f", "A")
+    old, new = rig.request("f", "B"), rig.request("f", "B")
+    await rig.db.run(lambda tx: rules.add(tx, [old]))
+    await rig.remove_rule(old.uuid)
+    repeat, fresh = (await rig.db.run(lambda tx: rules.add(tx, [old, new][::order])))[::order]
+    assert repeat == (old.uuid, None) and isinstance(fresh, rules.Accepted) and fresh.plan

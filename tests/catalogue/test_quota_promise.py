@@ -3,15 +3,16 @@
 import asyncio
 import itertools
 import random
+from functools import partial
 
 import pytest
 
-from kestrel.catalogue.policy import planning
+from kestrel.catalogue.policy import planning, revision
 from kestrel.decisions import locking
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
-from tests.support.rule_steps import add_as, new_account, sql
+from tests.support.rule_steps import add_as, change_store, locked_at, new_account, revising, settle, sql
 
 
 async def fill(rig, dataset, sizes):
@@ -122,3 +123,87 @@ async def test_tight_limits_give_the_verdict_of_an_exhaustive_search(rig, monkey
         assert not rule or (await rig.progress(rule)).stuck == 0
         assert all(size <= limits[store] for store, size in (await usage(rig, account)).items())
     assert set(verdicts) == {True, False}
+
+
+async def container_of(rig, **datasets):
+    """Makes `top`, and datasets outside it with these one-letter files of 7 bytes at A."""
+    await rig.create("top", DidKind.CONTAINER)
+    for name in {name for names in datasets.values() for name in names}:
+        await rig.upload(name, "A")
+    for dataset, names in datasets.items():
+        await rig.create(dataset)
+        await rig.attach(dataset, *names)
+    await rig.evaluate()
+
+
+async def grown_under_a_rule(rig, limits, grouping):
+    account = await new_account(rig, "mei", limits)
+    await container_of(rig, one="f")
+    await rig.attach("top", "one")
+    rule = await add_as(rig, account, "top", "A", grouping=grouping)
+    await rig.evaluate()
+    await rig.upload("g", "A", dataset="one")
+    return account, rule
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+@pytest.mark.parametrize("limit", [27, 28])
+async def test_a_change_must_have_room_for_files_that_await_their_locks(rig, grouping, limit):
+    account, rule = await grown_under_a_rule(rig, {"*": limit}, grouping)
+    if limit < 28:
+        with pytest.raises(InsufficientAccountLimit):
+            await rig.db.run(revising(rule, "A|B", 2))
+    else:
+        await rig.db.run(revising(rule, "A|B", 2))
+    await rig.evaluate()
+    assert await usage(rig, account) == ({"A": 14} if limit < 28 else {"A": 14, "B": 14})
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_a_rule_that_outgrew_its_quota_can_be_changed_only_so_that_it_fits(rig, grouping):
+    _, rule = await grown_under_a_rule(rig, {"A": 7, "B": 14}, grouping)
+    await rig.evaluate()
+    assert (await rig.progress(rule)).state == "STUCK"
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.db.run(revising(rule, "A|B", 2))
+    await rig.db.run(revising(rule, "A|B"))
+    await rig.evaluate()
+    assert await locked_at(rig, "g") == "B"
+
+
+async def test_datasets_that_are_linked_together_are_not_given_the_same_room(rig):
+    account = await new_account(rig, "mei", {"A": 7, "B": 7})
+    await container_of(rig, one="f", two="g")
+    await add_as(rig, account, "top", "A|B")
+    await rig.evaluate()
+    await rig.attach("top", "one", "two")
+    await rig.evaluate()
+    assert await usage(rig, account) == {"A": 7, "B": 7}
+
+
+async def test_a_linked_dataset_whose_files_are_paid_for_needs_no_more_quota(rig):
+    account = await new_account(rig, "mei", {"A": 7})
+    await container_of(rig, one="f", two="f")
+    await rig.attach("top", "one")
+    rule = await add_as(rig, account, "top", "A")
+    await rig.evaluate()
+    await rig.attach("top", "two")
+    await rig.evaluate()
+    [(id_,)] = await sql(rig, "SELECT id FROM rules")
+    await rig.db.run(partial(revision.replace, id_=id_))  # As the evaluator does for a rule that is short.
+    await rig.evaluate()
+    assert (await rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_a_rule_that_leaves_a_draining_store_pays_once_for_a_shared_file(rig, grouping):
+    account = await new_account(rig, "mei", {"A": 7, "B": 7})
+    await container_of(rig, one="f", two="f")
+    await rig.attach("top", "one", "two")
+    await change_store(rig, "B", can_write=False)
+    rule = await add_as(rig, account, "top", "A|B", grouping=grouping)
+    await rig.evaluate()
+    await change_store(rig, "B", can_write=True)
+    await change_store(rig, "A", draining=True)
+    await settle(rig)
+    assert (await locked_at(rig, "f"), (await rig.progress(rule)).state) == ("B", "REPLICATING")

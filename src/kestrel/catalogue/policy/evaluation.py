@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable
+from contextlib import suppress
 from operator import itemgetter
 
 from kestrel.catalogue.copies import files
@@ -10,8 +11,10 @@ from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import pending, planning, quotas, rules
+from kestrel.decisions.budget import Budget
 from kestrel.decisions.locking import Purse, apply_rule, held_for, release
 from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.decisions.plans import Plan
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
 from kestrel.model.rules import Grouping, Rule
@@ -103,8 +106,9 @@ class _Coverage:
             if stores is None and self._rules[rule].terms.grouping is Grouping.DATASET
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
-        for rule, dataset in unplaced:
-            if stores := self._choose(rule, units[dataset][0]):
+        left = {account: self._purse.budgets[account].copy() for account in {rule.account for rule, _ in unplaced}}
+        for rule, dataset in sorted(unplaced, key=lambda pair: -units[pair[1]][0].bytes):
+            if stores := self._choose_beside_others(rule, units[dataset][0], left[rule.account]):
                 self._above[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
 
@@ -112,6 +116,12 @@ class _Coverage:
         if rule.id not in self._placers:
             self._placers[rule.id] = planning.placer_for(rule.terms, self._grid, self._free, rule.avoid)
         return self._placers[rule.id]
+
+    def _choose_beside_others(self, rule: Rule, unit: Unit, left: Budget) -> Stores:
+        """Prefers room that no earlier choice counts on. That is only a preference, since datasets may share files."""
+        with suppress(KestrelError):
+            return Plan(left).add(unit, self._placer(rule).place(unit, left))
+        return self._choose(rule, unit)
 
     def _choose(self, rule: Rule, unit: Unit) -> Stores:
         try:

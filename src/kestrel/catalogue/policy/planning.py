@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
@@ -27,6 +28,7 @@ MANY_UNITS = 500
 # Both leave time for the rest of the transaction, which is cut off after 20 s.
 MOST_UNITS = 300_000
 COUNTING_TIME = 15.0
+MOST_COUNTED_UNASKED = 100_000  # Files. The evaluator plans a stuck rule again and again.
 CHANCE = random.Random()
 
 
@@ -69,13 +71,14 @@ async def keep_grid(tx: Tx) -> None:
 
 
 async def plan(
-    tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool = False, briefly: bool = False
+    tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, count_first: bool = False, briefly: bool = False
 ) -> Plan:
-    """Raises the refusal. With `best_effort`, what cannot be placed keeps the stores that still fit."""
+    """Raises the refusal. `count_first` is for a rule whose totals do not tell what is paid for."""
     _, grouping, units, rule, _ = subject
+    if count_first and (groups := await _count(tx, subject)):
+        return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
     try:
-        from_totals = partial(_from_totals, subject, budget, placer, best_effort=best_effort)
-        return await _at_length(tx, from_totals) if len(units) > MANY_UNITS else from_totals()
+        return await _by_totals(tx, subject, budget, placer, best_effort=False)
     except InsufficientAccountLimit as refusal:
         if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
             raise
@@ -88,6 +91,22 @@ async def plan(
                 **refusal.details,
             ) from None
     return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+
+
+async def plan_what_fits(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> Plan:
+    """What cannot be placed keeps the stores that still fit."""
+    _, grouping, units, _, _ = subject
+    made = await _by_totals(tx, subject, budget, placer, best_effort=True)
+    may_share = len(units) > 1 and made.files <= MOST_COUNTED_UNASKED  # The totals count a shared file twice.
+    if made.shortfall and may_share and (groups := await _count(tx, subject)):
+        with suppress(InsufficientAccountLimit, InsufficientTargetRSEs):
+            return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+    return made
+
+
+async def _by_totals(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool) -> Plan:
+    work = partial(_from_totals, subject, budget, placer, best_effort=best_effort)
+    return await _at_length(tx, work) if len(subject.units) > MANY_UNITS else work()
 
 
 async def _count(tx: Tx, subject: Subject) -> list[Group] | None:

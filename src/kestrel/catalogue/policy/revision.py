@@ -4,6 +4,7 @@ The evaluator then moves the locks, and keeps each old one until the new copies 
 Lock order: the rule's row, its placements and reservations, the account.
 """
 
+import math
 from collections.abc import Collection
 from dataclasses import replace as changed
 
@@ -11,9 +12,10 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.policy import pending, planning, quotas, rules
+from kestrel.catalogue.policy import pending, planning, progress, quotas, rules
 from kestrel.decisions import plans
-from kestrel.decisions.placement import Stores
+from kestrel.decisions.budget import Budget
+from kestrel.decisions.placement import Stores, Unit
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import DuplicateRule
 from kestrel.model.events import Event
@@ -67,20 +69,27 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
     placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
-    # Unless files go alone, each chosen store is paid for: by locks, or by what is still reserved there.
-    paid = new.account == old.account and Grouping.NONE not in (was, grouping)
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
     for unit in units if was is not Grouping.NONE else ():
         unit.current = placed.get(unit.id, ()) if old.stores is None else old.stores
-        unit.paid = dict.fromkeys(unit.current, unit.bytes) if paid else {}
     placer = planning.placer_for(new.terms, tx.grid, await planning.free_space(tx), new.avoid)
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
     reserved = dict(await quotas.cancel_reservations(tx, [old.id]))
     budgets = await quotas.budgets(tx, [new.account])
+    budget = budgets[new.account]
+    # Unless files go alone, each chosen store is paid for: by locks, or by what is still reserved there.
+    paid = new.account == old.account and Grouping.NONE not in (was, grouping)
+    if in_doubt := paid and not best_effort and await _may_owe(tx, old, units, budget):
+        paid = False
+    for unit in units if paid else ():
+        unit.paid = dict.fromkeys(unit.current, unit.bytes)
     subject = planning.Subject(old.did, grouping, units, new, reserved if paid else {})
-    plan = await planning.plan(tx, subject, budgets[new.account], placer, best_effort=best_effort)
+    if best_effort:
+        plan = await planning.plan_what_fits(tx, subject, budget, placer)
+    else:
+        plan = await planning.plan(tx, subject, budget, placer, count_first=in_doubt)
     moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
     await tx.execute(SQL.unplace, old.id)
     await rules.put_placements(tx, ((old.id, *placement) for placement in plan.placements.items()))
@@ -94,6 +103,14 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
     charged = [store for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
     await quotas.confirm(tx, budgets, [(new.account, store) for store in charged])
     return plan if walks else None
+
+
+async def _may_owe(tx: Tx, rule: Rule, units: list[Unit], budget: Budget) -> bool:
+    """Whether files that came after the rule may have no lock yet, at a store where its account has a limit."""
+    if all(budget.room(store) == math.inf for store in {store for unit in units for store in unit.current}):
+        return False
+    state = (await progress.of(tx, [rule.id]))[rule.id]
+    return bool(state.pending or state.stuck)
 
 
 async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None) -> None:

@@ -106,8 +106,10 @@ async def add(
         )
         for request in requests
     ]
-    earlier = {key[1:]: row[0] for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]}
-    stated_on = {rule.uuid: rule.did for rule in (await get(tx, earlier.values())).values()} if earlier else {}
+    found = [(key, row[0]) for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]]
+    repeats = {uuid for key, uuid in found if uuid == key[0]}  # Such a rule may have ended or changed since.
+    twins = {key[1:]: uuid for key, uuid in found if uuid != key[0]}
+    stated_on = {rule.uuid: rule.did for rule in (await get(tx, repeats)).values()} if repeats else {}
     containers = [entry.id for entry in targets.values() if entry.kind is DidKind.CONTAINER]
     too_wide = await planning.wider_than(tx, containers, planning.MANY_UNITS if briefly else planning.MOST_UNITS)
     units = await planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide)
@@ -122,10 +124,10 @@ async def add(
                 raise DataIdentifierNotFound(f"There is no file {request.did}.")
             if stated_on.get(request.uuid, target.id) != target.id:
                 raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")
-            if (twin := earlier.get(key[1:])) == request.uuid or request.uuid in stated_on:
+            if request.uuid in repeats or request.uuid in stated_on:
                 outcomes.append(Accepted(request.uuid, None))
                 continue
-            if twin:
+            if twin := twins.get(key[1:]):
                 raise DuplicateRule(f"The account already has this rule on {request.did}: {twin.hex}.", rule=twin.hex)
             check_terms(request.terms, tx.grid)
             check_lifetime(request.lifetime)
@@ -142,7 +144,7 @@ async def add(
             outcomes.append(refusal)
             continue
         budgets[request.account] = plan.budget
-        earlier[key[1:]], stated_on[request.uuid] = request.uuid, target.id
+        twins[key[1:]], stated_on[request.uuid] = request.uuid, target.id
         accepted.append((request, target, plan))
         outcomes.append(Accepted(request.uuid, plan))
     if accepted and not dry_run:
