@@ -7,9 +7,11 @@ import sys
 import zlib
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from kestrel.client.stores import StoreFailure, Stores
 from kestrel.model.errors import DataIdentifierNotFound, ServiceUnavailable
 from kestrel.model.names import Did
 
@@ -265,15 +267,39 @@ def test_a_local_file_that_appears_during_the_download_is_kept(cluster, run):
     assert not download(run.contents[name]).failed  # As when two jobs fetch one file.
 
 
-def test_two_names_for_one_local_file_are_not_both_called_downloaded(cluster, run):
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_two_names_for_one_local_file_are_not_both_called_downloaded(cluster, run, overwrite):
     """Here through a link. A file system that ignores case does the same to A and a."""
     for prefix, content in (("a", b"first"), ("b", b"second")):
         (run.folder / "x").write_bytes(content)
         cluster.client.upload([run.folder / "x"], to="HOME", dataset=run.did, prefix=f"{run.tag}{prefix}/")
     (run.out / f"{run.tag}a").mkdir(parents=True)
     (run.out / f"{run.tag}b").symlink_to(f"{run.tag}a")
-    done = cluster.client.download(run.did, to=run.out, workers=1)
+    done = cluster.client.download(run.did, to=run.out, workers=1, overwrite=overwrite)
     assert (len(done.fetched), len(done.failed)) == (1, 1)
+    again = cluster.client.download(run.did, to=run.out, workers=1, overwrite=overwrite)
+    assert (again.skipped, len(again.failed)) == (done.fetched, 1)
+
+
+@pytest.mark.parametrize(("status", "passing"), [(503, True), (403, False)])
+def test_a_store_that_is_too_busy_is_worth_another_try(cluster, run, monkeypatch, status, passing):
+    upload(cluster, run)
+    monkeypatch.setattr(Stores, "_perform", Mock(side_effect=StoreFailure(f"it answered {status}", status)))
+    sent = cluster.client.upload([run.folder / f"{run.tag}-0"], to="HOME", dataset=f"{run.did}.busy", prefix="busy/")
+    for done in (sent, cluster.client.download(run.did, to=run.out)):
+        assert done.failed and done.unanswered == (set(done.failed) if passing else set())
+
+
+def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
+    upload(cluster, run)
+    cluster.cli("erase", run.did)
+    try:
+        cluster.cli("quota", "set", "root", "HOME", "1B")
+        result = cluster.cli("erase", run.did, "--undo", check=False)
+    finally:
+        cluster.cli("quota", "remove", "root", "HOME")
+    assert (result.returncode, "Could not state again" in result.stderr) == (1, True)
+    assert "will not be erased" in result.stdout
 
 
 def test_a_long_detachment_that_is_refused_says_how_far_it_got(cluster, run, monkeypatch):

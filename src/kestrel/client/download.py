@@ -20,10 +20,11 @@ from kestrel.model.names import Did
 
 TRIES = 3
 TAKEN = "A different file has its name in the folder. --overwrite replaces that."
+SHARED = "Another of these files has the same place on this disk, as through a link or where case is ignored."
 
 
 class _Taken(Exception):
-    """Another file got the name while this one was on its way."""
+    """Another file has the name."""
 
 
 class Source(msgspec.Struct):
@@ -53,6 +54,7 @@ class Download:
         self._folders: set[Path] = set()  # Those known to exist.
         self._silences: Counter[str] = Counter()  # By store.
         self._naming = threading.Lock()
+        self._delivered: set[tuple[int, int]] = set()  # Local files that have been reported as right.
 
     def run(self) -> Downloaded:
         with closing(self._stores):
@@ -72,6 +74,7 @@ class Download:
         path, facts = self._result.paths[did], self._files[did]
         try:
             if path.stat().st_size == facts.size and self._is_there(did, path):
+                self._delivered.add(_identity(path))
                 self._result.skipped.append(did)
                 self._crew.advance(1, facts.size)
             elif self._overwrite:
@@ -100,7 +103,7 @@ class Download:
             try:
                 failures = self._fetch_from_any(did, [source for source in sources if not source.tape], suspects)
             except _Taken:
-                self._result.failed[did] = TAKEN
+                self._result.failed[did] = SHARED if self._overwrite else TAKEN
                 self._result.unanswered.discard(did)
                 continue
             if failures is None:
@@ -142,8 +145,9 @@ class Download:
                 suspects.append((did, source.store))
             except StoreFailure as failure:
                 failures.append(f"{source.store}{'' if failure.status else ' is not answering'}: {failure}")
-                if failure.status is None:
+                if failure.passing:
                     self._result.unanswered.add(did)
+                if failure.status is None:
                     self._silences[source.store] += 1
                 elif failure.status in (404, 410):
                     suspects.append((did, source.store))
@@ -162,8 +166,8 @@ class Download:
                 if self._stores.get(url, file, facts.size, meter, patience) != facts:
                     return False
             with self._naming:
-                if self._overwrite or not path.exists():
-                    partial.replace(path)
+                if not path.exists() or (self._overwrite and _identity(path) not in self._delivered):
+                    self._delivered.add(_identity(partial.replace(path)))
                     unless_saved.pop_all()
                     return True
         if not self._is_there(did, path):
@@ -178,3 +182,8 @@ class Download:
             except KestrelError:
                 return  # A report is a favour, and must not cost the user the download.
             self._result.reported |= new
+
+
+def _identity(path: Path) -> tuple[int, int]:
+    status = path.lstat()
+    return status.st_dev, status.st_ino

@@ -46,6 +46,11 @@ class StoreFailure(Exception):
         super().__init__(message)
         self.status = status
 
+    @property
+    def passing(self) -> bool:
+        """The store, or a proxy before it, is away or too busy."""
+        return self.status in (None, 429, 502, 503, 504)
+
 
 class _Tally:
     def __init__(self, moved: Moved) -> None:

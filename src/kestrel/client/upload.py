@@ -94,11 +94,12 @@ class Upload:
         try:
             self._stores.put(url, self._files[did], size, meter)
         except StoreFailure as failure:
+            if failure.passing:
+                self._result.unanswered.add(did)
             if failure.status is not None:
                 self._silences = 0
                 return f"{self._store} did not take it: {failure}."
             self._silences += 1
-            self._result.unanswered.add(did)
             away = f"{self._store} is not answering: {failure}."
             if self._silences >= SILENCES:
                 raise ServiceUnavailable(

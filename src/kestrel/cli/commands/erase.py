@@ -6,6 +6,7 @@ import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import DID
+from kestrel.cli.root import Exit
 from kestrel.client import route
 from kestrel.model.erasure import WHAT_GOES
 from kestrel.model.files import DidKind
@@ -60,3 +61,5 @@ def _undo(did: Did) -> None:
     output.show(undone, "\n".join(lines + [f"Rule {rule} is back." for rule in undone["restored_rules"]]))
     for refusal in undone["refused_rules"]:
         output.warn(f"Could not state again the rule for {refusal}")
+    if undone["refused_rules"]:
+        click.get_current_context().exit(Exit.FAILED)
