@@ -14,17 +14,18 @@ Two races needed closing:
 - Two changes that made the same rule at once hit the unique index, and gave a server error. We had not thought of it;
   the crash churn found it on its first run, in 3 of 4 seeds.
 
-A later reading found four faults that no churn had shown. Each has a test that failed first.
+A later reading found five faults that no churn had shown. Each has a test that failed first.
 
 | Fault | Change |
 |---|---|
 | A revision took the rule's stores as paid for, though files had come since and had no lock. It was accepted beyond the quota, and a stuck rule that was allowed a store with room stayed where it was | Under a limit, a stuck or pending rule's files are counted |
+| A rule that is planned with no limit does not lock its account. A first limit and a second rule could pass it unseen: 120 bytes of 100 | Such a limit counts as a change of the grid, so planning pays nothing more |
 | Placing a rule again went by totals alone. With shared files it stayed stuck though it fitted | If totals fail, up to 100,000 files are counted |
 | Two datasets that were linked in one batch chose the same room, and one stayed stuck beside a free store | Each choice sees the batch's earlier ones |
 | A late repeat of an ended rule made a new rule in its batch seem a duplicate | Repeats and twins are kept apart |
 
 Left: a linked dataset reserves nothing, so a large one can still lose its room between batches, and is then stuck like one
-that outgrew its quota. A charge that was planned with no limit takes no lock, so a first limit set meanwhile does not see it.
+that outgrew its quota. A first limit can also miss the one batch of locks that an evaluator is making for new files.
 
 ## Following stores
 | Option | Verdict |

@@ -7,11 +7,13 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.policy import planning, revision
+from kestrel.catalogue.policy import planning, revision, rules
+from kestrel.catalogue.policy.limits import set_limits
 from kestrel.decisions import locking
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
+from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rule_steps import add_as, change_store, locked_at, new_account, revising, settle, sql
 
 
@@ -207,3 +209,26 @@ async def test_a_rule_that_leaves_a_draining_store_pays_once_for_a_shared_file(r
     await change_store(rig, "A", draining=True)
     await settle(rig)
     assert (await locked_at(rig, "f"), (await rig.progress(rule)).state) == ("B", "REPLICATING")
+
+
+async def test_a_first_limit_waits_for_a_rule_that_is_being_accepted_without_one(rig):
+    await rig.upload("f", "A")
+    async with uncommitted(rig, partial(rules.add, requests=[rig.request("f", "B")])):
+        limiting = await blocked_or_done(rig, partial(set_limits, wanted={("ada", "B"): 10}))
+        assert not limiting.done()
+    await limiting
+
+
+async def test_a_rule_that_was_planned_before_a_first_limit_does_not_pass_it(rig, monkeypatch):
+    await container_of(rig, one="f", two="g")
+    store = rules._store
+
+    async def limit_and_fill_first(tx, planned):
+        monkeypatch.undo()
+        await rig.set_quota("B", 10)
+        await rig.add_rule("two", "B")
+        await store(tx, planned)
+
+    monkeypatch.setattr(rules, "_store", limit_and_fill_first)
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.add_rule("one", "B")

@@ -44,6 +44,10 @@ async def set_limits(tx: Tx, wanted: Mapping[tuple[str, str], int | None], index
         (index or tx.grid.index).checked(expression)
     known = await accounts.require(tx, {name for name, _ in wanted})
     names = {account.id: name for name, account in known.items()}
+    if await tx.value(SQL.has_unlimited, [known[name].id for (name, _), size in wanted.items() if size is not None]):
+        # A rule that was planned with no limit does not lock its account. It commits first, or is planned again.
+        await tx.execute(SQL.raise_grid_version)
+        await tx.execute(SQL.await_planners)
     await tx.lock(Gate.ACCOUNT, names)  # A charge that was judged by the old limit commits first.
     rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
     for account, expression, size in await tx.for_all(SQL.set, rows):

@@ -16,3 +16,14 @@ SELECT account, store, sum(files)::bigint, sum(bytes)::bigint, sum(held)::bigint
     UNION ALL SELECT subject, part, 0, 0, bytes FROM counters WHERE kind = 'held' AND subject = ANY($1::int[])
     UNION ALL SELECT account, store, 0, bytes, 0 FROM reservations WHERE account = ANY($1::int[])
 ) u (account, store, files, bytes, held) GROUP BY 1, 2;
+
+-- name: has_unlimited
+SELECT EXISTS (SELECT FROM limits WHERE account = ANY($1::int[]) AND bytes IS NULL);
+
+-- name: raise_grid_version
+-- By the table's trigger, which fires for each statement.
+DELETE FROM settings WHERE false;
+
+-- name: await_planners
+-- The lock that `keep_grid` shares.
+SELECT pg_advisory_xact_lock(0, 3);
