@@ -19,7 +19,13 @@ from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import limits, revision, rules
 from kestrel.decisions import draining
 from kestrel.decisions.draining import Cause, Remainder
-from kestrel.model.errors import DuplicateRule, InsufficientTargetRSEs, KestrelError, UnsupportedOperation
+from kestrel.model.errors import (
+    DuplicateRule,
+    InsufficientTargetRSEs,
+    KestrelError,
+    ServiceUnavailable,
+    UnsupportedOperation,
+)
 from kestrel.model.events import Event
 from kestrel.model.files import File
 from kestrel.model.rules import Clause, RuleRequest, Terms
@@ -80,6 +86,8 @@ async def advance(db: Database) -> bool:
             for rule in step.pinned_rules:
                 try:
                     await db.run(partial(_redirect, drain=step.drain, id_=rule))
+                except ServiceUnavailable:
+                    raise
                 except KestrelError as refusal:
                     await db.run(partial(_note_refusal, drain=step.drain, of=Remainder(Cause.RULE, rule), why=refusal))
     return stepped
