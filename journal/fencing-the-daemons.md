@@ -64,7 +64,10 @@ We also followed every path to a DELETE and to a listed replica. Each of these h
 | Fault | Effect | Change |
 |---|---|---|
 | A spare was a locked replica under a second store name. The reaper passed over that witness, and took a third copy's word | The locked bytes were deleted. If they had just vouched for deleting the third copy, none were left | A spare must differ from every good copy, not only from its witness. The price: where paths are the same, as after an import, it waits for those stores to answer |
-| One store was a folder of another, under a URL that did not show it. A file was registered at the inner one under a path that did not name it | Its only copy was dark at the outer one, and was deleted | A dark file is also looked up by each ending of its path, and so goes to the reaper. The converse is open: paths are indexed by their digests, so a longer one cannot be found |
+| One store was a folder of another, under a URL that did not show it. A file was registered at the inner one under a path that did not name it | Its only copy was dark at the outer one, and was deleted | A dark file is also looked up by each ending of its path, and so goes to the reaper. |
+| The converse: registered at the outer store, dark at the inner one. Or two files were registered on the same bytes, and one's copy became spare | The only copy was deleted | Registered paths are also indexed by their last 64 characters, reversed. Among a million that takes 78 bytes each, and 250 look-ups take 10 to 16 ms. Paths that Kestrel wrote are not in it |
+| Bytes were put back at a path that Kestrel had written and just deleted, and were registered | A paused reaper's DELETE could still land | The registration is refused for a token's life |
 | A registration, which a closed store allows, committed as that store was removed | A replica was listed at a store that no longer existed | Removal waits for registrations and dark clean-up |
 | A store changed its address or medium after a registration's check | The file was listed where it had not been checked | The registration is refused |
 | A store got a new address while a dark file's DELETE was failing | What lay at that path under the new address was deleted, though in no dump | It is held, like any file older than the address |
+| A path that Kestrel wrote was registered as a second file, through a store around its own | Deleting the first file's replica would take the second's | The registration is refused, which spares each deletion a look-up |

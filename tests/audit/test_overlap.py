@@ -150,6 +150,41 @@ async def test_so_does_a_sole_copy_whose_path_does_not_name_its_file(rig, audit)
     assert only_copy.exists() and await audit.dark() == {"inner/old/001.root": "adopted"}
 
 
+@pytest.mark.parametrize("path", ["old/001.root", f"{'long' * 30}/001.root"])
+async def test_and_a_sole_copy_that_is_dark_at_a_store_within_its_own(rig, audit, path):
+    alias(rig, "B", rig.sites["A"].root / "inner")
+    only_copy = rig.sites["A"].plant(f"inner/{path}", b"physics")
+    await audit.register("f", "A", f"inner/{path}", b"physics")
+    await audit.twice("B")
+    await reap(rig, "B")
+    assert only_copy.exists() and await audit.dark() == {path: "adopted"}
+
+
+@pytest.mark.parametrize("folder", ["", "inner/"])
+@pytest.mark.parametrize("store", "AB")
+@pytest.mark.parametrize("same_storage", [True, False])
+async def test_a_spare_copy_stays_if_it_is_another_file_under_a_second_name(rig, audit, folder, store, same_storage):
+    await rig.set("upload.keep", "0s")
+    paths = {"A": f"{folder}old/001.root", "B": "old/001.root"}
+    if same_storage:
+        alias(rig, "B", rig.sites["A"].root / folder)
+    planted = {at: rig.sites[at].plant(path, b"physics") for at, path in paths.items()}
+    for at, path in paths.items():
+        await audit.register("f" if at == store else "g", at, path, b"physics")
+    await rig.upload("f", "C")
+    await rig.add_rule("f", "C")
+    await rig.evaluate()
+    await reap(rig, store)
+    assert {at: path.exists() for at, path in planted.items()} == {at: same_storage or at != store for at in "AB"}
+
+
+async def test_a_copy_that_kestrel_wrote_cannot_be_registered_as_another_file_under_a_second_name(rig, audit):
+    alias(rig, "B", rig.sites["A"].root / "inner")
+    file = await rig.upload("f", "B")
+    with pytest.raises(Duplicate, match="another file"):
+        await audit.register("g", "A", f"inner/{file.path(file.replicas[0])}", b"physics")
+
+
 @pytest.mark.parametrize("folder", ["", "inner/"])
 async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder):
     rig.sites["A"].plant(f"{folder}old/f", b"physics")

@@ -5,7 +5,7 @@ from datetime import datetime
 from functools import partial
 from operator import attrgetter
 
-from kestrel.catalogue.copies import deletion, replicas
+from kestrel.catalogue.copies import deletion, paths, replicas
 from kestrel.catalogue.copies.deletion import Intent
 from kestrel.catalogue.copies.replicas import Observation, Verdict
 from kestrel.catalogue.queues import space
@@ -13,7 +13,7 @@ from kestrel.decisions import sparing
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import DELETION_PAUSED, READ_DIRECTLY, WITNESS_FRESHNESS
 from kestrel.model.tasks import Job, Later, Task
-from kestrel.runner.batcher import batched_writes, on_free_files
+from kestrel.runner.batcher import batched_reads, batched_writes, on_free_files
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
@@ -37,6 +37,7 @@ class Reaper:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._look = looker(context)
+        self._alike = batched_reads(context.db, paths.alike, pace=0.05, eager=True)
         self._outages: dict[int, tuple[datetime, float]] = {}  # By store: when it began, and when we learnt of it.
         self._first_met: dict[tuple[int, datetime], float] = {}
         self._locality = Localities(context)
@@ -53,6 +54,8 @@ class Reaper:
         if self._context.db.grid[DELETION_PAUSED]:
             raise Later("Deletion is paused.", delay=5)
         while (file := await self._look(id_)) and (replica := _next_spare(file, task.store)):
+            alike = await self._alike(replica.path) if replica.path else ()
+            await require_own_bytes(self._context, file, replica, alike)
             witnesses = await self._witnesses(task, file, replica) if sparing.needs_witness(file) else ()
             if not (warrant := await self._commit(Intent(file, replica, witnesses))):
                 raise Later("It changed while its witness was checked.", delay=0.2)
@@ -88,7 +91,6 @@ class Reaper:
 
     async def _witnesses(self, task: Task, file: File, doomed: Replica) -> tuple[Replica, ...]:
         """One copy that passes and whose bytes are known to be sound, or any two that pass."""
-        await require_own_bytes(self._context, file, doomed)
         grid = self._context.db.grid
         fresh_from = file.seen_at - grid[WITNESS_FRESHNESS]
         if doomed.state is ReplicaState.AVAILABLE:  # A good copy does not go on the strength of an earlier reading.

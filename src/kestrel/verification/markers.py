@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+from collections.abc import Iterable
 
 from kestrel.catalogue.grid import stores
 from kestrel.model.files import DISCARDED, File, Replica
@@ -31,18 +32,19 @@ async def _make(context: Context, store: Store) -> tuple[int, str] | None:
         return None
 
 
-async def require_own_bytes(context: Context, file: File, doomed: Replica) -> None:
-    """Raises unless its bytes differ from those of every good copy, which may be locked or witness another deletion.
+async def require_own_bytes(context: Context, file: File, doomed: Replica, alike: Iterable[File]) -> None:
+    """Raises unless its bytes differ from those of every good copy, of its file and of those with paths `alike`.
 
     Paths that Kestrel wrote always do. For others the markers must show it.
     """
     stores = context.db.grid.stores
     place = stores[doomed.store], file.path(doomed)
-    for other in file.replicas:
+    twins = [one for one in alike if one.id != file.id and (one.bytes, one.adler32) == (file.bytes, file.adler32)]
+    for owner, other in ((one, replica) for one in (file, *twins) for replica in one.replicas):
         if other.store == doomed.store or other.state in DISCARDED or not (doomed.path or other.path):
             continue
-        store, path = stores[other.store], file.path(other)
+        store, path = stores[other.store], owner.path(other)
         if not (ends_with(path, place[1]) or ends_with(place[1], path)):
             continue
         if store.down or await one_copy(context.driver, place, (store, path)) is not False:
-            raise Later(f"The copy at {store.name} may lie on the same storage.", blamed=store.id)
+            raise Later(f"The copy of {owner.did} at {store.name} may lie on the same storage.", blamed=store.id)

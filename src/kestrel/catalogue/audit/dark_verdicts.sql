@@ -3,11 +3,7 @@
 SELECT d.path, f.id, f.name, f.lost
 FROM unnest($1::text[], $2::bigint[], $3::bigint[], $4::bigint[], $5::text[], $6::text[], $7::text[])
     d (path, bytes, adler32, id, scope, name, basename),
-LATERAL (
-    -- A store that is a folder of this one has the file under an ending of its path.
-    SELECT ARRAY(SELECT file FROM claimed_paths WHERE key = ANY(ARRAY(
-        SELECT md5(array_to_string(parts[n:], '/'))::uuid
-        FROM string_to_array(d.path, '/') parts, generate_subscripts(parts, 1) n))) AS files OFFSET 0) registered,
+LATERAL (SELECT files_at_like_paths(d.path) AS files OFFSET 0) registered,
 LATERAL (
     SELECT f.id, f.name, NOT EXISTS (SELECT FROM replicas WHERE file = f.id AND state = 'available') AS lost
     FROM dids f

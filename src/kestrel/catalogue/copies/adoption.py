@@ -63,6 +63,7 @@ async def register(
     owners = await dids.scope_owners(tx, (one.upload.did.scope for one in checked))
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
+    writers = await paths.writers(tx, (one.path for one in checked))
     outcomes: dict[int, bool | KestrelError] = {}
     async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
@@ -74,6 +75,8 @@ async def register(
                 file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
                 uploads.check_same(file, upload, known[upload.did].md5 if upload.did in known else None)
                 _check(tx, file, upload, datasets)
+                if path in writers and writers[path].file != file.id:
+                    raise Duplicate(f"{path} ends like a replica of another file, and may be its bytes. Rename it.")
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
                 fit[index] = file
@@ -114,6 +117,8 @@ async def _admit(
             f"Deletions from before the last restore or import may land for another {left:.0f} s. Try again then."
         )
     standings = await paths.claim(tx, store.id, claims.values())
+    if doomed := await paths.just_deleted(tx, store.id, claimed):
+        raise ServiceUnavailable(f"A deletion of {doomed[0]} at {store.name} may yet land. Try again shortly.")
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():
         upload, path = checked[index]

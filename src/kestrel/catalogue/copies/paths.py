@@ -13,6 +13,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.files import File, Replica
 from kestrel.model.names import incarnation_of
+from kestrel.model.settings import DELETE_TOKEN_LIFE
 
 SQL = statements_beside(__file__)
 
@@ -24,6 +25,11 @@ class Claim(NamedTuple):
 
     path: str
     file: int | None = None
+
+
+class Writer(NamedTuple):
+    store: int
+    file: int
 
 
 class Standing(Enum):
@@ -45,6 +51,15 @@ async def listed(tx: Tx, store: int, paths: Collection[str]) -> Listed:
     }
 
 
+async def alike(tx: Tx, paths: list[str]) -> list[list[File]]:
+    """For each path, the files that may have its bytes under another name of the same storage."""
+    ids = await tx.column(SQL.alike, paths)
+    for path, each in zip(paths, ids, strict=True):
+        each += [suffix[0]] if (suffix := incarnation_of(path)) else []
+    found = await files.look(tx, (id_ for each in ids for id_ in each))
+    return [[found[id_] for id_ in each if id_ in found] for each in ids]
+
+
 async def _reserved(tx: Tx, store: int, paths: Iterable[str]) -> set[str]:
     """Those that were given to a client which may yet register them. Any other will never be registered that way."""
     rows = [(store, path, *suffix) for path in paths if (suffix := incarnation_of(path))]
@@ -57,9 +72,17 @@ async def in_use(tx: Tx, store: int, paths: Collection[str]) -> set[str]:
     return await _reserved(tx, store, paths) | (await listed(tx, store, paths)).keys()
 
 
-async def writers(tx: Tx, paths: Iterable[str]) -> list[int]:
-    """For each path that Kestrel wrote and still lists, the store where it did."""
-    return [row[0] for row in await tx.for_all(SQL.writers, filter(None, map(incarnation_of, paths)))]
+async def writers(tx: Tx, paths: Iterable[str]) -> dict[str, Writer]:
+    """For the paths that end like one that Kestrel wrote and still lists."""
+    rows = [(path, *suffix) for path in paths if (suffix := incarnation_of(path))]
+    return {path: Writer(*rest) for path, *rest in await tx.for_all(SQL.writers, rows)}
+
+
+async def just_deleted(tx: Tx, store: int, paths: Iterable[str]) -> list[str]:
+    """Those that Kestrel wrote, and on which a late DELETE may yet land. They have no claim to say so."""
+    life = tx.grid[DELETE_TOKEN_LIFE]
+    rows = [(store, path, suffix[0], life) for path in paths if (suffix := incarnation_of(path))]
+    return [row[0] for row in await tx.for_all(SQL.just_deleted, rows)]
 
 
 async def claim(tx: Tx, store: int, claims: Collection[Claim]) -> dict[str, Standing]:

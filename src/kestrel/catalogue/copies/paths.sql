@@ -11,7 +11,8 @@ SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (st
 JOIN early_paths USING (file, incarnation, store);
 
 -- name: writers
-SELECT store FROM unnest($1::bigint[], $2::bigint[]) suffix (file, incarnation) JOIN replicas USING (file, incarnation);
+SELECT p.path, store, file FROM unnest($1::text[], $2::bigint[], $3::bigint[]) p (path, file, incarnation)
+JOIN replicas USING (file, incarnation);
 
 -- name: claim
 WITH new AS (
@@ -26,3 +27,11 @@ SELECT path FROM new WHERE (key IN (SELECT key FROM won)) IS TRUE;
 UPDATE claimed_paths c SET file = new.file
 FROM unnest($1::int[], $2::text[], $3::bigint[]) new (store, path, file)
 WHERE (c.store, c.key) = (new.store, md5(new.path)::uuid);
+
+-- name: alike
+SELECT files_at_like_paths(path) FROM unnest($1::text[]) WITH ORDINALITY wanted (path, place) ORDER BY place;
+
+-- name: just_deleted
+SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::interval[]) p (store, path, file, lately)
+WHERE EXISTS (
+    SELECT FROM events e WHERE did = p.file AND e.store = p.store AND kind = 'replica.deleted' AND at > now() - lately);

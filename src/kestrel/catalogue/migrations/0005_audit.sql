@@ -9,6 +9,22 @@ CREATE TABLE claimed_paths (
     PRIMARY KEY (key, store)
 );
 
+CREATE INDEX replicas_by_ending ON replicas ((left(reverse(path), 64) COLLATE "C")) WHERE path IS NOT NULL;
+
+-- The files that were registered at this path, at an ending of it or at one that ends with it, at any store. Where one
+-- store is a folder of another, those are the same bytes.
+CREATE FUNCTION files_at_like_paths(wanted text) RETURNS bigint[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(
+        SELECT file FROM claimed_paths WHERE file IS NOT NULL AND key = ANY(ARRAY(
+            SELECT md5(array_to_string(parts[n:], '/'))::uuid
+            FROM string_to_array(wanted, '/') parts, generate_subscripts(parts, 1) n))
+        UNION
+        SELECT file FROM replicas
+        WHERE path IS NOT NULL AND right(path, length(wanted) + 1) = '/' || wanted
+            AND left(reverse(path), 64) COLLATE "C"
+                BETWEEN left(reverse(wanted) || '/', 64) AND left(reverse(wanted) || '0', 64))
+$$;
+
 CREATE TYPE dump_state AS ENUM ('receiving', 'received', 'waiting', 'judging', 'judged', 'refused');
 
 CREATE TABLE dumps (

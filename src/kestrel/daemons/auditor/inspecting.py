@@ -45,7 +45,8 @@ def _read_start(folder: Path) -> tuple[str, list[str]]:
 async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str]) -> str:
     """What stands before the store's root: the prefix without which most paths are replicas, or else files there."""
     sample = _spread([line for line in lines if "\0" not in line], LOOKED_UP)
-    writers = Counter(await context.db.read(lambda tx: paths.writers(tx, sample)))
+    written = await context.db.read(lambda tx: paths.writers(tx, sample))
+    writers = Counter(one.store for one in written.values())
     for writer, count in writers.most_common(1):
         if count > 1 and not writers[store.id] and dump.prefix is None:
             other = context.db.grid.stores[writer].name
