@@ -112,3 +112,16 @@ the primary hands over. It does so once until there is room, or three full nodes
 
 Looking at the disk was not enough. CI once freed the room between a member's end and that look, and the member was replaced for nothing.
 The last line of its log now counts too. The look stays, since a full disk may not take the line.
+
+## A rewind that is cut short
+
+On separate machines (seed 66019, `6097c7e`), four power losses in 35 s caught both standbys in `pg_rewind`. Patroni removes a disk
+whose rewind failed only if the primary still answers, and knows nothing of one that lost power. It started both as they were. They
+never became consistent, and the watchdog had not yet cloned them when the primary's machine was destroyed, 52 s later. The catalogue
+did not come back. That was more than the one lost disk that we assume, but only because two disks had been left useless for a minute.
+
+The worse danger is a half-rewound disk that does start. PostgreSQL's manual says to take a fresh copy after a failed rewind.
+
+So a sign is synced beside the data folder before a rewind, and removed if it succeeds or has not begun to change anything. A
+signed disk is set aside and cloned. A file inside the folder would not do, since `pg_rewind` removes it. A plain file outside could outlive its
+disk and condemn a good clone, so the sign is a hard link to the disk's `PG_VERSION`. The price is a full copy where a second rewind might have worked.

@@ -56,5 +56,6 @@ class Write:
         status = os.fstat(descriptor)
         self._disk.log.record(self._op, self._path, "ok" if status.st_nlink else "failed", self.size, self.adler32)
         self._finished = True
-        cache_adler32(descriptor, status.st_mtime_ns, self.size, self.adler32 if self._stale is None else self._stale)
         await self._disk.durable(self._disk.locate(self._path), self._disk.spec.root)
+        # Only now, or a power loss could keep the checksum and drop the bytes.
+        cache_adler32(descriptor, status.st_mtime_ns, self.size, self.adler32 if self._stale is None else self._stale)

@@ -3,12 +3,12 @@
 import logging
 import os
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
 from kestrel.launcher import binaries
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.node import Node
 
 log = logging.getLogger(__name__)
@@ -17,13 +17,15 @@ _SEGMENT = 16 * 2**20
 _SEGMENTS_PER_NAME = 2**32 // _SEGMENT
 
 
-def set_aside_if_old(node: Node, mark: int) -> None:
-    """`mark` is how much WAL this node once held. Patroni clones a node that has no data folder."""
-    if node.data.exists() and any(node.data.iterdir()) and not holds_wal(node.data, mark):
-        aside = node.data.with_name("postgres.old")
-        log.warning("The disk of %s lacks writes that it once held. It is kept as %s.", node.name, aside)
-        shutil.rmtree(aside, ignore_errors=True)
-        node.data.rename(aside)
+def set_aside_if_unfit(node: Node, mark: int) -> None:
+    """`mark` is how much WAL this node once held."""
+    if half_rewound.is_spoilt(node.data):
+        flaw = "was being rewound"
+    elif node.data.exists() and any(node.data.iterdir()) and not holds_wal(node.data, mark):
+        flaw = "lacks writes that it once held"
+    else:
+        return
+    log.warning("The disk of %s %s. It is kept as %s.", node.name, flaw, half_rewound.set_aside(node.data))
 
 
 def holds_wal(data: Path, mark: int) -> bool:

@@ -30,7 +30,7 @@ _REPLICATION = {
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
     if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
         view = await etcd.wait_for_majority(node)
-        await asyncio.to_thread(disk_check.set_aside_if_old, node, view.marks.get(node.name, 0))
+        await asyncio.to_thread(disk_check.set_aside_if_unfit, node, view.marks.get(node.name, 0))
     write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
     _write_rewind_script(node)
     path = node.file("patroni.yml")

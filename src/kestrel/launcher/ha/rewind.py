@@ -1,4 +1,4 @@
-"""Run by Patroni in place of pg_rewind, to keep the WAL from which a rewound node must replay.
+"""Run by Patroni in place of pg_rewind. It gives up a spoilt disk, and keeps the WAL that a rewound node must replay.
 
 pg_rewind removes the segments that the new primary no longer has. It spares those from the last common checkpoint's
 record on, but replay starts where that checkpoint began, which under load is some segments earlier.
@@ -13,21 +13,37 @@ import subprocess
 import sys
 from pathlib import Path
 
+from kestrel.launcher.ha import half_rewound
+
 _SEGMENTS = "[0-9A-F]" * 24
+_BEGINS = b"rewinding from last common checkpoint"  # It says so before it changes anything.
 
 
 def rewind(command: list[str]) -> int:
     data = Path(command[command.index("-D") + 1])
+    if not half_rewound.is_spoilt(data):
+        with half_rewound.changing(data):
+            done = _keeping_wal(command, data)
+            sys.stderr.buffer.write(done.stderr)
+            if done.returncode == 0 or (done.returncode > 0 and _BEGINS not in done.stderr):
+                half_rewound.vouch_for(data)
+                return done.returncode
+    print(f"The rewind was cut short. The disk is kept as {half_rewound.set_aside(data)}.", file=sys.stderr)
+    return 1
+
+
+def _keeping_wal(command: list[str], data: Path) -> subprocess.CompletedProcess[bytes]:
     wal, kept = data / "pg_wal", data.with_name("wal.kept")
     shutil.rmtree(kept, ignore_errors=True)
     kept.mkdir()
     try:
         for segment in wal.glob(_SEGMENTS):
             os.link(segment, kept / segment.name)
-        status = subprocess.run(command).returncode
-        if status == 0 and (label := data / "backup_label").exists():
+        done = subprocess.run(command, stderr=subprocess.PIPE, env=os.environ | {"LC_ALL": "C"})
+        if done.returncode == 0 and (label := data / "backup_label").exists():
             _put_back(kept, wal, label.read_text())
-        return status
+            half_rewound.sync_folder(wal)
+        return done
     finally:
         shutil.rmtree(kept)
 
