@@ -114,6 +114,19 @@ That looked like a regression, and revocation polls had just been fenced. So the
 The cost is the same, and the worst delays come with the host's. The stand-ins took more cores for 3,400 copies a second than they had
 for 7,500. Rucio was slower in those hours too. We did not run the older commit again on the first VM, which would have been the better control.
 
+After the daemons' reads [were fenced](fencing-the-daemons.md), the first VM was slower still at `6097c7e`. Loading took 177 and 162 s. K = 100 missed
+8 conditions, and K = 140 missed 9. The latter's 53 reports of P4 were all [cleared by their records](reports-of-p4.md). `kestrel check` took 152 s,
+against 51 s at hour 0. That VM's kernel had reclaimed 154 million pages of cache since its start, and read 112 million back, with memory to spare, which may be the cause.
+
+So we ran full five-minute runs in turn on another VM, at K = 100 with 5 million files:
+
+| | Held | Look-ups' p99 | CPU a copy | The VM's cores waited for the host's |
+|---|---|---|---|---|
+| `5cf4c9b` | yes, no, yes | 45, 55, 35 ms | 4.4, 4.7, 4.1 ms | 12, 21, 8 s |
+| `6097c7e` | yes, no, yes | 37, 55, 39 ms | 4.2, 4.5, 4.4 ms | 3, 49, 10 s |
+
+The fences cost nothing that shows. The headline went back from 140 to 100, since that is what can be repeated.
+
 ## What is left
 - **CPU.** At K = 140 the API and the catalogue take 5 cores each. An upload with all that follows costs 3.1 ms, and a bulk copy
   0.2 ms, so the cost is in the small transactions. Rules arrive too seldom at each process to share one.
