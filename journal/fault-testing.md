@@ -174,7 +174,7 @@ depends on which stops first, so a new case fills only one disk.
 Someone new listed the promises from the design and the manual before reading `docs/promises.md`. The largest gaps were two ways in which
 data leaves: a drain, and a date that erases. A store is now filled and drained over and over, and dates are kept, moved, cancelled or set by
 a stranger, so that P4's checks apply to both. New checks cover a drain's end, undos, erasures during a pause, a limit that is met to the byte,
-and the stores that are said to have a whole dataset. None of them has found a breach. Older checks found these two, with new seeds:
+and the stores that are said to have a whole dataset. None of them has found a breach. Older checks found these:
 
 18. **Two rules stayed replicating for ever.** A mover read its rules at a deposed primary, and dropped their tasks.
     [fencing-the-daemons.md](fencing-the-daemons.md) has the story.
@@ -182,6 +182,13 @@ and the stores that are said to have a whole dataset. None of them has found a b
     returned, the look at the marker passed, and 0.1 s later the replicas were marked bad. 15 of 138,474 look-ups missed one, and some
     showed a file with no replica. The five files that we followed were recovered or copied again within 13 s. Finding 1 was the same
     gap in deletions, whose fix asks again after the marker. Probes now do so too (`tests/audit/test_brief_unmount.py`).
+20. **A stand-in vouched for zeros after a power loss.** It cached a file's checksum, and then synced the file. The power went in between, and
+    the size and the checksum survived without the bytes. The PUT was never answered, but the verifier found the upload and believed the store.
+    Two seconds later the replica was found bad, and its rule stayed stuck with a lost file. The checksum is now cached after the sync. A real store with
+    that order would do the same, since Kestrel does not read a new upload.
+21. **The catalogue stayed down for good** after two rewinds were cut short and we destroyed the primary.
+    [failover.md](failover.md#a-rewind-that-is-cut-short) has the story. We had not checked that the nodes were in step, as the test's own schedule does.
+    The last round met nine such rewinds in five runs, so they are not rare under these faults.
 
 The check of locked replicas was wrong once. A replica was condemned, replaced at its store and then deleted, as the manual says it may be.
 Its rule's second copy had yet to arrive elsewhere, so the check found too few stores. It now allows a deletion that leaves a good

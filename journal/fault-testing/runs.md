@@ -2,9 +2,25 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## On 48 VMs, at `6097c7e`
+
+The method was that of the last round. A new primary was frozen beside a deposed one seven times. Seeds 65002 and 65014 repeat those
+below, with other faults from outside. [The findings](../fault-testing.md#a-fourth-listing) are numbers 20 and 21.
+
+| Seed | K | Faults | Calls | Copies | Deletions | Longest time with no write | Breaches |
+|---|---|---|---|---|---|---|---|
+| 66006 | 1 | 405 | 253,549 | 28,848 | 31,666 | 31 s | None |
+| 66017 | 1 | 402 | 259,337 | 26,388 | 28,241 | 24 s | None |
+| 66019 | 3 | 407 | 362,871 | 32,386 | 20,998 | For good | The catalogue did not come back, so there was no census, and erased files stayed |
+| 63007 | 3 | 419 | 673,113 | 75,386 | 79,024 | 38 s | P3: one of 4,749 rules was stuck with a lost file, whose upload had not been answered |
+| 65002 | 1 | 404 | 241,303 | 27,924 | 29,442 | 18 s | None |
+| 65014 | 3 | 415 | 605,920 | 53,663 | 59,720 | 41 s | None |
+
+In namespaces just before, seed 65103 had 145 faults at `cbf286e` and no breach. The three planted bugs that need no fault of the catalogue were found again.
+
 ## On 32 VMs, with the checks of the fourth listing
 
-The machines and the method were those of the last round, but no new primary was frozen on purpose. Each seed was new, and was run once.
+The method was that of the last round, but no new primary was frozen on purpose. Each seed was new, and was run once.
 [The findings](../fault-testing.md#a-fourth-listing) are numbers 18 and 19, and neither had been fixed at `739d5f0`.
 
 | Seed | Commit | K | Faults | Calls | Copies | Deletions | Longest time with no write | Breaches |
