@@ -245,3 +245,25 @@ rules had become 47,000 tasks of 1.3 files and 150 sources each. We tried two th
 Neither finishes, so we kept neither. The second would not be safe as tried: whether a replica is spare depends on all of the file's locks. What
 remains is reading 2,000 rows for each change, while movers and the evaluator take turns at the same 100 files. To avoid that, a holder would have to see
 only part of a file, and the one entrance rests on its seeing the whole. A real need for hundreds of copies of one file would reopen this.
+
+## The storm on a quick VM
+
+Two runs from before back-pressure and the fencing of the movers' reads. [The manual](../docs/performance/transfers.md#the-storm-storm) has the method.
+
+| | Goal | Refusing | Hanging |
+|---|---|---|---|
+| Copies queued for the store | 400,000 | 592,700; 590,700 | 570,200; 578,928 |
+| Its breaker trips after | | 0.1 s; 0.3 s | 4.7 s; 4.7 s |
+| Requests that it then gets, a second | a few | 2.6; 4.0 | 0.1; 0.1 |
+| Other stores' throughput, of 10,000 to 13,600 copies a second | 95% | 98%; 114% | 117%; 104% |
+| Small rules OK, p99 of 100 | 2 s | 0.38 s; 0.41 s | 0.28 s; 0.40 s |
+| Its copies a second before | | 310; 468 | 1,487; 854 |
+| Back at 90% of that after | 30 s | 3 s; 6 s | 4 s; 3 s |
+| Its copies a second, 25 to 30 s after its return | | Out again | 3,034; 2,195 |
+
+A store's rate depends on how many busy stores share its mover, so its earlier rate can be a low bar. After the hang it had
+its mover to itself within 20 s in both runs.
+
+Every rule was OK after 319 s and 339 s, which is 9,419 and 8,858 copies a second. The other stores can gain when one stops, as they
+get its share of the CPU and of the sources' slots. A copy cost 0.32 to 0.38 ms in the movers, 0.20 to 0.23 ms in the catalogue and
+0.50 to 0.59 ms in the stand-ins. On 16 cores that other work had driven to a load of over 100, small rules had a p99 of about 5 s.
