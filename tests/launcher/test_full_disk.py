@@ -106,10 +106,18 @@ def test_calls_are_refused_while_all_three_disks_are_full(replicated):
 def test_no_etcd_member_starts_afresh_when_all_three_disks_are_full(replicated):
     cluster, _ = replicated
     Nodes(cluster).settle()
+    members = [f"{name}-etcd" for name in NODE_NAMES]
+    first = {member: cluster.processes(member)[0]["pid"] for member in members}
+
+    def died_and_was_started_again(member):
+        """It may then die again, or stay up because nothing can be written without the others."""
+        deaths = cluster.log(member).count("no space")
+        return deaths > 1 or (deaths and any(row["pid"] != first[member] for row in cluster.processes(member)))
+
     with full(cluster, *NODE_NAMES):
         Nodes(cluster).grow_etcd()  # By itself it needs more room only now and then.
         write_much_wal(cluster)
-        cluster.wait_until(lambda: all(cluster.log(f"{name}-etcd").count("no space") > 1 for name in NODE_NAMES), 120)
+        cluster.wait_until(lambda: all(map(died_and_was_started_again, members)), 120)
         assert "joins afresh" not in cluster.log("supervisor")
 
 
