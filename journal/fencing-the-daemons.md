@@ -71,3 +71,11 @@ We also followed every path to a DELETE and to a listed replica. Each of these h
 | A store changed its address or medium after a registration's check | The file was listed where it had not been checked | The registration is refused |
 | A store got a new address while a dark file's DELETE was failing | What lay at that path under the new address was deleted, though in no dump | It is held, like any file older than the address |
 | A path that Kestrel wrote was registered as a second file, through a store around its own | Deleting the first file's replica would take the second's | The registration is refused, which spares each deletion a look-up |
+
+## A witness that is dated ahead
+In a run in namespaces (seed 63007, 400 faults), two deletions had no event. A reaper had restarted between its DELETE and the record,
+and the only witness had been verified while the catalogue's clock was two hours ahead. So it seemed to be settling for two hours more.
+
+We could have excused such files in the checker, or dated the witness again in the catalogue. A new date is unsafe when the clock is the one
+that is slow: once it is put right, a young copy looks old. So each reaper times such a witness on its own monotonic clock, from when it first
+meets it. A restart only makes the deletion wait longer. `tests/catalogue/test_settling.py` has both cases.

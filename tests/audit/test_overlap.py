@@ -24,6 +24,16 @@ def alias(rig, name, folder):
     root.symlink_to(folder)
 
 
+async def listed_under_two_names(rig, audit, folder):
+    await rig.set("upload.keep", "0s")
+    only_copy = rig.sites["A"].plant(f"{folder}old/f", b"physics")
+    rig.sites["B"].plant("old/f", b"physics")
+    await audit.register("f", "A", f"{folder}old/f", b"physics")
+    await audit.register("f", "B", "old/f", b"physics")
+    alias(rig, "B", rig.sites["A"].root / folder)
+    return only_copy
+
+
 async def reap(rig, store):
     file = await rig.file("f")
     task = Task(1, "reap", rig.store(store).id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
@@ -43,12 +53,7 @@ async def survives_the_reaper(rig, only_copy):
 @pytest.mark.parametrize("folder", ["", "inner/"])
 @pytest.mark.parametrize("kept", "AB")
 async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, folder, kept):
-    await rig.set("upload.keep", "0s")
-    only_copy = rig.sites["A"].plant(f"{folder}old/f", b"physics")
-    rig.sites["B"].plant("old/f", b"physics")
-    await audit.register("f", "A", f"{folder}old/f", b"physics")
-    await audit.register("f", "B", "old/f", b"physics")
-    alias(rig, "B", rig.sites["A"].root / folder)
+    only_copy = await listed_under_two_names(rig, audit, folder)
     await rig.add_rule("f", kept)
     await rig.evaluate()
     assert await survives_the_reaper(rig, only_copy)
@@ -58,12 +63,7 @@ async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, fo
 @pytest.mark.parametrize("marked", [True, False])
 @pytest.mark.parametrize("away_for", [1, 2, 3])
 async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, monkeypatch, folder, marked, away_for):
-    await rig.set("upload.keep", "0s")
-    only_copy = rig.sites["A"].plant(f"{folder}old/f", b"physics")
-    rig.sites["B"].plant("old/f", b"physics")
-    await audit.register("f", "A", f"{folder}old/f", b"physics")
-    await audit.register("f", "B", "old/f", b"physics")
-    alias(rig, "B", rig.sites["A"].root / folder)
+    only_copy = await listed_under_two_names(rig, audit, folder)
     if not marked:
         await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
     await rig.add_rule("f", "B")

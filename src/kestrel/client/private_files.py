@@ -18,12 +18,12 @@ def write_private(path: Path, content: str | bytes, *, durable: bool = True) -> 
 
 
 def move_durably(source: Path, target: Path) -> None:
-    _sync(source)
+    sync(source)
     source.replace(target)
-    _sync(target.parent)
+    sync(target.parent)
 
 
-def _sync(path: Path) -> None:
+def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

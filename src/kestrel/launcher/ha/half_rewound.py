@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from kestrel.client.private_files import sync
 from kestrel.launcher.errors import LaunchError
 
 
@@ -20,7 +21,7 @@ def changing(data: Path) -> Iterator[None]:
     """From here on the disk counts as spoilt, until `vouch_for`."""
     _sign(data).unlink(missing_ok=True)
     os.link(data / "PG_VERSION", _sign(data))
-    sync_folder(data.parent)
+    sync(data.parent)
     with _sign(data).open("rb") as sign:
         fcntl.flock(sign, fcntl.LOCK_EX)
         yield
@@ -28,7 +29,7 @@ def changing(data: Path) -> Iterator[None]:
 
 def vouch_for(data: Path) -> None:
     _sign(data).unlink()
-    sync_folder(data.parent)
+    sync(data.parent)
 
 
 def is_spoilt(data: Path) -> bool:
@@ -47,11 +48,3 @@ def set_aside(data: Path) -> Path:
     aside = data.with_name("postgres.old")
     shutil.rmtree(aside, ignore_errors=True)
     return data.rename(aside)
-
-
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

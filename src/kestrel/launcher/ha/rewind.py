@@ -13,6 +13,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from kestrel.client.private_files import sync
 from kestrel.launcher.ha import half_rewound
 
 _SEGMENTS = "[0-9A-F]" * 24
@@ -42,7 +43,7 @@ def _keeping_wal(command: list[str], data: Path) -> subprocess.CompletedProcess[
         done = subprocess.run(command, stderr=subprocess.PIPE, env=os.environ | {"LC_ALL": "C"})
         if done.returncode == 0 and (label := data / "backup_label").exists():
             _put_back(kept, wal, label.read_text())
-            half_rewound.sync_folder(wal)
+            sync(wal)
         return done
     finally:
         shutil.rmtree(kept)
