@@ -12,8 +12,8 @@ from urllib.parse import quote, unquote, urlsplit
 
 import asyncpg
 
+from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.database import Database
-from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Lookout, servers_in
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import reprieves
@@ -48,7 +48,8 @@ async def back_up(url: str, folder: Path) -> None:
         raise LaunchError(f"{folder} exists, and a backup is never overwritten. Name a new folder.")
     draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
     try:
-        await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
+        async with migrate.held_off(url):
+            await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
         write_private(draft / _CHECKSUMS, _checksums(draft))
         move_durably(draft, folder)
     finally:
@@ -110,7 +111,7 @@ async def _load(folder: Path, url: str, plan: Plan, root_password: str) -> None:
         await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
 
     await _run("pg_restore", url, "--exit-on-error", "--no-owner", "--no-acl", _JOBS, str(folder))
-    await migrate(url)
+    await migrate.migrate(url)
     with closing(Database(url, "restore", size=1)) as database:
         await database.run(adapt, long=True)
         await database.run(lambda tx: tx.execute("ANALYZE"), long=True)

@@ -5,6 +5,8 @@ A process refuses a catalogue with a migration that it does not know, unless tha
 """
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 import asyncpg
@@ -17,6 +19,8 @@ ADDITIVE = "-- additive\n"
 ATTEMPTS = 15
 OLDEST_SERVER = 17  # The first with transaction_timeout, which frees what a frozen process holds.
 LEAST_LOCK_SLOTS = 100_000
+_TAKE_TURNS = "SELECT pg_advisory_xact_lock(0, 0)"
+_SCHEMA_LOCK = "0, 1"
 
 
 class UnknownSchema(KestrelError):
@@ -28,33 +32,52 @@ async def migrate(url: str) -> list[str]:
     connection = await connect_to_primary(url)
     try:
         await _check_server(connection)
+        await connection.execute(
+            f"""{_TAKE_TURNS};
+            CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, additive boolean, applied_at timestamptz)"""
+        )
         for _ in range(ATTEMPTS):
+            if not (missing := await _missing(connection)):
+                return []
             try:
-                async with connection.transaction():
-                    return await _apply_missing(connection)
+                await connection.execute(_as_one_message(missing))
             except (asyncpg.LockNotAvailableError, asyncpg.DeadlockDetectedError):
                 await asyncio.sleep(2)
+            except asyncpg.UniqueViolationError as error:
+                if error.as_dict().get("table_name") != "migrations":  # Otherwise another machine was quicker.
+                    raise
+            else:
+                return [migration.stem for migration in missing]
         raise KestrelError("A long transaction, such as a backup, keeps the migration waiting. Nothing was changed.")
     finally:
         await connection.close()
 
 
-async def _apply_missing(connection: asyncpg.Connection) -> list[str]:
-    await connection.execute(
-        """SELECT pg_advisory_xact_lock(0, 0); SET LOCAL lock_timeout = '2s';
-        CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, additive boolean, applied_at timestamptz)"""
-    )
-    missing = await _missing(connection)
-    if missing and len(missing) < len(MIGRATIONS):
+@asynccontextmanager
+async def held_off(url: str) -> AsyncIterator[None]:
+    """No migration runs meanwhile, or even queues for a table, which would make the workers of pg_dump give up."""
+    connection = await connect_to_primary(url)
+    try:
+        await connection.execute(f"SELECT pg_advisory_lock_shared({_SCHEMA_LOCK})")
+        yield
+    finally:
+        connection.terminate()
+
+
+def _as_one_message(missing: list[Path]) -> str:
+    """The server runs it as one transaction, and commits with no word from us. So a frozen process holds no lock."""
+    scripts = {migration.stem: migration.read_text() for migration in missing}
+    rows = ", ".join(f"('{name}', {script.startswith(ADDITIVE)}, now())" for name, script in scripts.items())
+    steps = [
+        _TAKE_TURNS,
+        f"INSERT INTO migrations VALUES {rows}",
+        f"SET LOCAL lock_timeout = '2s'; SELECT pg_advisory_xact_lock({_SCHEMA_LOCK})",
+    ]
+    if len(missing) < len(MIGRATIONS):
         # Every transaction starts by reading this table. So none runs across the migration, and the next one in
         # each process finds a new version and looks at the schema again.
-        await connection.execute("LOCK grid_version; UPDATE grid_version SET version = version + 1")
-    for migration in missing:
-        await connection.execute(script := migration.read_text())
-        await connection.execute(
-            "INSERT INTO migrations VALUES ($1, $2, now())", migration.stem, script.startswith(ADDITIVE)
-        )
-    return [migration.stem for migration in missing]
+        steps.append("LOCK grid_version; UPDATE grid_version SET version = version + 1")
+    return "\n;\n".join([*steps, *scripts.values()])
 
 
 async def check_schema(connection: asyncpg.Connection) -> None:

@@ -1,0 +1,72 @@
+"""A migration beside the catalogue's other work."""
+
+import asyncio
+from contextlib import closing
+
+import psycopg
+import pytest
+
+from kestrel.catalogue.db import migrate
+from kestrel.catalogue.db.database import Database
+from kestrel.launcher.backup import back_up
+from tests.support.cluster import wait_until
+
+APPLIED = "SELECT FROM migrations WHERE name = '9000_later'"
+BACKENDS = "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = ANY(%s)"
+
+
+@pytest.fixture
+async def admin(database_url, tmp_path, monkeypatch):
+    """A connection to a catalogue that lacks one migration, which takes a moment and changes two tables."""
+    await migrate.migrate(database_url)
+    later = tmp_path / "9000_later.sql"
+    later.write_text(
+        "-- additive\nALTER TABLE rules ADD later int; ALTER TABLE tasks ADD later int; SELECT pg_sleep(1)"
+    )
+    monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, later])
+    with psycopg.connect(database_url, autocommit=True) as connection:
+        yield connection
+
+
+async def until_waiting(admin, *events):
+    async with asyncio.timeout(60):
+        while not admin.execute(BACKENDS, [list(events)]).rowcount:
+            await asyncio.sleep(0.01)
+
+
+async def test_a_frozen_migration_keeps_nobody_waiting(admin, database_url):
+    migrating = asyncio.create_task(migrate.migrate(database_url))
+    await until_waiting(admin, "PgSleep")
+    # From here on the event loop stands still, and the migration with it.
+    admin.execute("SET lock_timeout = '60s'; SELECT FROM grid_version, rules")
+    assert admin.execute(APPLIED).rowcount == 1
+    assert await migrating == ["9000_later"]
+
+
+async def test_of_several_machines_one_migrates(admin, database_url):
+    outcomes = await asyncio.gather(*(migrate.migrate(database_url) for _ in range(4)))
+    assert sorted(outcomes) == [[], [], [], ["9000_later"]]
+
+
+async def test_a_migration_that_fails_changes_nothing(admin, database_url):
+    migrate.MIGRATIONS[-1].write_text("ALTER TABLE rules ADD later int; SELECT 1 / 0")
+    with pytest.raises(Exception, match="division by zero"):
+        await migrate.migrate(database_url)
+    assert not admin.execute(APPLIED).rowcount
+    assert not admin.execute("SELECT FROM information_schema.columns WHERE column_name = 'later'").rowcount
+
+
+async def test_a_migration_waits_for_a_backup_and_stops_neither_it_nor_other_work(admin, database_url, tmp_path):
+    with psycopg.connect(database_url) as slow:
+        slow.execute("CREATE TABLE last (id int)")
+        slow.commit()
+        slow.execute("LOCK last")  # pg_dump stands here, with the other tables taken and no worker started.
+        backing_up = asyncio.create_task(back_up(database_url, tmp_path / "backup"))
+        await until_waiting(admin, "relation")
+        migrating = asyncio.create_task(migrate.migrate(database_url))
+        await asyncio.to_thread(wait_until, lambda: admin.execute(BACKENDS, [["relation", "advisory"]]).rowcount == 2)
+        admin.execute("BEGIN; LOCK grid_version, rules IN ACCESS SHARE MODE NOWAIT; COMMIT")
+    await backing_up
+    assert await migrating == ["9000_later"]
+    with closing(Database(database_url)) as db:
+        assert await db.read(lambda tx: tx.value("SELECT count(later) FROM rules")) == 0
