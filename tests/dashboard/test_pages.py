@@ -68,7 +68,8 @@ def test_problems_come_first(page):
         busy.SICK,
         "stuck rules",
         "Files are lost",
-        "1 lost file, 1 dark file",
+        "1 lost file",
+        "1 dark file",
         "1 quota near",
     ):
         expect(problems).to_contain_text(text)
@@ -152,3 +153,31 @@ def test_old_figures_are_marked_while_the_api_is_away(page, cluster):
     with cluster.held("api"):
         expect(page.get_by_role("alert")).to_contain_text("The figures below are old")
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_a_page_of_remembered_figures_shows_their_age_and_notices_that_the_api_is_away(page, cluster):
+    page.goto("/ui/#/quotas")
+    heading(page).to_have_text("Quotas")
+    expect(page.locator("#age")).to_have_text(re.compile(r"Updated 1\d s ago"))
+    with cluster.held("api"):
+        expect(page.get_by_role("alert")).to_contain_text("The figures below are old")
+
+
+def test_a_lost_file_and_its_dataset_say_so(page):
+    page.goto("/ui/#/dataset?did=amara:fit-results.root")
+    expect(page.locator("main .banner.bad")).to_contain_text("It is lost")
+    page.goto("/ui/#/dataset?did=amara:thesis.fits")
+    expect(page.locator("main .banner.bad")).to_contain_text("1 of its files cannot be read")
+
+
+def test_a_dataset_that_is_being_erased_and_its_files_say_so(page, cluster, tmp_path):
+    (tmp_path / "draft").write_text("a draft")
+    cluster.client.upload([tmp_path / "draft"], to="LYON_DISK", dataset="root:drafts")
+    page.goto("/ui/#/dataset?did=root:draft")
+    expect(page.get_by_role("row", name="LYON_DISK")).to_contain_text("available")
+    expect(page.locator("main .banner")).to_have_count(0)
+    cluster.client.post("/v1/erasures/root/drafts")
+    for name in ("draft", "drafts"):
+        page.goto(f"/ui/#/dataset?did=root:{name}")
+        heading(page).to_have_text(f"root:{name}")
+        expect(page.locator("main .banner.bad")).to_contain_text("root:drafts is being erased")

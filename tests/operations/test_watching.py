@@ -138,9 +138,11 @@ def test_alerts_and_the_manual_name_real_metrics_and_runbooks(site):
     assert set(re.findall(r"kestrel_\w+", (ROOT / "docs/monitoring.md").read_text())) == served
     headings = re.findall(r"^## (.+)", (ROOT / "docs/runbooks.md").read_text(), re.MULTILINE)
     [group] = yaml.safe_load((ROOT / "deploy/alerts.yml").read_text())["groups"]
+    runbooks = {one.labels["runbook"] for family in scrape(site) for one in family.samples if "runbook" in one.labels}
     for alert in group["rules"]:
         assert set() < set(re.findall(r"kestrel_\w+", alert["expr"])) <= served
-        assert alert["annotations"]["runbook"] in [heading.lower().replace(" ", "-") for heading in headings]
+        runbooks.add(alert["annotations"]["runbook"])
+    assert runbooks - {"{{ $labels.runbook }}"} <= {heading.lower().replace(" ", "-") for heading in headings}
 
 
 def test_metrics_say_so_when_the_catalogue_is_away(site):

@@ -2,15 +2,14 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
-from datetime import UTC, datetime
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 import kestrel
-from kestrel.catalogue.views.measures import Audited, Inflow, Measures
-from kestrel.catalogue.views.status import Queue
-from kestrel.model.counts import Occupancy
+from kestrel.decisions.problems import KINDS, problems
+from kestrel.model.audit import DarkState
+from kestrel.model.measures import Inflow, Measures, Queue
 from kestrel.model.node import ROLES
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
@@ -26,7 +25,7 @@ class Gauges(Collector):
         yield _by("version", "build_info", "The version of the API process that answered.", {kestrel.__version__: 1})
         yield _gauge("catalogue_up", "Whether the catalogue can commit.", self._measures is not None)
         if self._measures:
-            for group in (_whole, _work, _stores):
+            for group in (_problems, _whole, _work, _stores):
                 yield from group(self._measures)
 
 
@@ -42,6 +41,25 @@ def _by(label: str, name: str, meaning: str, values: Mapping[str, float | None])
     return family
 
 
+def _problems(now: Measures) -> Iterator[Metric]:
+    found = {problem.kind: problem for problem in problems(now)}
+    labels = ["kind", "severity", "runbook"]
+    kinds = GaugeMetricFamily(
+        "kestrel_problems", "What `kestrel status` lists. All are 0 if all is well.", labels=labels
+    )
+    places = GaugeMetricFamily("kestrel_store_problems", "The same, at stores.", labels=["kind", "store"])
+    for kind in KINDS:
+        kinds.add_metric([kind.name, kind.severity, kind.runbook], found[kind.name].count if kind.name in found else 0)
+    counts: Counter[tuple[str, str]] = Counter()
+    for problem in found.values():
+        for case in problem.cases:
+            if case.store:
+                counts[problem.kind, case.store] += case.count
+    for place, count in counts.items():
+        places.add_metric(place, count)
+    yield from (kinds, places)
+
+
 def _whole(now: Measures) -> Iterator[Metric]:
     yield _gauge("catalogue_standbys", "Standbys that are connected to the primary.", now.server.standbys)
     yield _gauge("catalogue_bytes", "The catalogue's size on disk.", now.server.bytes)
@@ -49,7 +67,7 @@ def _whole(now: Measures) -> Iterator[Metric]:
     yield _gauge("catalogue_xid_age", "Transactions since the oldest unfrozen row.", now.server.xid_age)
     yield _gauge("deletion_paused", "Whether all deletion is paused.", now.grid[DELETION_PAUSED])
     yield _gauge("rules_stuck", "Rules that are stuck.", now.stuck_rules)
-    yield _gauge("files_lost", "Registered files with no available replica.", now.lost_files)
+    yield _gauge("files_lost", "Registered files with no available replica.", sum(one.files for one in now.lost))
     yield _gauge("held_files", "Last copies that no rule wants.", now.held.files)
     yield _gauge("held_bytes", "Their size.", now.held.bytes)
 
@@ -73,20 +91,22 @@ def _stores(now: Measures) -> Iterator[Metric]:
     def inflow(store: Store) -> Inflow:
         return now.inflows.get(store.id, Inflow())
 
-    def audit(store: Store) -> Audited:
-        return now.audits.get(store.id, Audited())
-
-    time = datetime.now(UTC)
     yield each("sick", "Whether a breaker has tripped.", lambda s: s.sick)
-    yield each("downtime", "Whether it is in scheduled downtime.", lambda s: s.in_downtime(time))
+    yield each("downtime", "Whether it is in scheduled downtime.", lambda s: s.in_downtime(now.time))
     yield each("draining", "Whether it is being drained.", lambda s: s.draining)
     yield each(
         "capacity_bytes", "Its capacity, if it has one and is no cache.", lambda s: None if s.cache else s.capacity
     )
-    yield each("used_bytes", "Its replicas in any state.", lambda s: sum(now.at(s.id, o).bytes for o in Occupancy))
-    yield each("available_files", "Its available replicas.", lambda s: now.at(s.id, Occupancy.AVAILABLE).files)
+    yield each("used_bytes", "Its replicas in any state.", lambda s: now.stored[s.id].used_bytes)
+    yield each("available_files", "Its available replicas.", lambda s: now.stored[s.id].files)
     yield each("copies_per_second", "Verified copies to it in the last minute.", lambda s: inflow(s).files)
     yield each("copied_bytes_per_second", "Their bytes.", lambda s: inflow(s).bytes)
     yield each("failed_copies_per_second", "Failed copies to it in the last minute.", lambda s: inflow(s).failed)
-    yield each("dark_files_held", "Dark files whose clean-up waits for an operator.", lambda s: audit(s).dark_held)
-    yield each("last_audit_timestamp_seconds", "When a dump of it was last judged.", lambda s: audit(s).judged_at)
+    held = {audit.store: audit.dark.get(DarkState.HELD, 0) for audit in now.survey.audits}
+    yield _by("store", "store_dark_files_held", "Dark files whose clean-up waits for an operator.", held)
+    judged = {
+        audit.store: audit.last_judged.judged_at.timestamp()
+        for audit in now.survey.audits
+        if audit.last_judged and audit.last_judged.judged_at
+    }
+    yield _by("store", "store_last_audit_timestamp_seconds", "When a dump of it was last judged.", judged)

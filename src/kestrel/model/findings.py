@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from kestrel.model.audit import DarkState, Dump, LossOutcome
 
+NO_COPY_LEFT = "Files with no copy left"
+
 
 class StoreAudit(Struct):
     store: str

@@ -13,7 +13,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.audit import DarkState, Dump, DumpState, LossOutcome
-from kestrel.model.findings import DarkFinding, Loss, StoreAudit
+from kestrel.model.findings import NO_COPY_LEFT, DarkFinding, Loss, StoreAudit
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
@@ -50,7 +50,7 @@ async def overview(tx: Tx, stores: Collection[Store]) -> list[StoreAudit]:
 def _for_an_operator(audit: StoreAudit, probing: str | None, collecting: str | None, holding: str | None) -> list[str]:
     name, dump, waiting = audit.store, audit.last_dump, []
     if lost := audit.losses.get(LossOutcome.LOST):
-        waiting.append(f"Files with no copy left: {lost:,}. See: kestrel audit lost --store {name}")
+        waiting.append(f"{NO_COPY_LEFT}: {lost:,}. See: kestrel audit lost --store {name}")
     if held := audit.dark.get(DarkState.HELD):
         waiting.append(f"Dark files held: {held:,}, as {holding}. To delete them: kestrel audit approve {name}")
     if probing:

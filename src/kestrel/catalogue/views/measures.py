@@ -1,69 +1,70 @@
-"""The figures behind /metrics. They come from running totals and queues, never from a table of files."""
+"""Reads the cluster's measures. They come from running totals and queues, never from a table of files."""
 
-from dataclasses import dataclass
-from typing import NamedTuple
+import math
 
+from kestrel.catalogue.audit import findings
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.views import status
+from kestrel.catalogue.grid import drain_reports
+from kestrel.catalogue.policy import quotas
+from kestrel.catalogue.queues.workers import SILENCE
+from kestrel.catalogue.views import overview
 from kestrel.model.counts import Occupancy
-from kestrel.model.grid import Grid
+from kestrel.model.measures import (
+    Amount,
+    Blockage,
+    Contents,
+    Failing,
+    Inflow,
+    Measures,
+    Queue,
+    QuotaUse,
+    Refused,
+    Server,
+    Survey,
+    Waits,
+    Worker,
+)
+from kestrel.model.tasks import STUCK_AFTER
 
 SQL = statements_beside(__file__)
 
 
-class Amount(NamedTuple):
-    files: float = 0
-    bytes: float = 0
-
-
-class Inflow(NamedTuple):
-    """Each second."""
-
-    files: float = 0
-    bytes: float = 0
-    failed: float = 0
-
-
-class Audited(NamedTuple):
-    dark_held: int = 0
-    judged_at: float | None = None
-
-
-class Server(NamedTuple):
-    standbys: int
-    bytes: int
-    oldest_transaction: float
-    xid_age: int
-
-
-@dataclass(frozen=True)
-class Measures:
-    grid: Grid
-    workers: list[status.Worker]
-    queues: list[status.Queue]
-    stuck_rules: int
-    lost_files: float
-    held: Amount
-    server: Server
-    stored: dict[tuple[int, int], Amount]  # By store and Occupancy.
-    inflows: dict[int, Inflow]
-    audits: dict[int, Audited]
-
-    def at(self, store: int, occupancy: Occupancy) -> Amount:
-        return self.stored.get((store, occupancy), Amount())
-
-
-async def take(tx: Tx) -> Measures:
+async def take(tx: Tx, survey: Survey) -> Measures:
     return Measures(
-        tx.grid,
-        await status.workers(tx),
-        await status.queues(tx),
-        await status.stuck_rules(tx),
-        await tx.value(SQL.lost),
-        Amount(*(await tx.rows(SQL.held))[0]),
-        Server(*(await tx.rows(SQL.server))[0]),
-        {(store, part): Amount(*amount) for store, part, *amount in await tx.rows(SQL.stored)},
-        {store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
-        {store: Audited(*audit) for store, *audit in await tx.rows(SQL.audit)},
+        grid=tx.grid,
+        time=await tx.now(),
+        workers=[Worker(*row) for row in await tx.rows(SQL.workers, SILENCE)],
+        queues=[Queue(*row) for row in await tx.rows(SQL.queues)],
+        waits=Waits(*(seconds or 0 for seconds in (await tx.rows(SQL.waits))[0])),
+        failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER)],
+        stuck_rules=await tx.value(SQL.stuck_rules),
+        refused=[Refused(*row) for row in await tx.rows(SQL.refused)],
+        lost=await overview.lost(tx),
+        held=Amount(*(await tx.rows(SQL.held))[0]),
+        server=Server(*(await tx.rows(SQL.server))[0]),
+        stored=await stored(tx),
+        inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
+        survey=survey,
+    )
+
+
+async def stored(tx: Tx) -> dict[int, Contents]:
+    rows = await tx.rows(SQL.stored, Occupancy.AVAILABLE)
+    return dict.fromkeys(tx.grid.stores, Contents()) | {store: Contents(*figures) for store, *figures in rows}
+
+
+async def survey(tx: Tx) -> Survey:
+    budgets = await quotas.budgets(tx, await tx.column(SQL.limited_accounts))
+    drains = [await drain_reports.report(tx, name) for name in await tx.column(SQL.being_drained)]
+    return Survey(
+        stuck=await overview.stuck(tx),
+        quotas=[
+            QuotaUse(budget.account, limit.expression, limit.used, int(limit.bytes))
+            for budget in budgets.values()
+            for limit in budget.limits
+            if limit.bytes < math.inf
+        ],
+        audits=await findings.overview(tx, tx.grid.stores.values()),
+        blockages=[Blockage(one.store, g.files, g.why) for one in drains for g in one.groups if g.blocked],
     )

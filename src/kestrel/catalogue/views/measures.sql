@@ -1,11 +1,51 @@
--- name: stored
-SELECT subject, part, files, bytes FROM totals WHERE kind = 'stored';
+-- name: workers
+SELECT role, host, pid, started_at, (SELECT coalesce(sum(value::bigint), 0)::bigint FROM jsonb_each(arrears))
+FROM workers WHERE seen_at > now() - $1 * interval '1s' ORDER BY 1, 2, 3;
 
--- name: lost
-SELECT coalesce(sum(files), 0)::float8 FROM counters WHERE kind = 'lost';
+-- name: queues
+-- Work that is running, due or being retried. Work that is merely set for later is left out.
+SELECT 'evaluate', coalesce(sum(size), 0)::bigint, 0::bigint, coalesce(extract(epoch FROM now() - min(turn)), 0)::float8
+FROM pending
+UNION ALL
+SELECT job::text, sum(cardinality(files)), sum(bytes)::bigint, extract(epoch FROM now() - min(since))::float8
+FROM tasks WHERE due <= now() OR attempts > 0 OR holder IS NOT NULL GROUP BY job;
+
+-- name: stuck_rules
+SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK' AND NOT ended;
+
+-- name: waits
+SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
+    extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk))::float8,
+    extract(epoch FROM now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8,
+    extract(epoch FROM now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
+    extract(epoch FROM now() - (SELECT min(due) FROM matches WHERE due IS NOT NULL))::float8,
+    extract(epoch FROM now() - (
+        SELECT min(expires_at) FROM rules WHERE expires_at IS NOT NULL AND NOT locked AND NOT ended))::float8;
+
+-- name: failing
+-- Failing copies show as stuck rules, and fruitless rescues as lost files.
+SELECT job::text, store, blamed, sum(cardinality(files)), min(error) FROM tasks
+WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue') GROUP BY 1, 2, 3;
+
+-- name: refused
+SELECT (SELECT name FROM accounts WHERE id = s.account), s.name, m.matches, m.error
+FROM (SELECT subscription, count(*) AS matches, min(error) AS error FROM matches
+      WHERE due IS NOT NULL AND error IS NOT NULL GROUP BY 1) m
+JOIN live_subscriptions s ON s.id = m.subscription ORDER BY m.matches DESC, s.id;
+
+-- name: limited_accounts
+SELECT DISTINCT account FROM limits WHERE bytes IS NOT NULL;
+
+-- name: being_drained
+SELECT name FROM drains JOIN stores ON id = store WHERE NOT emptied;
+
+-- name: stored
+SELECT subject, coalesce(sum(files) FILTER (WHERE part = $1), 0)::bigint,
+    coalesce(sum(bytes) FILTER (WHERE part = $1), 0)::bigint, sum(bytes)::bigint
+FROM counters WHERE kind = 'stored' GROUP BY subject;
 
 -- name: held
-SELECT coalesce(sum(files), 0)::float8, coalesce(sum(bytes), 0)::float8 FROM counters WHERE kind = 'charged' AND part = 1;
+SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'charged' AND part = 1;
 
 -- name: copies
 -- The last whole minute of ten-second buckets.
@@ -13,14 +53,8 @@ SELECT destination, sum(files)::float8 / 60, sum(bytes)::float8 / 60, sum(failed
 WHERE bucket >= date_bin('10s', now(), 'epoch') - interval '1 minute' AND bucket < date_bin('10s', now(), 'epoch')
 GROUP BY destination;
 
--- name: audit
-SELECT s.id, (SELECT count(*) FROM dark_files WHERE store = s.id AND state = 'held'),
-    (SELECT extract(epoch FROM judged_at)::float8 FROM dumps WHERE store = s.id AND state::text = 'judged'
-     ORDER BY id DESC LIMIT 1)
-FROM stores s;
-
 -- name: server
 SELECT (SELECT count(*) FROM pg_stat_replication), pg_database_size(current_database()),
     (SELECT coalesce(extract(epoch FROM now() - min(xact_start)), 0)::float8 FROM pg_stat_activity
      WHERE backend_xid IS NOT NULL OR backend_xmin IS NOT NULL),
-    (SELECT max(age(datfrozenxid)) FROM pg_database);
+    (SELECT max(age(datfrozenxid)) FROM pg_database), current_setting('synchronous_standby_names') <> '';

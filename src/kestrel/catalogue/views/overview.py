@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from typing import Literal
 from uuid import UUID
 
 import asyncpg
@@ -13,30 +12,12 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import progress, rules
 from kestrel.decisions.closures import closures
 from kestrel.model.counts import LockStatus
+from kestrel.model.measures import Cause, Lost, Stuck
 from kestrel.model.tasks import STUCK_AFTER
 
 SQL = statements_beside(__file__)
 
-Cause = Literal["failing", "unplaced", "lost"]
 NEWEST = 2**63 - 1
-
-
-@dataclass(frozen=True, slots=True)
-class Stuck:
-    """The rules that are stuck for one cause. A rule may have several causes."""
-
-    cause: Cause
-    store: str | None  # The store at fault, for copies that fail or cannot start.
-    rules: int
-    since: datetime
-    example: str | None
-
-
-@dataclass(frozen=True, slots=True)
-class Lost:
-    account: str
-    files: int
-    bytes: int
 
 
 @dataclass(frozen=True, slots=True)

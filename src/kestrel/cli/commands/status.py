@@ -4,11 +4,10 @@ from typing import Any
 
 from kestrel.cli import cli, connect, output
 from kestrel.cli.commands.store import STORE_HEADINGS, store_row
-from kestrel.decisions.throttle import WORTH_SLOWING
-from kestrel.model.node import ROLES
 from kestrel.model.units import format_duration
 
 STORES_SHOWN = 30
+CASES_SHOWN = 3
 
 
 @cli.command()
@@ -20,8 +19,10 @@ def status() -> None:
 def _describe(now: dict[str, Any]) -> None:
     running = Counter(worker["role"] for worker in now["workers"])
     output.say(f"Kestrel {now['version']} at {connect().url}")
-    for line in _problems(now, running) or ["All is well."]:
-        output.say(line)
+    for problem in now["problems"]:
+        _describe_problem(problem)
+    if not now["problems"]:
+        output.say("All is well.")
     stores = sorted(now["stores"], key=lambda store: (store["state"] == "ok", store["name"]))
     output.say()
     output.table(STORE_HEADINGS, map(store_row, stores[:STORES_SHOWN]), empty="No stores.")
@@ -45,17 +46,10 @@ def _describe(now: dict[str, Any]) -> None:
     output.say(f"\nRunning: {', '.join(f'{count} {role}' for role, count in sorted(running.items())) or 'nothing'}")
 
 
-def _problems(now: dict[str, Any], running: Counter[str]) -> list[str]:
-    found = [f"No {role} is running." for role in ROLES if role not in running]
-    if behind := sorted({worker["role"] for worker in now["workers"] if worker["arrears"] > WORTH_SLOWING}):
-        found.append(
-            f"The {' and the '.join(behind)} cannot keep up. If that gets worse, those who add the work are slowed."
-        )
-    if sick := [store for store in now["stores"] if store["state"] == "sick"]:
-        found.append(f"{output.plural(len(sick), 'store is', 'stores are')} sick.")
-    if now["stuck_rules"]:
-        stuck = output.plural(now["stuck_rules"], "rule is", "rules are")
-        found.append(f"{stuck} stuck: kestrel rule list --all --state stuck")
-    if now["deletion_paused"]:
-        found.append("All deletion is paused: kestrel deletion status")
-    return found
+def _describe_problem(problem: dict[str, Any]) -> None:
+    see = "" if problem["command"] == "kestrel status" else f" See: {problem['command']}"
+    output.heading(f"{problem['severity'].capitalize()}: {problem['summary']}.{see}")
+    for case in problem["cases"][:CASES_SHOWN]:
+        output.say(f"  {case['subject']}: {case['detail']}" if case["detail"] else f"  {case['subject']}")
+    if len(problem["cases"]) > CASES_SHOWN:
+        output.say("  ... and more.")

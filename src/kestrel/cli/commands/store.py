@@ -20,7 +20,7 @@ def store() -> None:
 
 
 def store_row(one: dict[str, Any]) -> list[object]:
-    full = f"{one['bytes'] / one['capacity']:.0%}" if one["capacity"] else None
+    full = f"{one['used_bytes'] / one['capacity']:.0%}" if one["capacity"] else None
     size = output.size(one["bytes"])
     return [one["name"], one["type"], one["site"], one["files"], size, full, one["state"], one["reason"] or ""]
 
@@ -41,6 +41,7 @@ def list_stores(where: str | None) -> None:
 def show(name: str) -> None:
     """Show a store and its attributes."""
     one = connect().store(name)
+    passing = one["used_bytes"] - one["bytes"]
     shown = {
         "Store": one["name"],
         "URL": one["url"],
@@ -48,6 +49,7 @@ def show(name: str) -> None:
         "State": one["state"],
         "Why": one["reason"],
         "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
+        "On the way in or out": output.size(passing) if passing else None,
         "Capacity": output.size(one["capacity"]) if one["capacity"] else "unlimited",
         "Attributes": " ".join(f"{key}={value}" for key, value in sorted(one["attributes"].items())) or None,
     }

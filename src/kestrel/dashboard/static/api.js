@@ -48,13 +48,21 @@ export const get = (path, query = {}) => call("GET", path + queryString(query));
 export const post = (path, body) => call("POST", path, body);
 
 const remembered = new Map();
+let oldestReuse = Infinity;
 
 // For an answer that is costly and changes slowly.
 export async function getSeldom(path) {
-  if (!(Date.now() < remembered.get(path)?.until)) {
-    remembered.set(path, { answer: await get(path), until: Date.now() + 30000 });
-  }
+  if (!(Date.now() < remembered.get(path)?.at + 30000)) remembered.set(path, { answer: await get(path), at: Date.now() });
+  else await send("/ready"); // Otherwise a page that asks for nothing else would not notice that Kestrel has gone.
+  oldestReuse = Math.min(oldestReuse, remembered.get(path).at);
   return remembered.get(path).answer;
+}
+
+// When the oldest answer was fetched, of those given since this was last asked.
+export function fetchedAt() {
+  const at = Math.min(oldestReuse, Date.now());
+  oldestReuse = Infinity;
+  return at;
 }
 
 // The first values of a stream that may be very long.

@@ -3,7 +3,7 @@
 // A view is an async function from the address's parameters to {title, command, body}. `still: true` stops the
 // refreshing, for a form or a search.
 
-import { get, post, signedIn, signOut, useToken } from "./api.js";
+import { fetchedAt, get, post, signedIn, signOut, useToken } from "./api.js";
 import { go, present } from "./dom.js";
 import { duration } from "./format.js";
 import { banner } from "./parts.js";
@@ -42,7 +42,7 @@ function show({ title, command = "", body }) {
   main.querySelector("[autofocus]")?.focus();
   document.title = `${title} · Kestrel`;
   document.querySelector("#command").textContent = command;
-  shownAt = command ? Date.now() : null;
+  shownAt = command ? fetchedAt() : null;
 }
 
 function warn(text) {
@@ -64,6 +64,7 @@ async function draw(again = false) {
   }
   const started = Date.now();
   let page;
+  fetchedAt(); // Forgets the last view's answers.
   try {
     const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw());
     if (!(again && document.hidden)) page = await view(query);

@@ -5,9 +5,10 @@ import { percent, size } from "./format.js";
 
 const TONES = {
   OK: "ok", ok: "ok", REPLICATING: "busy", STUCK: "bad", sick: "bad", draining: "warn", downtime: "warn", off: "idle",
+  AVAILABLE: "ok", COPYING: "busy", BAD: "bad",
   lost: "bad", repairing: "busy", repaired: "ok", held: "warn", confirmed: "warn",
 };
-export const NEARLY_FULL = 0.9;
+const NEARLY_FULL = 0.9;
 
 export const badge = (state) => h(`span.badge.${TONES[state] ?? "idle"}`, state.toLowerCase().replace("_", " "));
 export const link = (text, view, values) => h("a", { href: address(view, values) }, text);

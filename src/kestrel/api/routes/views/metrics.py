@@ -7,9 +7,10 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from kestrel.api.call import Call
 from kestrel.api.gauges import Gauges
+from kestrel.api.measuring import Measurer
 from kestrel.api.table import Who, route
-from kestrel.catalogue.views import measures
 from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.measures import Measures
 from kestrel.net.server import Response
 from kestrel.runner.context import Context
 
@@ -21,27 +22,28 @@ LONGEST_REUSE = 15.0
 class Exposition:
     """Anyone may ask, so an answer is reused for ten times as long as it took to make."""
 
-    def __init__(self, context: Context) -> None:
-        self._db = context.db
+    def __init__(self, _context: Context) -> None:
         self._making = asyncio.Lock()
         self._text, self._stale_at = b"", 0.0
 
-    async def text(self) -> bytes:
+    async def text(self, measurer: Measurer) -> bytes:
         async with self._making:
             if (started := time.monotonic()) >= self._stale_at:
-                self._text = await asyncio.to_thread(generate_latest, Gauges(await self._measure()))
+                self._text = await asyncio.to_thread(generate_latest, Gauges(await _measure(measurer)))
                 now = time.monotonic()
                 self._stale_at = now + min(max(FRESH, 10 * (now - started)), LONGEST_REUSE)
             return self._text
 
-    async def _measure(self) -> measures.Measures | None:
-        try:
-            return await asyncio.wait_for(self._db.read(measures.take), PATIENCE)
-        except (TimeoutError, ServiceUnavailable):
-            return None
+
+async def _measure(measurer: Measurer) -> Measures | None:
+    try:
+        return await asyncio.wait_for(measurer.measure(), PATIENCE)
+    except (TimeoutError, ServiceUnavailable):
+        return None
 
 
 @route("GET", "/metrics", Who.PUBLIC, reply=str)
 async def metrics(call: Call) -> Response:
     """The whole cluster's, whichever process answers. They name stores, but no account or file."""
-    return Response(body=await call.shared(Exposition).text(), headers={"Content-Type": CONTENT_TYPE_LATEST})
+    text = await call.shared(Exposition).text(call.shared(Measurer))
+    return Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -11,6 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.views import overview, traffic_summary
+from kestrel.model.measures import Cause, Lost, Stuck
 from kestrel.model.names import parse_did
 from kestrel.model.units import parse_duration
 
@@ -18,8 +19,8 @@ Limit = Annotated[int, msgspec.Meta(ge=1, le=500)]
 
 
 class Problems(msgspec.Struct):
-    stuck: list[overview.Stuck]
-    lost: list[overview.Lost]
+    stuck: list[Stuck]
+    lost: list[Lost]
 
 
 class RuleChoice(Input):
@@ -27,7 +28,7 @@ class RuleChoice(Input):
     account: str | None = None
     did: str | None = None  # With state=all.
     id: UUID | None = None
-    cause: overview.Cause | None = None  # With state=stuck.
+    cause: Cause | None = None  # With state=stuck.
     store: str | None = None  # With cause=failing.
     before: int = overview.NEWEST  # The last page's `next`.
     limit: Limit = 50

@@ -1,19 +1,24 @@
 """The cluster at a glance."""
 
-from collections.abc import Mapping
-from datetime import UTC, datetime
+from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import Literal
 
 import msgspec
 
 import kestrel
 from kestrel.api.call import Call
+from kestrel.api.measuring import Measurer
 from kestrel.api.table import Who, route
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import stores
-from kestrel.catalogue.views import status
+from kestrel.catalogue.views import measures
+from kestrel.decisions.problems import Problem, problems
+from kestrel.model.grid import Grid
+from kestrel.model.measures import Contents, Queue, Worker
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
+
+MOST_CASES = 50
 
 StoreState = Literal["ok", "sick", "downtime", "draining", "off"]
 
@@ -25,23 +30,25 @@ class StoreInfo(msgspec.Struct):
     site: str
     attributes: Mapping[str, str]
     capacity: int | None
-    files: int
+    files: int  # Available replicas.
     bytes: int
+    used_bytes: int  # With the room of replicas that are on their way in or out.
     state: StoreState
     reason: str | None
 
 
 class Status(msgspec.Struct):
     version: str
+    problems: list[Problem]
     deletion_paused: bool
     stores: list[StoreInfo]
-    workers: list[status.Worker]
-    queues: list[status.Queue]
+    workers: Sequence[Worker]
+    queues: Sequence[Queue]
     stuck_rules: int
 
 
-def _state(store: Store) -> tuple[StoreState, str | None]:
-    if store.in_downtime(datetime.now(UTC)):
+def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
+    if store.in_downtime(time):
         return "downtime", f"until {store.down_until:%Y-%m-%d %H:%M} UTC" if store.down_until else None
     if store.sick:
         return "sick", store.sickness
@@ -52,33 +59,35 @@ def _state(store: Store) -> tuple[StoreState, str | None]:
     return ("off", f"no {', '.join(off)}") if off else ("ok", None)
 
 
-async def describe_stores(tx: Tx) -> list[StoreInfo]:
-    contents = await stores.contents(tx, tx.grid.stores)
+def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> list[StoreInfo]:
     return [
         StoreInfo(
             *(store.name, store.url, "tape" if store.tape else "disk", store.site, store.attributes, store.capacity),
             *contents[store.id],
-            *_state(store),
+            *_state(store, time),
         )
-        for store in sorted(tx.grid.stores.values(), key=lambda store: store.name)
+        for store in sorted(grid.stores.values(), key=lambda store: store.name)
     ]
 
 
 @route("GET", "/v1/stores", Who.USER)
 async def list_stores(call: Call) -> list[StoreInfo]:
-    return await call.read(describe_stores)
+    async def work(tx: Tx) -> list[StoreInfo]:
+        return _stores(tx.grid, await measures.stored(tx), await tx.now())
+
+    return await call.read(work)
 
 
 @route("GET", "/v1/status", Who.USER)
 async def show_status(call: Call) -> Status:
-    async def work(tx: Tx) -> Status:
-        return Status(
-            kestrel.__version__,
-            tx.grid[DELETION_PAUSED],
-            await describe_stores(tx),
-            await status.workers(tx),
-            await status.queues(tx),
-            await status.stuck_rules(tx),
-        )
-
-    return await call.read(work)
+    """All is well if `problems` is empty. Each has only its first cases."""
+    now = await call.shared(Measurer).measure()
+    return Status(
+        kestrel.__version__,
+        [msgspec.structs.replace(problem, cases=problem.cases[:MOST_CASES]) for problem in problems(now)],
+        now.grid[DELETION_PAUSED],
+        _stores(now.grid, now.stored, now.time),
+        now.workers,
+        now.queues,
+        now.stuck_rules,
+    )

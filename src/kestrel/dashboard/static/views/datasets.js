@@ -1,10 +1,11 @@
-import { get, route } from "../api.js";
+import { first, get, post, route } from "../api.js";
 import { address, h } from "../dom.js";
-import { count, plural, quoted, size } from "../format.js";
-import { badge, bar, card, columns, didLink, facts, filters, storeLink, table, title } from "../parts.js";
+import { count, plural, quoted, size, when } from "../format.js";
+import { badge, banner, bar, card, columns, didLink, facts, filters, link, storeLink, table, title } from "../parts.js";
 import { ruleTable } from "./rules.js";
 
 const MOST = 100;
+const MOST_PARENTS = 10;
 
 function split(did) {
   const colon = did.indexOf(":");
@@ -28,25 +29,67 @@ export async function datasets(query) {
   return { title: "Datasets", command: `kestrel dataset list ${quoted(`${scope ?? "SCOPE"}:${pattern}`)}`, body, still: true };
 }
 
+function erasureBanner({ did, stage, due, waits_for }) {
+  const text = {
+    scheduled: due && `is to be erased ${when(due)}.`,
+    waiting: `is being erased. That waits for ${waits_for.join(", ")}.`,
+    window: due && `is being erased. That becomes final ${when(due)}.`,
+  }[stage] ?? "is being erased.";
+  return banner(stage === "scheduled" ? "warn" : "bad", `${did} ${text}`,
+    stage !== "final" && [" To keep it: ", h("code", `kestrel erase ${quoted(did)} --undo`)]);
+}
+
+// A file goes with its dataset, so its page shows the erasures of those too.
+async function erasures(did, type) {
+  const parents = type === "FILE" ? await first(MOST_PARENTS, route("dids", ...split(did), "parents")) : [];
+  const names = [did, ...parents.map(({ scope, name }) => `${scope}:${name}`)];
+  return (await Promise.all(names.map((one) => get("/v1/erasures", { did: one })))).flat().map(erasureBanner);
+}
+
+async function whereFileIs([scope, name]) {
+  const [{ states }] = await post("/replicas/list", { dids: [{ scope, name }], all_states: true, ignore_availability: true });
+  const any = (...wanted) => Object.values(states).some((state) => wanted.includes(state));
+  const lost = any("BAD") || !any("COPYING", "TEMPORARY_UNAVAILABLE");
+  return {
+    warning: !any("AVAILABLE") &&
+      (lost ? banner("bad", "It is lost: no good copy is left. ", link("See why", "findings")) : banner("warn", "No copy can be read now.")),
+    places: table(Object.entries(states), "No store has it.", ["Store", ([store]) => storeLink(store)], ["State", ([, state]) => badge(state)]),
+  };
+}
+
+async function whereDatasetIs(parts, length) {
+  const held = await get(route("replicas", ...parts, "datasets"));
+  const absent = length - held.reduce((total, one) => total + one.available_length, 0);
+  return {
+    warning: absent > 0 && banner("bad", `At least ${count(absent)} of its files cannot be read: lost, or still being uploaded.`),
+    places: table(held, "No store has any of its files.",
+      ["Store", (one) => storeLink(one.rse)],
+      ["", (one) => bar(`${count(one.available_length)} of ${count(one.length)}`, one.length,
+        [one.available_length === one.length ? "ok" : "busy", one.available_length]), "wide"],
+      ["Files", (one) => (one.available_length === one.length ? "all" : count(one.available_length)), "figure"]),
+  };
+}
+
 export async function dataset({ did = "" }) {
   const parts = split(did);
   const [found, { rules }] = await Promise.all([
     get(route("dids", ...parts), { dynamic_depth: "FILE" }), get("/v1/overview/rules", { state: "all", did }),
   ]);
-  const held = found.type === "DATASET" ? await get(route("replicas", ...parts, "datasets")) : null;
+  const [erasing, { warning, places }] = await Promise.all([
+    erasures(did, found.type),
+    found.type === "FILE" ? whereFileIs(parts) : found.type === "DATASET" ? whereDatasetIs(parts, found.length) : {},
+  ]);
   const body = [
     title(did, badge(found.type), h("a.button.end", { href: address("new-rule", { did }) }, "Add a rule")),
+    warning,
+    erasing,
     columns(
       card("About", null, facts({
         Owner: found.account,
         Size: `${plural(found.length, "file")}, ${size(found.bytes)}`,
         State: found.type !== "FILE" && (found.open ? "open: more may join it" : "closed"),
       })),
-      held && card("Where it is", null, table(held, "No store has any of its files.",
-        ["Store", (one) => storeLink(one.rse)],
-        ["", (one) => bar(`${count(one.available_length)} of ${count(one.length)}`, one.length,
-          [one.available_length === one.length ? "ok" : "busy", one.available_length]), "wide"],
-        ["Files", (one) => (one.available_length === one.length ? "all" : count(one.available_length)), "figure"]))),
+      places && card("Where it is", null, places)),
     card("Rules", null, ruleTable(rules, "It has no rule of its own.")),
   ];
   return { title: did, command: `kestrel dataset show ${quoted(did)}`, body };

@@ -8,7 +8,7 @@ import { badge, banner, card, descending, didLink, link, table, title } from "..
 const MOST = 50;
 const STILL_THERE = ["suspected", "confirmed", "held", "condemned", "deleting"];
 
-export const darkFiles = (audit) => STILL_THERE.reduce((total, state) => total + (audit.dark[state] ?? 0), 0);
+const darkFiles = (audit) => STILL_THERE.reduce((total, state) => total + (audit.dark[state] ?? 0), 0);
 
 const more = (rows) => rows.length === MOST && h("p.note", `These are the first ${MOST}. The command below lists them all.`);
 

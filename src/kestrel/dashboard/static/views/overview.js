@@ -1,4 +1,4 @@
-import { get, getSeldom } from "../api.js";
+import { get } from "../api.js";
 import { brief, count, duration, percent, plural, size } from "../format.js";
 import { card, columns, link, tiles } from "../parts.js";
 import { problems } from "./problems.js";
@@ -25,12 +25,12 @@ function figures(status, traffic) {
 }
 
 export async function overview(query) {
-  const [status, found, quotas, audits, traffic, busy] = await Promise.all([
-    get("/v1/status"), get("/v1/overview/problems"), getSeldom("/v1/quotas"), getSeldom("/v1/audit"), trafficFor(query),
+  const [status, traffic, busy] = await Promise.all([
+    get("/v1/status"), trafficFor(query),
     get("/v1/overview/rules", { state: "active", limit: ROWS }),
   ]);
   const body = [
-    problems(status, found, quotas, audits),
+    problems(status.problems),
     figures(status, traffic),
     columns(
       card("Rules in progress", [progressKeys(), link("all", "rules")], ruleTable(busy.rules, NONE_ACTIVE, true)),

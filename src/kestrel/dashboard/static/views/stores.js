@@ -11,7 +11,7 @@ const MOST = 200;
 // Sick stores first, then others that are out of service, then the fullest.
 export const byNeed = (list) =>
   list.toSorted(descending((one) => one.bytes)).sort(descending((one) =>
-    (one.state === "sick") * 100 + (one.state !== "ok") * 10 + fullness(one.bytes, one.capacity)));
+    (one.state === "sick") * 100 + (one.state !== "ok") * 10 + fullness(one.used_bytes, one.capacity)));
 
 export const storeTable = (list, brief = false) =>
   table(list, "No stores.", ...[
@@ -19,8 +19,8 @@ export const storeTable = (list, brief = false) =>
     !brief && ["Type", (one) => one.type],
     !brief && ["Site", (one) => one.site],
     ["State", (one) => badge(one.state)],
-    ["Fill", (one) => fill(one.bytes, one.capacity), "wide"],
-    ["", (one) => one.capacity && percent(one.bytes, one.capacity), "figure"],
+    ["Fill", (one) => fill(one.used_bytes, one.capacity), "wide"],
+    ["", (one) => one.capacity && percent(one.used_bytes, one.capacity), "figure"],
     ["Holds", (one) => size(one.bytes), "figure"],
     ["Files", (one) => count(one.files), "figure"],
     !brief && ["Why", (one) => h("span", { title: one.reason }, one.reason), "name"],
@@ -52,7 +52,8 @@ export async function store(query) {
         URL: h("code", one.url),
         Type: one.type,
         Holds: `${plural(one.files, "file")}, ${size(one.bytes)}${one.capacity ? ` of ${size(one.capacity)}` : ""}`,
-        Fill: one.capacity && fill(one.bytes, one.capacity),
+        "On the way in or out": one.used_bytes > one.bytes && size(one.used_bytes - one.bytes),
+        Fill: one.capacity && fill(one.used_bytes, one.capacity),
         ...Object.fromEntries(Object.entries(one.attributes).map(([attribute, value]) =>
           [`${attribute} =`, link(value, "stores", { where: `${attribute}=${value}` })])),
         Findings: link("its lost and dark files", "findings", { store: name }),

@@ -1,0 +1,261 @@
+"""What is wrong with the cluster. `kestrel status`, the metrics and the dashboard all show this one list.
+
+To add a kind of problem, write a function with `@_kind` that yields its cases from the `Measures`, and give it a row in
+docs/monitoring.md. Its metric, its alert, its lines in `kestrel status` and its card follow.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from datetime import timedelta
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from kestrel.decisions.throttle import WORTH_SLOWING
+from kestrel.model.audit import DarkState
+from kestrel.model.findings import NO_COPY_LEFT
+from kestrel.model.measures import Cause, Measures
+from kestrel.model.node import ROLES
+from kestrel.model.settings import AUDIT_EVERY, DELETION_PAUSED
+from kestrel.model.units import format_duration, format_size
+
+Severity = Literal["urgent", "warning", "notice"]
+
+NEARLY_FULL = 0.9
+PROMPT_WAIT = 30.0  # Seconds, for work that is normally done at once. No transaction may last so long.
+BULK_WAIT = 600.0
+QUEUE_WAIT = 86400.0
+LONGEST_TRANSACTION = 7200.0
+OLDEST_XID = 10**9  # Half of what stops PostgreSQL.
+AUDITS_MISSED = 3
+_STILL_DARK = (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED, DarkState.DELETING)
+
+
+class Case(msgspec.Struct):
+    subject: str
+    detail: str = ""
+    count: int = 1  # Of whatever its kind's summary counts.
+    store: str | None = None
+    account: str | None = None
+    cause: Cause | None = None
+
+
+class Problem(msgspec.Struct):
+    kind: str
+    severity: Severity
+    summary: str
+    count: int
+    command: str  # Shows more.
+    runbook: str  # A heading of docs/runbooks.md.
+    cases: list[Case]  # The worst first.
+
+
+Check = Callable[[Measures], Iterable[Case]]
+
+
+class Kind(NamedTuple):
+    name: str
+    severity: Severity
+    summary: str  # {n} is the count, and {s} a plural's ending.
+    command: str
+    runbook: str
+    check: Check
+    total: Callable[[Measures], int] | None  # If its cases overlap.
+
+
+KINDS: list[Kind] = []
+
+
+def problems(now: Measures) -> list[Problem]:
+    """The most severe first. All is well only if there are none."""
+    found = []
+    for kind in KINDS:
+        if cases := sorted(kind.check(now), key=lambda case: -case.count):
+            count = kind.total(now) if kind.total else sum(case.count for case in cases)
+            summary = kind.summary.format(n=f"{count:,}", s="" if count == 1 else "s")
+            found.append(Problem(kind.name, kind.severity, summary, count, kind.command, kind.runbook, cases))
+    return sorted(found, key=lambda problem: ("urgent", "warning", "notice").index(problem.severity))
+
+
+def _kind(
+    severity: Severity, summary: str, command: str, runbook: str, total: Callable[[Measures], int] | None = None
+) -> Callable[[Check], Check]:
+    def register(check: Check) -> Check:
+        KINDS.append(Kind(check.__name__, severity, summary, command, runbook, check, total))
+        return check
+
+    return register
+
+
+def _span(seconds: float) -> str:
+    return format_duration(timedelta(seconds=round(seconds)))
+
+
+def _files(count: int) -> str:
+    return "1 file" if count == 1 else f"{count:,} files"
+
+
+def _share(used: int, limit: int) -> str:
+    return f"{100 * used // limit if limit else 100}% of {format_size(limit)} is used."
+
+
+@_kind("urgent", "{n} lost file{s}", "kestrel audit lost", "files-are-lost")
+def files_lost(now: Measures) -> Iterator[Case]:
+    for one in now.lost:
+        detail = f"No good copy is left of {_files(one.files)}, {format_size(one.bytes)}."
+        yield Case(f"Owned by {one.account}", detail, one.files, account=one.account)
+
+
+@_kind("urgent", "{n} part{s} not running", "kestrel ps", "a-queue-grows")
+def part_missing(now: Measures) -> Iterator[Case]:
+    running = {worker.role for worker in now.workers}
+    return (Case(role, f"No {role} is running.") for role in ROLES if role not in running)
+
+
+@_kind("urgent", "Rules are not being evaluated", "kestrel ps", "a-queue-grows")
+def evaluation_stalled(now: Measures) -> Iterator[Case]:
+    """An evaluator that tries the same work for ever has a heartbeat, so only the work's age shows it."""
+    for subject, waited, patience in (
+        ("Small rules and new files", now.waits.small_locks, PROMPT_WAIT),
+        ("Large rules", now.waits.bulk_locks, BULK_WAIT),
+        ("Changes of rules' states", now.waits.rule_states, PROMPT_WAIT),
+        ("New datasets that subscriptions may match", now.waits.new_collections, PROMPT_WAIT),
+        ("Subscriptions' rules", now.waits.subscribed_rules, BULK_WAIT),
+    ):
+        if waited > patience:
+            yield Case(subject, f"They have waited {_span(waited)} for the evaluator.")
+
+
+@_kind("urgent", "The catalogue has no spare standby", "kestrel ps", "nothing-answers")
+def standby_missing(now: Measures) -> Iterator[Case]:
+    if now.server.synchronous and now.server.standbys < 2:
+        yield Case("Catalogue", "If one more of its servers fails, nothing can be written.")
+
+
+@_kind("urgent", "The catalogue's vacuum is held back", "kestrel status", "the-event-feed-stops")
+def vacuum_held_back(now: Measures) -> Iterator[Case]:
+    if now.server.oldest_transaction > LONGEST_TRANSACTION:
+        yield Case("Catalogue", f"A transaction has been open for {_span(now.server.oldest_transaction)}.")
+    if now.server.xid_age > OLDEST_XID:
+        yield Case("Catalogue", f"Its oldest unfrozen row is {now.server.xid_age:,} transactions old.")
+
+
+@_kind("warning", "{n} sick store{s}", "kestrel store list", "a-store-is-sick")
+def store_sick(now: Measures) -> Iterator[Case]:
+    for store in now.grid.stores.values():
+        if store.sick and not store.in_downtime(now.time):
+            yield Case(store.name, store.sickness or "", store=store.name)
+
+
+@_kind("warning", "{n} store{s} nearly full", "kestrel store list", "a-store-is-full")
+def store_full(now: Measures) -> Iterator[Case]:
+    """A cache is meant to be full."""
+    for store in now.grid.stores.values():
+        used = now.stored[store.id].used_bytes
+        if store.capacity is not None and not store.cache and used and used >= NEARLY_FULL * store.capacity:
+            yield Case(store.name, _share(used, store.capacity), store=store.name)
+
+
+@_kind(
+    "warning",
+    "{n} stuck rule{s}",
+    "kestrel rule list --all --state stuck",
+    "a-rule-is-stuck",
+    total=lambda now: now.stuck_rules,
+)
+def rules_stuck(now: Measures) -> Iterator[Case]:
+    if not now.stuck_rules:
+        return
+    for one in now.survey.stuck:
+        subjects = {"failing": f"Held up by {one.store}", "unplaced": "No quota or no store", "lost": "Files are lost"}
+        detail = f"For {_span(max(0, (now.time - one.since).total_seconds()))}. {one.example or ''}".strip()
+        yield Case(subjects[one.cause], detail, one.rules, store=one.store, cause=one.cause)
+    if not now.survey.stuck:  # The survey may be older than the count.
+        yield Case("Stuck rules", count=now.stuck_rules)
+
+
+@_kind("warning", "{n} subscription{s} with refused rules", "kestrel subscription list", "a-subscription-is-refused")
+def subscription_refused(now: Measures) -> Iterator[Case]:
+    for one in now.refused:
+        detail = f"{one.matches:,} of its matches lack their rules. {one.error}"
+        yield Case(f"{one.name} of {one.account}", detail, account=one.account)
+
+
+@_kind("warning", "{n} part{s} falling behind", "kestrel ps", "a-queue-grows")
+def part_behind(now: Measures) -> Iterator[Case]:
+    for role in sorted({worker.role for worker in now.workers if worker.arrears > WORTH_SLOWING}):
+        yield Case(role, f"The {role} cannot keep up. If that gets worse, those who add the work are slowed.")
+    if now.waits.expiry > BULK_WAIT and not now.grid[DELETION_PAUSED]:
+        yield Case("expirer", f"A rule expired {_span(now.waits.expiry)} ago, and has not been ended.")
+
+
+@_kind("warning", "{n} queue{s} with work over a day old", "kestrel status", "a-queue-grows")
+def queue_old(now: Measures) -> Iterator[Case]:
+    for queue in now.queues:
+        if queue.oldest_seconds > QUEUE_WAIT:
+            yield Case(queue.job, f"The oldest of {_files(queue.files)} has waited {_span(queue.oldest_seconds)}.")
+
+
+@_kind("warning", "Work on {n} file{s} keeps failing", "kestrel store test STORE", "a-queue-grows")
+def work_failing(now: Measures) -> Iterator[Case]:
+    """A store can refuse every deletion, or put nothing on tape, and still pass for healthy."""
+    stores = now.grid.stores
+    for one in now.failing:
+        involved = [stores[id_] for id_ in (one.store, one.blamed) if id_ in stores]
+        if involved and not any(store.sick or store.in_downtime(now.time) for store in involved):
+            yield Case(f"{one.job} at {involved[0].name}", one.error or "", one.files, store=involved[0].name)
+
+
+@_kind("warning", "All deletion is paused", "kestrel deletion status", "data-is-being-deleted-by-mistake")
+def deletion_paused(now: Measures) -> Iterator[Case]:
+    if now.grid[DELETION_PAUSED]:
+        yield Case("Deletion", "Stores fill up until it is resumed.")
+
+
+@_kind("warning", "{n} file{s} that a drain cannot move", "kestrel store drain STORE --status", "a-store-is-closing")
+def drain_blocked(now: Measures) -> Iterator[Case]:
+    return (Case(one.store, one.why, one.files, store=one.store) for one in now.survey.blockages)
+
+
+@_kind("warning", "The audit waits for an operator", "kestrel audit show", "dark-files-wait")
+def audit_waiting(now: Measures) -> Iterator[Case]:
+    for audit in now.survey.audits:
+        for text in audit.waiting:
+            if not text.startswith(NO_COPY_LEFT):  # Those are `files_lost`.
+                yield Case(audit.store, text, store=audit.store)
+
+
+@_kind("warning", "{n} store{s} overdue for an audit", "kestrel audit show", "dark-files-wait")
+def audit_overdue(now: Measures) -> Iterator[Case]:
+    """Only of stores that have been audited. Where dumps are handed in by hand, nobody has said how often."""
+    if (every := now.grid[AUDIT_EVERY]) is None:
+        return
+    patience = AUDITS_MISSED * max(every, timedelta(days=7))
+    for audit in now.survey.audits:
+        if (judged := audit.last_judged and audit.last_judged.judged_at) and now.time - judged > patience:
+            detail = f"Its last dump was judged {format_duration(now.time - judged)} ago."
+            yield Case(audit.store, detail, store=audit.store)
+
+
+@_kind("notice", "{n} store{s} closed to readers", "kestrel store list", "a-store-is-sick")
+def store_closed(now: Measures) -> Iterator[Case]:
+    """Mostly by plan, but Kestrel also switches off a store that overlaps another."""
+    for store in now.grid.stores.values():
+        if not store.readable(now.time) and (files := now.stored[store.id].files):
+            why = "It is in downtime" if store.in_downtime(now.time) else "Its reading is switched off"
+            yield Case(store.name, f"{why}, with {_files(files)}.", store=store.name)
+
+
+@_kind("notice", "{n} dark file{s}", "kestrel audit show", "dark-files-wait")
+def dark_files(now: Measures) -> Iterator[Case]:
+    for audit in now.survey.audits:
+        if count := sum(audit.dark.get(state, 0) for state in _STILL_DARK):
+            detail = f"The catalogue does not know {_files(count)} there, {format_size(audit.dark_bytes)}."
+            yield Case(audit.store, detail, count, store=audit.store)
+
+
+@_kind("notice", "{n} quota{s} near the limit", "kestrel quota list --all", "a-rule-is-stuck")
+def quota_tight(now: Measures) -> Iterator[Case]:
+    tight = [one for one in now.survey.quotas if one.used and one.used >= NEARLY_FULL * one.limit]
+    for one in sorted(tight, key=lambda one: one.limit / one.used):
+        where = "all stores" if one.expression == "*" else one.expression
+        yield Case(f"{one.account} at {where}", _share(one.used, one.limit), account=one.account)

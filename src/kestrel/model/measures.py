@@ -1,0 +1,148 @@
+"""A reading of the whole cluster: what the metrics show, and what its problems are decided from."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Literal, NamedTuple
+
+from kestrel.model.findings import StoreAudit
+from kestrel.model.grid import Grid
+
+Cause = Literal["failing", "unplaced", "lost"]
+
+
+@dataclass(frozen=True, slots=True)
+class Worker:
+    role: str
+    host: str
+    pid: int
+    started_at: datetime
+    arrears: int
+
+
+@dataclass(frozen=True, slots=True)
+class Queue:
+    job: str
+    files: int
+    bytes: int
+    oldest_seconds: float
+
+
+@dataclass(frozen=True, slots=True)
+class Stuck:
+    """The rules that are stuck for one cause. A rule may have several causes."""
+
+    cause: Cause
+    store: str | None  # The store at fault, for copies that fail or cannot start.
+    rules: int
+    since: datetime
+    example: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Lost:
+    account: str
+    files: int
+    bytes: int
+
+
+class Amount(NamedTuple):
+    files: int = 0
+    bytes: int = 0
+
+
+class Contents(NamedTuple):
+    """What is at a store."""
+
+    files: int = 0  # Available replicas.
+    bytes: int = 0
+    used_bytes: int = 0  # The room that is taken, also by replicas that are on their way in or out.
+
+
+class Inflow(NamedTuple):
+    """Each second."""
+
+    files: float = 0
+    bytes: float = 0
+    failed: float = 0
+
+
+class Server(NamedTuple):
+    standbys: int = 0
+    bytes: int = 0
+    oldest_transaction: float = 0
+    xid_age: int = 0
+    synchronous: bool = False  # Commits wait for a standby.
+
+
+class Waits(NamedTuple):
+    """Seconds for which the oldest work of each kind has been due."""
+
+    small_locks: float = 0
+    bulk_locks: float = 0
+    rule_states: float = 0
+    new_collections: float = 0
+    subscribed_rules: float = 0
+    expiry: float = 0
+
+
+class Failing(NamedTuple):
+    """Work other than copies that has failed again and again."""
+
+    job: str
+    store: int
+    blamed: int | None
+    files: int
+    error: str | None
+
+
+class Refused(NamedTuple):
+    """A subscription whose rules could not be made."""
+
+    account: str
+    name: str
+    matches: int
+    error: str
+
+
+class QuotaUse(NamedTuple):
+    account: str
+    expression: str
+    used: int
+    limit: int
+
+
+class Blockage(NamedTuple):
+    """Files that a drain cannot move."""
+
+    store: str
+    files: int
+    why: str
+
+
+@dataclass(frozen=True)
+class Survey:
+    """The figures whose cost grows with the number of accounts, findings or stuck rules."""
+
+    stuck: Sequence[Stuck] = ()
+    quotas: Sequence[QuotaUse] = ()
+    audits: Sequence[StoreAudit] = ()
+    blockages: Sequence[Blockage] = ()
+
+
+@dataclass(frozen=True)
+class Measures:
+    grid: Grid
+    time: datetime  # By the catalogue's clock.
+    workers: Sequence[Worker] = ()
+    queues: Sequence[Queue] = ()
+    waits: Waits = field(default_factory=Waits)
+    failing: Sequence[Failing] = ()
+    stuck_rules: int = 0
+    refused: Sequence[Refused] = ()
+    lost: Sequence[Lost] = ()
+    held: Amount = field(default_factory=Amount)
+    server: Server = field(default_factory=Server)
+    stored: Mapping[int, Contents] = field(default_factory=dict)  # Every store's.
+    inflows: Mapping[int, Inflow] = field(default_factory=dict)
+    survey: Survey = field(default_factory=Survey)

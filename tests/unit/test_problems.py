@@ -1,0 +1,115 @@
+"""The one list of problems, decided from made-up measures."""
+
+import re
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel.decisions.problems import KINDS, problems
+from kestrel.model.audit import DarkState
+from kestrel.model.findings import NO_COPY_LEFT, StoreAudit
+from kestrel.model.grid import Grid
+from kestrel.model.measures import (
+    Blockage,
+    Contents,
+    Failing,
+    Lost,
+    Measures,
+    Queue,
+    QuotaUse,
+    Refused,
+    Server,
+    Stuck,
+    Survey,
+    Waits,
+    Worker,
+)
+from kestrel.model.node import ROLES
+from kestrel.model.stores import Store
+
+NOW = datetime(2027, 1, 6, tzinfo=UTC)
+WORKERS = [Worker(role, "host", 1, NOW, 0) for role in ROLES]
+FULL = {1: Contents(1, 50, 99)}
+FAILING = [Failing("reap", 1, None, 4, "It answered 403.")]
+PAUSED = {"deletion.paused": "true"}
+
+
+def grid(settings=None, **fields):
+    return Grid([Store(1, "A", "https://a.example.org/", capacity=100, **fields)], settings)
+
+
+def audited(days_ago=1, dark=None, waiting=()):
+    dump = SimpleNamespace(judged_at=NOW - timedelta(days=days_ago))
+    return Survey(audits=[StoreAudit("A", dump, dump, 0, {}, dark or {}, 0, list(waiting))])
+
+
+def found(**changes):
+    return problems(replace(Measures(grid(), NOW, WORKERS, stored={1: Contents(1, 50, 50)}), **changes))
+
+
+WRONG = [
+    ("files_lost", {"lost": [Lost("mei", 1, 10)], "survey": audited(waiting=[f"{NO_COPY_LEFT}: 1."])}),
+    ("part_missing", {"workers": WORKERS[1:]}),
+    ("evaluation_stalled", {"waits": Waits(small_locks=31)}),
+    ("evaluation_stalled", {"waits": Waits(bulk_locks=601)}),
+    ("evaluation_stalled", {"waits": Waits(rule_states=31)}),
+    ("evaluation_stalled", {"waits": Waits(new_collections=31)}),
+    ("evaluation_stalled", {"waits": Waits(subscribed_rules=601)}),
+    ("standby_missing", {"server": Server(standbys=1, synchronous=True)}),
+    ("vacuum_held_back", {"server": Server(oldest_transaction=8000)}),
+    ("vacuum_held_back", {"server": Server(xid_age=1_100_000_000)}),
+    ("store_sick", {"grid": grid(sick_writing_since=NOW), "failing": FAILING}),
+    ("store_full", {"stored": FULL}),
+    ("rules_stuck", {"stuck_rules": 1}),
+    ("subscription_refused", {"refused": [Refused("prod", "raw", 2, "Not enough quota.")]}),
+    ("part_behind", {"workers": [replace(worker, arrears=1000) for worker in WORKERS]}),
+    ("part_behind", {"waits": Waits(expiry=601)}),
+    ("queue_old", {"queues": [Queue("archive", 1, 1, 90_000)]}),
+    ("work_failing", {"failing": FAILING}),
+    ("deletion_paused", {"grid": grid(PAUSED), "waits": Waits(expiry=601)}),
+    ("drain_blocked", {"survey": Survey(blockages=[Blockage("A", 3, "No other store fits.")])}),
+    ("audit_waiting", {"survey": audited(waiting=["Dump 3 was refused."])}),
+    ("audit_overdue", {"survey": audited(days_ago=22)}),
+    ("store_closed", {"grid": grid(can_read=False)}),
+    ("store_closed", {"grid": grid(down_from=NOW, sick_reading_since=NOW)}),
+    ("dark_files", {"survey": audited(dark={DarkState.SUSPECTED: 1})}),
+    ("quota_tight", {"survey": Survey(quotas=[QuotaUse("mei", "*", 5, 0)])}),
+]
+
+
+@pytest.mark.parametrize(("kind", "changes"), WRONG)
+def test_each_condition_is_one_problem(kind, changes):
+    assert [problem.kind for problem in found(**changes)] == [kind]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {},
+        {"grid": grid(cache=True), "stored": FULL},
+        {"grid": grid(can_read=False), "stored": {1: Contents()}},
+        {"server": Server(standbys=2, synchronous=True)},
+        {"waits": Waits(small_locks=5, bulk_locks=100)},
+        {"survey": audited(dark={DarkState.DELETED: 9})},
+        {"survey": Survey(quotas=[QuotaUse("mei", "*", 0, 0), QuotaUse("omar", "*", 8, 10)])},
+    ],
+)
+def test_what_is_ordinary_is_no_problem(changes):
+    assert found(**changes) == []
+
+
+def test_the_worst_comes_first_and_a_rule_with_two_causes_counts_once():
+    causes = [Stuck("lost", None, 1, NOW, None), Stuck("failing", "A", 2, NOW, "It is down.")]
+    lost, stuck = found(stuck_rules=2, survey=Survey(stuck=causes), lost=[Lost("mei", 1, 10)])
+    assert (lost.summary, stuck.summary) == ("1 lost file", "2 stuck rules")
+    assert [case.subject for case in stuck.cases] == ["Held up by A", "Files are lost"]
+
+
+def test_every_kind_is_tested_and_in_the_manual():
+    manual = (Path(__file__).parents[2] / "docs/monitoring.md").read_text()
+    rows = re.findall(r"^\| `(\w+)` \| (urgent|warning|notice) \|", manual, re.MULTILINE)
+    assert set(rows) == {(kind.name, kind.severity) for kind in KINDS}
+    assert {kind for kind, _ in WRONG} == {kind.name for kind in KINDS}
