@@ -116,7 +116,7 @@ class TestARuleThatIsShortOfQuota:
         return outlooks
 
     async def test_recovers_when_its_dataset_shrinks(self, rig, rule):
-        outlooks = await self.retry(rig, {})
+        outlooks = await self.retry(rig, shortfalls.Outlooks({}, {}))
         await rig.detach("set", "g")
         await rig.evaluate()
         await self.retry(rig, outlooks)
@@ -124,7 +124,7 @@ class TestARuleThatIsShortOfQuota:
 
     async def test_recovers_although_the_room_was_gone_just_while_it_was_tried(self, rig, rule):
         await rig.set_quota("*", 200)
-        hopeful, outlooks = await rig.db.read(partial(shortfalls.hopeful, earlier={}))
+        hopeful, outlooks = await rig.db.read(partial(shortfalls.hopeful, earlier=shortfalls.Outlooks({}, {})))
         await rig.set_quota("*", 100)
         await evaluator.replace_all(rig.db, hopeful)
         await rig.evaluate()

@@ -1,6 +1,7 @@
 """The evaluator: turns rules and changes of membership into locks, and applies subscriptions."""
 
 import asyncio
+import logging
 from collections.abc import Iterable
 from functools import partial
 
@@ -8,9 +9,14 @@ from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.policy import drift, evaluation, pending, progress, revision, shortfalls, subscriptions
 from kestrel.decisions.throttle import EVERYONE
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
+log = logging.getLogger(__name__)
+
+SMALL_OVERRUN = 5.0  # Seconds.
+BULK_OVERRUN = 22.0  # Just over the catalogue's own limit for a transaction.
 STIRRED_AT_ONCE = 200
 REPLACED_AT_ONCE = 4
 MOST_SMALL_LANES = 4
@@ -43,23 +49,43 @@ async def apply_subscriptions(db: Database) -> bool:
     return any([await db.run(step) for step in steps])
 
 
+async def evaluate(db: Database, *, bulk: bool, skipper: Skipper | None = None) -> int:
+    """One transaction's worth. Work that fails or overruns is set aside, so that it cannot stop its lane."""
+    taken: list[int] = []
+    try:
+        async with asyncio.timeout(BULK_OVERRUN if bulk else SMALL_OVERRUN):
+            return await db.run(partial(evaluation.evaluate, bulk=bulk, skipper=skipper, taken=taken))
+    except TimeoutError:
+        reason = "It took too long."
+    except ServiceUnavailable:
+        raise
+    except Exception as error:
+        log.exception("pending work failed")
+        reason = f"Internal error: {type(error).__name__}."
+    if not taken:
+        raise ServiceUnavailable(f"No pending work could be taken. {reason}")
+    log.warning("%d pieces of pending work are set aside. %s", len(taken), reason)
+    await db.run(partial(pending.set_aside, rows=taken, error=reason))
+    return len(taken)
+
+
 async def main(context: Context) -> None:
     db, listen = context.db, context.wakeups.listen
     poll = partial(context.repeat, dozes=True)
-    outlooks: dict[int, shortfalls.Outlook] = {}
+    outlooks = shortfalls.Outlooks({}, {})
     skipper = Skipper()
 
     async def small() -> bool:
         """It catches up with more transactions rather than larger ones, which would keep files held for longer."""
         lanes = range(min(1 + context.arrears.get(EVERYONE, 0) // pending.SMALL_AT_ONCE, MOST_SMALL_LANES))
-        work = partial(evaluation.evaluate, bulk=False, skipper=skipper)
-        full = max(await asyncio.gather(*(db.run(work) for _ in lanes))) >= pending.SMALL_AT_ONCE
+        sizes = await asyncio.gather(*(evaluate(db, bulk=False, skipper=skipper) for _ in lanes))
+        full = max(sizes) >= pending.SMALL_AT_ONCE
         late = await db.peek(pending.arrears) if full else 0
         context.arrears = {EVERYONE: late} if late else {}
         return full
 
     async def bulk() -> bool:
-        more = await db.peek(pending.has_bulk) and await db.run(partial(evaluation.evaluate, bulk=True)) > 0
+        more = await db.peek(pending.has_bulk) and await evaluate(db, bulk=True) > 0
         if more and context.arrears:
             await asyncio.sleep(BULK_GIVES_WAY)
         return more

@@ -1,7 +1,8 @@
-"""Brings a held file's locks in line with a rule, within the quota."""
+"""Brings held files' locks in line with their rules, within the quota."""
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from itertools import chain
 
 from kestrel.decisions.budget import Budget
 from kestrel.model.files import File, Lock
@@ -20,9 +21,20 @@ class Purse:
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
 
-    def is_sure_to_pay(self, rule: Rule, store: int, size: int) -> bool:
-        """Stores that are chosen file by file have just been chosen to fit the budget."""
-        return rule.each_file_alone or self.reserved.get(rule.id, {}).get(store, 0) >= size
+    def treats_alike(self, rule: Rule, stores: Collection[int], files: list[File]) -> bool:
+        """Whether it is sure to pay for all these files at the stores, or for none.
+
+        Stores that are chosen file by file have just been chosen to fit the budget.
+        """
+        if rule.each_file_alone or not stores or len(files) == 1:
+            return True
+        reserved, budget = self.reserved.get(rule.id, {}), self.budgets[rule.account]
+        sizes = [file.bytes for file in files]
+        size, least = sum(sizes), min(sizes)
+        beyond = {store: size - reserved.get(store, 0) for store in stores if reserved.get(store, 0) < size}
+        if all(budget.room(store) >= sum(beyond.values()) for store in beyond):  # They may share a limit.
+            return True
+        return all(reserved.get(store, 0) + max(0, budget.room(store)) < least for store in stores)
 
     def lots(self, rule: Rule, files: list[File]) -> list[list[File]]:
         """Files that may each go anywhere, in lots that share one choice. Only a huge rule has several in a lot."""
@@ -55,37 +67,51 @@ class Purse:
                 self.budgets[rule.account].charge(store, -share)
 
 
-def held_for(file: File, rule: Rule) -> set[int]:
-    """The stores at which the rule's account already pays for this file."""
-    return {lock.store for lock in file.locks if lock.rule == rule.id and lock.account == rule.account}
+class Relocking:
+    """Changes the locks of files that have the same ones, at a cost that is linear in their rules."""
 
+    def __init__(self, alike: list[File], purse: Purse) -> None:
+        self.files, self._purse = alike, purse
+        self._old: dict[int, list[Lock]] = defaultdict(list)
+        for lock in alike[0].locks:
+            self._old[lock.rule].append(lock)
+        self._for_all: dict[int, list[Lock]] = {}  # The new locks of each rule that treated the files alike.
+        self._for_one: dict[int, dict[int, list[Lock]]] = defaultdict(dict)  # Those of the others, by file and rule.
 
-def apply_rule(alike: list[File], rule: Rule, stores: Collection[int], purse: Purse, *, placed: bool = True) -> None:
-    """Locks files that have the same locks at `stores`. The rule's other locks stay until those copies are made.
+    def paid_at(self, rule: Rule) -> set[int]:
+        """The stores at which the rule's account already pays for the files."""
+        return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == rule.account}
 
-    `placed` is false if stores could not be chosen for some dataset through which the rule covers the file.
-    """
-    file, size = alike[0], sum([each.bytes for each in alike])
-    old = [lock for lock in file.locks if lock.rule == rule.id]
-    paid = held_for(file, rule) if old else ()
-    if len(alike) > 1 and not all(store in paid or purse.is_sure_to_pay(rule, store, size) for store in stores):
-        for each in alike:  # Some may fit the quota where all do not.
-            apply_rule([each], rule, stores, purse, placed=placed)
-        return
-    granted = [store for store in stores if store in paid or purse.pay(rule, store, size)]
-    missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
-    new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
-    new += [
-        Lock(rule.id, lock.store, lock.account, True) for lock in old if lock.store > 0 and lock.store not in granted
-    ]
-    _set_locks(alike, file.locks.difference(old).union(new))
+    def apply(self, files: list[File], rule: Rule, stores: Collection[int], *, placed: bool = True) -> None:
+        """Locks some or all of the files at `stores`. The rule's other locks stay until those copies are made.
 
+        `placed` is false if stores could not be chosen for some dataset through which the rule covers the files.
+        """
+        paid = self.paid_at(rule)
+        if not self._purse.treats_alike(rule, [store for store in stores if store not in paid], files):
+            self.apply(files[: len(files) // 2], rule, stores, placed=placed)
+            self.apply(files[len(files) // 2 :], rule, stores, placed=placed)
+            return
+        size = sum([file.bytes for file in files])
+        granted = [store for store in stores if store in paid or self._purse.pay(rule, store, size)]
+        missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
+        new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
+        old = self._old.get(rule.id, ())
+        new += [
+            Lock(rule.id, one.store, one.account, True) for one in old if one.store > 0 and one.store not in granted
+        ]
+        if len(files) == len(self.files):
+            self._for_all[rule.id] = new
+        else:
+            self._for_all[rule.id] = []
+            for file in files:
+                self._for_one[file.id][rule.id] = new
 
-def release(alike: list[File], rules: Collection[int]) -> None:
-    if rules:
-        _set_locks(alike, frozenset(lock for lock in alike[0].locks if lock.rule not in rules))
+    def release(self, rule: int) -> None:
+        self._for_all[rule] = []
 
-
-def _set_locks(alike: list[File], locks: frozenset[Lock]) -> None:
-    for file in alike:
-        file.locks = locks
+    def finish(self) -> None:
+        shared = frozenset(chain.from_iterable((self._old | self._for_all).values()))
+        for file in self.files:
+            own = self._for_one.get(file.id)
+            file.locks = shared.union(*own.values()) if own else shared

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterable
+from collections.abc import Collection, Hashable, Set
 from contextlib import suppress
 from operator import itemgetter
 
@@ -12,9 +12,10 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import pending, planning, quotas, rules
 from kestrel.decisions.budget import Budget
-from kestrel.decisions.locking import Purse, apply_rule, held_for, release
+from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.decisions.plans import Plan
+from kestrel.decisions.portions import Portion
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
 from kestrel.model.rules import Grouping, Rule
@@ -23,38 +24,42 @@ from kestrel.model.tasks import Urgency
 SQL = statements_beside(__file__)
 
 
-async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None) -> int:
-    """Does one transaction's worth of pending work, and returns its size: the files, and one for each piece."""
-    pieces = await pending.take(tx, bulk=bulk)
+async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, taken: list[int] | None = None) -> int:
+    """Does one transaction's worth of pending work, and returns its size: the files, and one for each piece.
+
+    `taken` is given the ids of the rows that it works on, for `pending.set_aside` should it fail.
+    """
+    pieces = await pending.take(tx, bulk=bulk, taken=taken)
     if not pieces:
         return 0
     size = sum(1 + len(piece.files) for piece in pieces)
     if skipper and (busy := await skipper.hold(tx, {id_ for piece in pieces for id_ in piece.files})):
         pieces = pending.put_back(tx, pieces, busy)
     for_every_rule = {id_ for piece in pieces if piece.rule is None for id_ in piece.files}
-    asked: dict[int, list[int]] = defaultdict(list)
+    asked: dict[int, set[int]] = defaultdict(set)
     for piece in pieces:
         if piece.rule is not None:
             tx.stirred.add(piece.rule)
             for id_ in piece.files:
-                asked[id_].append(piece.rule)
+                asked[id_].add(piece.rule)
     async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
         coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
         held.modest = {piece.rule for piece in pieces if piece.rule and coverage.is_all_of_its_rule(piece)}
         if any(store.cache for store in tx.grid.stores.values()):
-            held.purging = set(
-                await tx.column(SQL.purging, {lock.rule for file in held.values() for lock in file.locks})
-            )
-        alike: dict[Hashable, list[File]] = defaultdict(list)  # The files of a walk mostly get the same locks.
-        for file in held.values():
-            if file.id in for_every_rule:
-                coverage.apply([file], None)
-            elif len(asked[file.id]) > 1 or not file.datasets or coverage.has_own_rule(file):
-                coverage.apply([file], asked[file.id])
-            else:
-                alike[asked[file.id][0], file.locks, file.datasets].append(file)
-        for group in alike.values():
-            coverage.apply(group, asked[group[0].id])
+            lock_sets = {file.locks for file in held.values()}
+            held.purging = set(await tx.column(SQL.purging, {lock.rule for locks in lock_sets for lock in locks}))
+        alike: dict[tuple[frozenset[int] | None, Hashable], list[File]] = defaultdict(list)
+        for file in held.values():  # The files of a walk mostly get the same locks.
+            alone = file.id if coverage.has_own_rule(file) or not file.datasets else None
+            wanted = None if file.id in for_every_rule else frozenset(asked[file.id])
+            alike[wanted, (alone, file.locks, file.datasets, file.state in LIVE)].append(file)
+        portion = Portion(bulk=bulk)
+        for (wanted, _), group in alike.items():
+            rules_asked = coverage.rules_of(group[0]) if wanted is None else wanted
+            if admitted := portion.admit(group, len(rules_asked)):
+                coverage.apply(admitted, rules_asked)
+        if portion.left:
+            pending.postpone(tx, pieces, portion.left)
     await coverage.record(tx)
     return size
 
@@ -130,19 +135,22 @@ class _Coverage:
             self._shortfalls[rule.id] = refusal.message
             return self._placer(rule).salvage(unit)
 
-    def _apply_file_by_file(self, alike: list[File], rule: Rule) -> None:
+    def _apply_file_by_file(self, relocking: Relocking, rule: Rule) -> None:
         runs = self._runs.get(rule.id, [])
         kinds: dict[tuple[int, Stores], list[File]] = defaultdict(list)
-        for file in alike:
+        for file in relocking.files:
             present = file.holders or tuple(replica.store for replica in file.replicas)
             kinds[bisect_right(runs, file.id, key=itemgetter(0)), present].append(file)
+        held = relocking.paid_at(rule)
         for (run, present), same in kinds.items():
             for lot in self._purse.lots(rule, same):
-                stores = self._choose_for_lot(rule, lot, present, reserved_at=runs[run - 1][1] if run else ())
-                apply_rule(lot, rule, stores, self._purse)
+                stores = self._choose_for_lot(rule, lot, present, held, reserved_at=runs[run - 1][1] if run else ())
+                relocking.apply(lot, rule, stores)
 
-    def _choose_for_lot(self, rule: Rule, lot: list[File], present: Stores, reserved_at: Stores) -> Stores:
-        held, size = held_for(lot[0], rule), sum([file.bytes for file in lot])
+    def _choose_for_lot(
+        self, rule: Rule, lot: list[File], present: Stores, held: set[int], reserved_at: Stores
+    ) -> Stores:
+        size = sum([file.bytes for file in lot])
         unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), held, dict.fromkeys(held, size))
         if kept := self._placer(rule).keeps(unit):
             return kept
@@ -155,30 +163,32 @@ class _Coverage:
     def has_own_rule(self, file: File) -> bool:
         return file.id in self._above
 
-    def apply(self, alike: list[File], asked: Iterable[int] | None) -> None:
-        """Evaluates files for the rules asked about, or for all that cover them or have locks on them.
+    def _routes(self, file: File) -> list[dict[int, Stores | None]]:
+        return [self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE]
 
-        Several files must agree in their locks and datasets, and be asked about one rule.
-        """
-        file = alike[0]
-        routes = [self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE]
-        if asked is None:
-            asked = {lock.rule for lock in file.locks}.union(*routes)
-        uncovered = set()
+    def rules_of(self, file: File) -> set[int]:
+        """Those that cover it or have locks on it."""
+        return {lock.rule for lock in file.locks}.union(*self._routes(file))
+
+    def apply(self, alike: list[File], asked: Set[int]) -> None:
+        """Evaluates files that agree in their locks and datasets, for the rules asked about."""
+        choices: dict[int, set[Stores | None]] = defaultdict(set)
+        for route in self._routes(alike[0]):
+            for id_ in route.keys() & asked:
+                choices[id_].add(route[id_])
+        relocking = Relocking(alike, self._purse)
         for id_ in asked:
-            if not (choices := [route[id_] for route in routes if id_ in route]):
-                uncovered.add(id_)
-                continue
-            rule = self._rules[id_]
-            if rule.stores is not None:
-                apply_rule(alike, rule, rule.stores, self._purse)
+            if id_ not in choices:
+                relocking.release(id_)
+            elif (rule := self._rules[id_]).stores is not None:
+                relocking.apply(alike, rule, rule.stores)
             elif rule.terms.grouping is Grouping.NONE:
-                self._apply_file_by_file(alike, rule)
+                self._apply_file_by_file(relocking, rule)
             else:
-                stores = {store for stores in choices for store in stores or ()}
-                placed = all(len(stores or ()) == rule.terms.copies for stores in choices)
-                apply_rule(alike, rule, stores, self._purse, placed=placed)
-        release(alike, uncovered)
+                stores = {store for stores in choices[id_] for store in stores or ()}
+                placed = all(len(stores or ()) == rule.terms.copies for stores in choices[id_])
+                relocking.apply(alike, rule, stores, placed=placed)
+        relocking.finish()
 
     async def record(self, tx: Tx) -> None:
         purse = self._purse

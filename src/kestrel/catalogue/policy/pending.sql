@@ -32,13 +32,20 @@ RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
 
 -- name: take_bulk
 DELETE FROM pending p WHERE id = ANY(ARRAY(
-    SELECT id FROM pending WHERE bulk AND (size <= $2 OR $2 IS NULL) ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED))
+    SELECT id FROM pending WHERE bulk AND (not_before <= now()) IS NOT FALSE AND ($2::bigint IS NULL OR size <= $2 AND failures = 0)
+    ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
 
 -- name: put_back
-INSERT INTO pending (did, rule, releasing, files, size, bulk)
-SELECT did, rule, releasing, files::bigint[], cardinality(files::bigint[]), false
-FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::text[]) new (did, rule, releasing, files);
+INSERT INTO pending (did, rule, releasing, files, size, bulk, turn)
+SELECT did, rule, releasing, files::bigint[], size, bulk, now() + make_interval(secs => wait)
+FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::text[], $5::bigint[], $6::boolean[], $7::float8[])
+    new (did, rule, releasing, files, size, bulk, wait);
+
+-- name: set_aside
+UPDATE pending SET bulk = true, account = NULL, turn = now(), failures = failures + 1, error = $2,
+    not_before = CASE WHEN failures > 1 THEN now() + least(2 ^ least(failures - 2, 10), 600) * interval '1 s' END
+WHERE id = ANY($1::bigint[]);
 
 -- name: arrears
 SELECT coalesce(sum(size), 0) FROM pending WHERE NOT bulk AND turn < now() - interval '1 s';
@@ -50,14 +57,15 @@ FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::int[]) WITH ORDINALITY
 ORDER BY n;
 
 -- name: expand
--- A container's children take its place. If they are small in all, they use up turns of the account $6.
+-- The datasets beneath a container take its place, however deep they lie. If they are small in all, they use up turns of the account $6.
 INSERT INTO pending (did, rule, releasing, size, bulk, account, turn)
 SELECT child, $2, $3, size, whole > $4, CASE WHEN whole <= $4 THEN $6::int END,
     CASE WHEN whole <= $4 THEN next_turn($6, false) + length_of_turn(total - size - 1)
          ELSE now() + make_interval(secs => $5::float8 * total) END
 FROM (SELECT child, size, sum(size + 1) OVER (ORDER BY child) AS total, sum(size + 1) OVER () AS whole
-      FROM links, LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
-      WHERE parent = $1) children;
+      FROM beneath($1) b (child),
+          LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
+      WHERE (SELECT kind FROM dids WHERE id = child) = 'dataset') children;
 
 -- name: split
 -- Cuts a range of a dataset into ranges of $6 files, reading at most $7. Whatever is left stays one range.
@@ -83,7 +91,7 @@ FROM (SELECT did, array_agg(file) AS files FROM unnest($1::bigint[], $2::bigint[
 WHERE CASE WHEN p.files IS NULL THEN file BETWEEN first_file AND last_file ELSE file = ANY(p.files) END;
 
 -- name: has_bulk
-SELECT EXISTS (SELECT FROM pending WHERE bulk);
+SELECT EXISTS (SELECT FROM pending WHERE bulk AND (not_before <= now()) IS NOT FALSE);
 
 -- name: postpone_erasures
 -- Files that join a dataset in its undo window get a whole window too. `window_restart` reads this event.

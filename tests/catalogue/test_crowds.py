@@ -1,0 +1,113 @@
+"""Work that is far heavier than its number of files, or that fails, does not stand in others' way."""
+
+from functools import partial
+
+import pytest
+
+from kestrel.catalogue.policy import evaluation, rules, shortfalls
+from kestrel.daemons import evaluator
+from kestrel.decisions import portions
+from kestrel.model.files import DidKind
+from tests.support.rig import eventually
+from tests.support.rule_steps import add_as, locked_at, new_account
+
+
+async def fill(rig, dataset, count):
+    await rig.create(dataset)
+    names = [f"{dataset}-{n}" for n in range(count)]
+    for name in names:
+        await rig.upload(name, "A", dataset=dataset)
+    return names
+
+
+async def test_files_with_many_rules_leave_the_small_lane_and_are_locked_in_bounded_portions(rig, monkeypatch):
+    monkeypatch.setattr(portions, "CROWDED", 3)
+    monkeypatch.setattr(portions, "MOST_PAIRS", 20)
+    names = await fill(rig, "source", 12)
+    await fill(rig, "other", 1)
+    await rig.create("popular")
+    crowd = [await add_as(rig, await new_account(rig, f"u{n}", {"*": None}), "popular", "A") for n in range(5)]
+    await rig.evaluate()
+    await rig.attach("popular", *names)
+    bystander = await rig.add_rule("other", "A")
+
+    async def locks():
+        return sum([len((await rig.file(name)).locks) for name in names])
+
+    await rig.db.run(partial(evaluation.evaluate, bulk=False))
+    assert (await rig.progress(bystander)).state == "OK"
+    assert await locks() == 0
+    assert {(await rig.progress(rule)).state for rule in crowd} == {"REPLICATING"}
+    await rig.db.run(partial(evaluation.evaluate, bulk=True))
+    assert await locks() == 20
+    await rig.evaluate()
+    assert [(await rig.progress(rule)).ok for rule in crowd] == [12] * 5
+
+
+async def test_of_files_that_arrive_together_those_that_fit_the_quota_get_their_locks(rig):
+    names = await fill(rig, "source", 9)
+    await rig.create("set")
+    rule = await add_as(rig, await new_account(rig, "ben", {"B": 5 * len(b"physics") + 3}), "set", "B")
+    await rig.evaluate()
+    await rig.attach("set", *names)
+    await rig.evaluate()
+    progress = await rig.progress(rule)
+    assert (progress.replicating, progress.stuck) == (5, 4)
+
+
+async def test_a_rule_reaches_the_foot_of_a_chain_of_containers_in_two_transactions(rig):
+    await fill(rig, "c0", 2)
+    for depth in range(1, 30):
+        await rig.create(f"c{depth}", DidKind.CONTAINER)
+        await rig.attach(f"c{depth}", f"c{depth - 1}")
+    await rig.evaluate()
+    rule = await rig.add_rule("c29", "A")
+    for _ in range(2):
+        await rig.db.run(partial(evaluation.evaluate, bulk=False))
+    assert (await rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("trouble", ["fails", "overruns"])
+async def test_a_file_that_cannot_be_evaluated_is_set_aside_alone(rig, monkeypatch, caplog, trouble):
+    names = await fill(rig, "set", 9)
+    await fill(rig, "other", 1)
+    await rig.evaluate()
+    culprit, record = (await rig.file(names[4])).id, evaluation._Coverage.read
+
+    async def read(tx, pieces, held, for_every_rule):
+        if culprit in held:
+            await tx.execute("SELECT 1 / 0" if trouble == "fails" else "SELECT pg_sleep(3)")
+        return await record(tx, pieces, held, for_every_rule)
+
+    monkeypatch.setattr(evaluation._Coverage, "read", read)
+    monkeypatch.setattr(evaluator, "SMALL_OVERRUN", 2)
+    monkeypatch.setattr(evaluator, "BULK_OVERRUN", 2)
+    rule, bystander = await rig.add_rule("set", "A"), await rig.add_rule("other", "A")
+    async with rig.running(evaluator):
+        await rig.until_state(bystander)
+        await eventually_only(rig, names, names[4])
+    assert (await rig.progress(rule)).state == "REPLICATING"
+    monkeypatch.undo()
+    async with rig.running(evaluator):
+        await rig.until_state(rule)
+    assert "set aside" in caplog.text
+    caplog.get_records("call").clear()
+
+
+async def eventually_only(rig, names, unlocked):
+    async def others_are_locked():
+        return [name for name in names if not await locked_at(rig, name)] == [unlocked]
+
+    await eventually(others_are_locked)
+
+
+async def test_stuck_rules_are_not_read_again_while_nothing_about_their_account_changes(rig, monkeypatch):
+    names = await fill(rig, "source", 1)
+    await rig.create("set")
+    await add_as(rig, await new_account(rig, "ben", {"*": 1}), "set", "B")
+    await rig.attach("set", *names)
+    await rig.evaluate()
+    hopeful, outlooks = await rig.db.read(partial(shortfalls.hopeful, earlier=shortfalls.Outlooks({}, {})))
+    assert len(hopeful) == 1
+    monkeypatch.delattr(rules, "from_row")
+    assert await rig.db.read(partial(shortfalls.hopeful, earlier=outlooks)) == ([], outlooks)
