@@ -1,6 +1,5 @@
 """Says back what a rule means, including what it will erase and when."""
 
-from datetime import UTC, datetime
 from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
@@ -10,6 +9,7 @@ from kestrel.model.erasure import WHAT_GOES
 from kestrel.model.rules import RuleRequest
 from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.units import format_duration
+from kestrel.net.clock import clock
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
@@ -22,7 +22,7 @@ async def understood(tx: Tx, request: RuleRequest) -> list[str]:
         lines.append(f"That is {request.terms.copies} copies in all, each at a store of its own.")
     if request.lifetime is None:
         return [*lines, "The rule never ends, and erases nothing."]
-    ends = f"The rule ends in {format_duration(request.lifetime)}, on {datetime.now(UTC) + request.lifetime:%F %R} UTC"
+    ends = f"The rule ends in {format_duration(request.lifetime)}, on {clock.now() + request.lifetime:%F %R} UTC"
     lines.append(f"{ends}{', unless it is still locked' * request.terms.locked}.")
     if not request.erases:
         return [*lines, "Nothing is erased then: spare copies go, and the last copy of each file stays."]

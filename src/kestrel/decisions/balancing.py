@@ -35,21 +35,30 @@ class Comebacks:
         return weighed
 
 
-def assign(stores: Iterable[int], leases: Iterable[Lease], movers: Collection[int]) -> dict[int, int]:
-    """A mover for each store, with few changes. All movers work out the same from the same rows."""
+def assign(
+    stores: Iterable[int],
+    leases: Iterable[Lease],
+    movers: Collection[int],
+    blind: Mapping[int, Container[int]] | None = None,
+) -> dict[int, int]:
+    """A mover for each store, with few changes. All movers work out the same from the same rows.
+
+    `blind` gives the stores that a mover cannot reach. It gets none of them, unless no mover reaches it.
+    """
     known = {lease.store: lease for lease in leases}
     weights = {store: IDLE_WEIGHT + (known[store].load if store in known else 0) for store in stores}
-    plan = {store: known[store].mover for store in weights if store in known and known[store].mover in movers}
-    loads = dict.fromkeys(sorted(movers), 0.0)
+    loads, unseen = dict.fromkeys(sorted(movers), 0.0), blind or {}
+    able = {store: [mover for mover in loads if store not in unseen.get(mover, ())] or list(loads) for store in weights}
+    plan = {store: known[store].mover for store in weights if store in known and known[store].mover in able[store]}
     for store, mover in plan.items():
         loads[mover] += weights[store]
     tolerance = TOLERANCE * sum(weights.values()) / len(loads)
     for store in sorted(weights, key=lambda store: (-weights[store], store)):
         if store not in plan:
-            plan[store] = min(loads, key=loads.__getitem__)
+            plan[store] = min(able[store], key=loads.__getitem__)
             loads[plan[store]] += weights[store]
     for store in sorted(weights, key=lambda store: (-weights[store], store)):
-        lightest = min(loads, key=loads.__getitem__)
+        lightest = min(able[store], key=loads.__getitem__)
         gap = loads[plan[store]] - loads[lightest]
         if gap > tolerance and weights[store] < 0.6 * gap:
             loads[plan[store]] -= weights[store]

@@ -87,8 +87,9 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
 
 
 async def _beat(context: Context) -> None:
-    who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears
-    latest_event, now, context.worst_arrears = await context.db.peek(lambda tx: workers.beat(tx, *who))
+    who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
+    latest_event, now, context.worst_arrears, reports = await context.db.peek(lambda tx: workers.beat(tx, *who))
     context.presence.note_beat(now)
+    context.sightings.note(reports)
     await context.db.refresh_grid()
     context.calm.note((latest_event, context.db.grid.version))

@@ -2,12 +2,12 @@
 
 import os
 import secrets
-import time
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 from kestrel.storage.driver import Driver, Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality, Tape
@@ -77,7 +77,7 @@ class _Trial:
             raise _Wrong(f"The store does not show the folder {FOLDER}, so Kestrel could not tell if it is mounted.")
 
     async def signed_url(self) -> None:
-        url = self._driver.session.signer().signed_url(self._store, "read", self._path, time.time() + 600)
+        url = self._driver.session.signer().signed_url(self._store, "read", self._path, clock.seconds() + 600)
         if (status := await self._status("GET", url)) != 200:
             raise _Wrong(f"The store answered {status} to a token in `?authz=`, so users cannot upload or download.")
 
@@ -112,13 +112,13 @@ class _Trial:
     async def tokens_expire(self) -> None:
         path = self._new_path(self._store)
         await self._put(path, self._data)
-        expired = self._driver.session.signer().signed_url(self._store, "delete", path, time.time() - 60)
+        expired = self._driver.session.signer().signed_url(self._store, "delete", path, clock.seconds() - 60)
         await self._status("DELETE", expired)
         await self._expect_kept(path, "A token that expired a minute ago deleted a file: check the store's clock.")
 
     async def delete(self) -> None:
         for store, path in self._written:
-            await self._driver.delete(store, path, time.time() + 600)
+            await self._driver.delete(store, path, clock.seconds() + 600)
             if await self._driver.exists(store, path):
                 raise _Wrong(f"{store.name} still shows {path} after deleting it.")
 

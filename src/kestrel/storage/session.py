@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from kestrel.model.stores import Store
 from kestrel.net.client import Body, Http, Reply
+from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent
 from kestrel.storage.errors import Failure, StorageError, failure_of
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, url_of
@@ -76,7 +77,7 @@ class Session:
 
     def store_wide(self, store: Store, operation: Operation) -> str:
         """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""
-        signer, now = self.signer(), time.time()
+        signer, now = self.signer(), clock.seconds()
         value, key, minted = self._tokens.get((store.url, operation), ("", "", 0.0))
         if key != signer.key.id or not 0 <= now - minted < _TOKEN_REUSE:
             value = "Bearer " + signer.token(store, operation, [""], now + TOKEN_LIFE)
@@ -106,7 +107,7 @@ class Session:
 
     async def _decodes(self, store: Store, path: str) -> bool:
         """Whether the store accepts a token for just this path. Only one that refuses it is given a wider one."""
-        token = self.signer().token(store, "read", [path], time.time() + TOKEN_LIFE)
+        token = self.signer().token(store, "read", [path], clock.seconds() + TOKEN_LIFE)
         answer = await self.call(store, "HEAD", url_of(store, path), {"Authorization": f"Bearer {token}"})
         return answer.status not in (401, 403)
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from kestrel.model.stores import Store
 from kestrel.net.client import Reply
+from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.errors import Failure, StorageError, failure_of
 from kestrel.storage.session import TOKEN_LIFE, Answer, Session, answer_of, no_answer
@@ -32,7 +33,7 @@ class Pull:
     async def attempt(self) -> Answer | None:
         """None once the destination reports success, or its answer if it would not start."""
         # The destination sees the source's token, so that token opens only what it is asked to fetch.
-        expires = time.time() + TOKEN_LIFE
+        expires = clock.seconds() + TOKEN_LIFE
         lent = await self.session.for_path(self.source, "read", self.source_path, expires, self.destination)
         url = url_of(self.destination, self.path)
         headers = {  # Old XRootD needs exactly this letter case.

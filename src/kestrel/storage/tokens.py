@@ -2,7 +2,6 @@
 
 import re
 import secrets
-import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
@@ -14,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from jwt.algorithms import ECAlgorithm
 
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 from kestrel.storage import es256
 
 Operation = Literal["read", "create", "delete", "stage"]
@@ -68,7 +68,7 @@ class Signer:
 
     def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
         scopes = (scope for path in paths for scope in _spellings(path))
-        issued = int(time.time()) - _CLOCK_SKEW
+        issued = int(clock.seconds()) - _CLOCK_SKEW
         claims = {
             "wlcg.ver": "1.0",
             "iss": self.issuer,

@@ -28,6 +28,7 @@ from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import UPLOAD_KEEP, UPLOAD_WINDOW
 from kestrel.model.units import format_size
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -117,7 +118,7 @@ def check(tx: Tx, upload: Upload, datasets: Entries, *, is_new: bool) -> None:
 
 def _check_room(tx: Tx, upload: Upload, budget: Budget, free: dict[int, int]) -> None:
     store = tx.grid.store_named(upload.store)
-    if not store.writable(datetime.now().astimezone()):
+    if not store.writable(clock.now()):
         raise UnsupportedOperation(f"{store.name} is not open for writing now.")
     if budget.room(store.id) < upload.bytes:
         raise budget.refusal(store, upload.bytes)

@@ -1,6 +1,6 @@
 """What is left at a store that is being drained, and why."""
 
-from datetime import UTC, datetime
+from datetime import datetime
 
 import msgspec
 
@@ -12,6 +12,7 @@ from kestrel.decisions.draining import Cause
 from kestrel.model.errors import NotFound
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -73,6 +74,6 @@ async def report(tx: Tx, name: str) -> Report:
 def _closed_to_deletion(tx: Tx, store: Store) -> str | None:
     if tx.grid[DELETION_PAUSED]:
         return "All deletion is paused."
-    if not store.open_for_deletion(datetime.now(UTC)):
+    if not store.open_for_deletion(clock.now()):
         return f"{store.name} is not open for deletion."
     return store.sickness if store.down else None

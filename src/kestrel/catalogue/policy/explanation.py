@@ -1,7 +1,7 @@
 """Why a rule is not done yet, and which of its files are waiting."""
 
 from collections.abc import Collection
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import files
@@ -16,6 +16,7 @@ from kestrel.model.errors import RuleNotFound
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.rules import Rule
 from kestrel.model.tasks import STUCK_AFTER
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -49,12 +50,12 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
     locks = {LockStatus(part): (count, size) for part, count, size in await tx.rows(SQL.locks, rule.id)}
     queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
     seconds = await tx.column(SQL.seconds_left, rule.id, list({group.store for group in queued}), BYTES_LIKE_A_FILE)
-    return explain(tx.grid, datetime.now(UTC), rule, now, locks, queued, seconds)
+    return explain(tx.grid, clock.now(), rule, now, locks, queued, seconds)
 
 
 async def stuck_requests(tx: Tx, rule: int) -> list[Request]:
     """A sample of the rule's files that are failing or hindered."""
-    closed = closures(tx.grid, datetime.now(UTC))
+    closed = closures(tx.grid, clock.now())
     hindrances = list(closed.unwritable), list(closed.unreadable)
     return await requests_in(tx, await tx.column(SQL.stuck, rule, *hindrances, TASKS_A_PAGE))
 

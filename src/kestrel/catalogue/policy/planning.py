@@ -5,7 +5,6 @@ import random
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
-from datetime import UTC, datetime
 from functools import partial
 from typing import NamedTuple
 
@@ -20,6 +19,7 @@ from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs, Lengthy
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Grouping, Rule, Terms
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -61,7 +61,7 @@ async def free_space(tx: Tx) -> dict[int, int]:
 
 
 def placer_for(terms: Terms, grid: Grid, free: Mapping[int, int] | None = None, avoid: Collection[int] = ()) -> Placer:
-    return Placer(terms, grid, CHANCE, datetime.now(UTC), free, avoid)
+    return Placer(terms, grid, CHANCE, clock.now(), free, avoid)
 
 
 async def keep_grid(tx: Tx) -> None:

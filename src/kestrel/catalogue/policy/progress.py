@@ -2,7 +2,6 @@
 
 import json
 from collections.abc import Collection
-from datetime import UTC, datetime
 
 import asyncpg
 
@@ -15,6 +14,7 @@ from kestrel.model.events import Event
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Progress, RuleState
 from kestrel.model.tasks import STUCK_AFTER
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -32,7 +32,7 @@ async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
 
 
 async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
-    closed = closures(tx.grid, datetime.now(UTC))
+    closed = closures(tx.grid, clock.now())
     rows = await tx.rows(SQL.progress, list(rules), STUCK_AFTER, list(closed.unwritable), list(closed.unreadable))
     return [(row, _progress(row, tx.grid, closed)) for row in rows]
 

@@ -1,26 +1,48 @@
 """Heartbeats. They only divide work: no promise rests on a worker being really dead."""
 
+import time
+from collections.abc import Mapping
 from datetime import datetime
 from typing import NamedTuple
 
+import msgspec
+
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.sightings import Report, Sighting
+from kestrel.net.clock import clock, median_skew
 
 SQL = statements_beside(__file__)
 
 BEAT = 0.5
 SILENCE = 3.0  # After this many seconds without a beat, a worker's tasks go to others.
+_SIGHTINGS = msgspec.json.Decoder(dict[int, Sighting])
 
 
 class Pulse(NamedTuple):
     latest_event: int | None
     now: datetime
     worst_arrears: dict[int, int]  # Of any live worker.
+    reports: dict[int, Report]  # Of every live mover, and of any other worker that doubts a store.
 
 
-async def beat(tx: Tx, worker: int, role: str, host: str, pid: int, arrears: dict[int, int]) -> Pulse:
-    [(latest_event, now, worst)] = await tx.rows(SQL.beat, worker, role, host, pid, arrears, SILENCE)
-    return Pulse(latest_event, now, dict(worst))
+async def beat(
+    tx: Tx,
+    worker: int,
+    role: str,
+    host: str,
+    pid: int,
+    arrears: dict[int, int],
+    sightings: Mapping[int, Sighting] | None = None,
+) -> Pulse:
+    """It also sets this process's `clock`."""
+    asked, own_time = time.monotonic(), time.time()  # noqa: TID251 (this machine's vote)
+    [(latest_event, now, worst, reports, skews)] = await tx.rows(
+        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time
+    )
+    clock.note(now.timestamp() + median_skew(skews), asked, time.monotonic())
+    by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
+    return Pulse(latest_event, now, dict(worst), by_worker)
 
 
 async def neighbours(tx: Tx, role: str, host: str) -> dict[int, int]:

@@ -1,7 +1,7 @@
 """Bounded summaries of rules and data, for people to look at."""
 
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import datetime
 from uuid import UUID
 
 import asyncpg
@@ -14,6 +14,7 @@ from kestrel.decisions.closures import closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.measures import Cause, Lost, Stuck
 from kestrel.model.tasks import STUCK_AFTER
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -49,7 +50,7 @@ class Collection:
 
 
 async def stuck(tx: Tx) -> list[Stuck]:
-    closed = closures(tx.grid, datetime.now(UTC))
+    closed = closures(tx.grid, clock.now())
     reasons = closed.unreadable | closed.unwritable
     return [
         Stuck(cause, store and tx.grid.stores[store].name, count, since, reasons.get(store, example))
@@ -58,7 +59,7 @@ async def stuck(tx: Tx) -> list[Stuck]:
 
 
 async def _over_causes(tx: Tx, statement: str, *arguments: object) -> list[asyncpg.Record]:
-    unwritable, unreadable = map(list, closures(tx.grid, datetime.now(UTC)))
+    unwritable, unreadable = map(list, closures(tx.grid, clock.now()))
     return await tx.rows(SQL.causes + statement, STUCK_AFTER, unwritable, unreadable, LockStatus.STUCK, *arguments)
 
 

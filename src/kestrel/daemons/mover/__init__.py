@@ -14,14 +14,13 @@ from kestrel.daemons.mover.scheduler import TICK, Scheduler
 from kestrel.daemons.mover.tenancy import Tenancy
 from kestrel.daemons.mover.upkeep import Upkeep
 from kestrel.model.tasks import Job
-from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
 
 async def main(context: Context) -> None:
     repeat, listen = context.repeat, context.wakeups.listen
-    breakers = Breakers(context)
+    breakers = context.breakers
     backlog = Backlog(context)
     scheduler = Scheduler(context, backlog, breakers.suspects)
     ledger = Ledger(context, breakers)
@@ -56,5 +55,5 @@ async def main(context: Context) -> None:
             repeat(ledger.publish, every=2),
         )
     finally:
-        for part in (scheduler, recalls, breakers):
+        for part in (scheduler, recalls):
             part.close()

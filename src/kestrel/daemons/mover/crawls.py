@@ -1,14 +1,14 @@
 """Trips the breaker of a store that has slowed to a crawl, and resets it when the store is quick again.
 
 Slow copies alone do not convict a store: the other end may be slow, or others may be using its link. It must also be
-slow to answer a ping, which moves no data.
+slow to answer a ping, which moves no data, and not only to this machine.
 """
 
 import asyncio
 import logging
 from collections import Counter
 from collections.abc import Collection
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from functools import partial
 
 from kestrel.catalogue.queues import health
@@ -16,6 +16,7 @@ from kestrel.catalogue.queues.health import Direction
 from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.decisions.breakers import CONVINCING, Gait
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 
@@ -46,7 +47,7 @@ class Crawls:
         guilty = [id_ for id_, innocent in zip(slowed, prompt, strict=True) if not innocent]
         self._slow_spells = Counter({id_: self._slow_spells[id_] + 1 for id_ in guilty})
         for id_ in guilty:
-            if self._slow_spells[id_] >= CONVINCING:
+            if self._slow_spells[id_] >= CONVINCING and not await self._breakers.is_prompt_elsewhere(stores[id_]):
                 log.warning("%s is sick: %s", stores[id_].name, health.CRAWLING)
                 await self._db.run(partial(health.trip_alone, id_=id_, direction=slowed[id_], sickness=health.CRAWLING))
                 await self._db.refresh_grid()
@@ -61,7 +62,7 @@ class Crawls:
     async def _probe(self, store: Store) -> None:
         streak = self._prompt_pings.pop(store.id, 0) + 1 if await self._breakers.is_prompt(store) else 0
         since = store.sick_writing_since or store.sick_reading_since
-        if streak >= CONVINCING or (since and datetime.now(UTC) - since > NEW_NORMAL):
+        if streak >= CONVINCING or (since and clock.now() - since > NEW_NORMAL):
             await self._db.run(partial(health.reset, id_=store.id, direction=health.tripped(store)))
             await self._db.refresh_grid()
         else:

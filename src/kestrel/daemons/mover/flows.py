@@ -6,7 +6,6 @@ import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
 from functools import partial
 from itertools import islice
 from typing import NamedTuple
@@ -20,6 +19,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.settings import RESTORED_AT
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Standing, Ticket
+from kestrel.net.clock import clock
 from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import remainder_of
@@ -185,7 +185,7 @@ class Backlog:
 
     def reroute(self, flow: Flow) -> None:
         """Call it when the grid or the rule has changed."""
-        old, new = flow.route, route(self._db.grid, datetime.now(UTC), flow.key.store, flow.key.sources, flow.standing)
+        old, new = flow.route, route(self._db.grid, clock.now(), flow.key.store, flow.key.sources, flow.standing)
         flow.route = new
         if new.obstacle is not old.obstacle:
             if flow.key.rule and flow.tickets:

@@ -45,7 +45,7 @@ class Ledger:
         self._complaints: dict[tuple[int, Direction], str] = {}
 
     def advanced(self, lane: Lane, now: float) -> None:
-        self._breakers.heard(lane.source, now)
+        self._breakers.heard_of(lane.source, now)
         self._breakers.heard(lane.store, now)
 
     def succeeded(self, lane: Lane, size: int, now: float) -> None:
@@ -88,7 +88,7 @@ class Ledger:
         for (id_, direction), evidence in list(self._evidence.items()):
             store_now = self._db.grid.stores.get(id_)
             untried = now - evidence.failed_at > UNTRIED_FOR
-            if store_now is None or store_now.down or health.crawls(store_now):
+            if store_now is None or store_now.down or health.crawls(store_now) or self._breakers.misses(id_):
                 pass
             elif direction in health.tripped(store_now):
                 if evidence.streak < CONVINCING and not (untried and id_ in leased):

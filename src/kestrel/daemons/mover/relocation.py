@@ -2,13 +2,13 @@
 
 import logging
 import time
-from datetime import UTC, datetime
 from functools import partial
 
 from kestrel.catalogue.policy import revision
 from kestrel.daemons.mover.flows import FIRST_REVIEW, Backlog
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.settings import RELOCATE_AFTER
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -25,7 +25,7 @@ class Relocation:
         grid, now = self._db.grid, time.monotonic()
         if (patience := grid[RELOCATE_AFTER]) is None or not self._backlog.hindered:
             return
-        limit = datetime.now(UTC) - patience
+        limit = clock.now() - patience
         hopeless = {s.id for s in grid.stores.values() if s.sick_writing_since and s.sick_writing_since < limit}
         self._tried = {key: at for key, at in self._tried.items() if key[1] in hopeless and now - at < TRY_AGAIN_AFTER}
         stranded = {(f.key.rule, f.key.store) for f in self._backlog.hindered if f.key.store in hopeless and f.key.rule}

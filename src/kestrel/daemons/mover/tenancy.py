@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from datetime import UTC, datetime
 
 from kestrel.catalogue.queues import leases
 from kestrel.catalogue.queues.leases import Roll, Wish
@@ -13,6 +12,7 @@ from kestrel.daemons.mover.ledger import Ledger
 from kestrel.daemons.mover.scheduler import Scheduler
 from kestrel.decisions import balancing
 from kestrel.decisions.closures import closures
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ class Tenancy:
     def __init__(
         self, context: Context, backlog: Backlog, scheduler: Scheduler, intake: Intake, ledger: Ledger
     ) -> None:
-        self._db, self._me = context.db, context.worker
+        self._db, self._me, self._sightings = context.db, context.worker, context.sightings
         self._backlog, self._scheduler, self._intake, self._ledger = backlog, scheduler, intake, ledger
         self._movers: list[int] = []
         self._loads: dict[int, float] = {}
@@ -55,7 +55,8 @@ class Tenancy:
         due = now - self._balanced_at > BALANCE_EVERY
         if due:
             await self._publish_loads(now)
-        if roll.leased < len(self._db.grid.stores) or (due and len(roll.movers) > 1):
+        out_of_sight = not self._sightings.blind.get(self._me, set()).isdisjoint(roll.ours)
+        if out_of_sight or roll.leased < len(self._db.grid.stores) or (due and len(roll.movers) > 1):
             return await self._balance(roll.movers)
         return False
 
@@ -82,16 +83,18 @@ class Tenancy:
             await self._db.run(lambda tx: leases.publish_loads(tx, self._me, changed))
 
     async def _balance(self, movers: list[int]) -> bool:
-        """Gives the stores of dead movers to live ones, and some of ours to movers with less to do."""
+        """Gives stores whose mover is dead, or cannot reach them, to others, and some of ours to the less busy."""
         rows = await self._db.peek(leases.everything)
         holders = {lease.store: lease.mover for lease in rows}
         grid, now = self._db.grid, time.monotonic()
-        out = closures(grid, datetime.now(UTC)).unwritable
+        out = closures(grid, clock.now()).unwritable
         back_for = {store: now - at for store, at in self._scheduler.recovered.items()}
-        plan = balancing.assign(grid.stores, self._comebacks.weigh(rows, out, back_for), movers)
-        orphans = [store for store in plan if holders.get(store) not in movers]
+        blind = self._sightings.blind
+        plan = balancing.assign(grid.stores, self._comebacks.weigh(rows, out, back_for), movers, blind)
+        moving = {store: holders.get(store) for store in plan if holders.get(store) != plan[store]}
+        orphans = [s for s, holder in moving.items() if holder not in movers or s in blind.get(holder or 0, ())]
         # Movers publish at different moments, so when a burst begins some seem idle for a round.
-        earlier, self._surplus = self._surplus, {s for s in plan if holders.get(s) == self._me != plan[s]}
+        earlier, self._surplus = self._surplus, {s for s in moving.keys() - orphans if moving[s] == self._me}
         gifts = [s for s in self._surplus & earlier if now > self._kept_until.get(s, 0)]
         try:
             changes = [(store, holders.get(store), plan[store]) for store in orphans + await self._drain(gifts)]

@@ -1,7 +1,6 @@
 """Looks after what is not moving: silent links, copies that must stop, and flows that cannot run."""
 
 import time
-from datetime import UTC, datetime
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import tasks, transfers
@@ -14,6 +13,7 @@ from kestrel.decisions.routing import Obstacle
 from kestrel.model.grid import Grid
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.model.transfers import Ticket
+from kestrel.net.clock import clock
 from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 
@@ -53,7 +53,7 @@ class Upkeep:
 
     def _follow_grid(self, now: float) -> None:
         grid = self._db.grid
-        closed = closures(grid, datetime.now(UTC))  # Downtime begins and ends with no change to the grid.
+        closed = closures(grid, clock.now())  # Downtime begins and ends with no change to the grid.
         if grid is self._grid and closed == self._closures:
             return
         reopened = {id_ for old, new in zip(self._closures, closed, strict=True) for id_ in old.keys() - new.keys()}

@@ -20,6 +20,7 @@ from kestrel.catalogue.copies.reports import Report
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.names import parse_did
+from kestrel.net.clock import clock
 
 Reason = Annotated[str, msgspec.Meta(max_length=1000)] | None
 Refused = dict[str, list[str]]  # By store: what was named, and why it was not accepted.
@@ -139,7 +140,7 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
     """What readers have reported, whatever the probe then found."""
     grid = await call.current_grid()
     stores = grid.index.checked(query.rse_expression) if query.rse_expression else grid.stores
-    since = _utc(query.younger_than or datetime.now(UTC) - timedelta(days=10))
+    since = _utc(query.younger_than or clock.now() - timedelta(days=10))
     found = await call.read(lambda tx: reports.suspicions(tx, since, query.nattempts, stores))
     return [
         Suspicion(scope, name, grid.stores[id_].name, count, rucio_date(at)) for scope, name, id_, count, at in found

@@ -1,6 +1,6 @@
 """A store's downtimes, and its drain."""
 
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Annotated
 
 import msgspec
@@ -9,6 +9,7 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import drain_reports, draining, stores
 from kestrel.model.errors import InvalidObject
+from kestrel.net.clock import clock
 
 Moment = Annotated[datetime, msgspec.Meta(tz=True)]
 
@@ -28,14 +29,14 @@ class Draining(Input):
 async def show_downtime(call: Call, name: str) -> Downtime:
     """The present or next one. With none, `start` is null."""
     store = await call.store(name)
-    over = store.down_until and store.down_until <= datetime.now(UTC)
+    over = store.down_until and store.down_until <= clock.now()
     return Downtime() if over else Downtime(store.down_from, store.down_until)
 
 
 @route("PUT", "/v1/stores/{name}/downtime", Who.ADMIN)
 async def schedule_downtime(call: Call, name: str, body: Downtime) -> Downtime:
     """Replaces the one that was scheduled. Meanwhile the store is not read, written or deleted from."""
-    now = datetime.now(UTC)
+    now = clock.now()
     start, end = body.start or now, body.end
     if end and end <= max(start, now):
         raise InvalidObject("A downtime must end in the future, and after it starts. Nothing was changed.")

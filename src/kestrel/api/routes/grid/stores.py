@@ -1,7 +1,6 @@
 """Stores, as Rucio's RSEs: their settings and their address."""
 
 from collections.abc import AsyncIterator
-from datetime import UTC, datetime
 from typing import Any, Literal
 from urllib.parse import urlsplit
 
@@ -15,6 +14,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import store_removal, stores
 from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 
 # With this profile the client asks us for each path and for a signed URL, and writes straight to the final name.
 IMPLEMENTATION = "rucio.rse.protocols.webdav.NoRename"
@@ -119,7 +119,7 @@ def _protocols(store: Store) -> list[Protocol]:
 
 
 def _info(store: Store) -> RseInfo:
-    now = datetime.now(UTC)
+    now = clock.now()
     switches = store.readable(now), store.writable(now), store.can_delete
     return RseInfo(rucio_id(store.id), store.name, "TAPE" if store.tape else "DISK", *switches, _protocols(store))
 
@@ -212,5 +212,5 @@ async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncItera
     store = await call.store(rse)
     files, used = (await call.read(lambda tx: stores.contents(tx, [store.id])))[store.id]
     free = None if store.capacity is None else store.capacity - used
-    usage = RseUsage(rse, "rucio", files, used, free, store.capacity or used, rucio_date(datetime.now(UTC)))
+    usage = RseUsage(rse, "rucio", files, used, free, store.capacity or used, rucio_date(clock.now()))
     yield [usage] if query.source == usage.source else []

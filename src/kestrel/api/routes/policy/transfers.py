@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import AsyncIterator
-from datetime import UTC, datetime
 from functools import partial
 from uuid import UUID
 
@@ -21,6 +20,7 @@ from kestrel.model.errors import InvalidObject, RequestNotFound, RuleNotFound
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule
+from kestrel.net.clock import clock
 
 MOST_EXAMINED = 100
 _STATES = {"Q": "QUEUED", "S": "SUBMITTED", "W": "WAITING"}
@@ -99,11 +99,11 @@ async def examine_rule(call: Call, rule_id: UUID) -> Analysis:
 
 
 def _hindrance(grid: Grid, request: Request) -> str | None:
-    return closures(grid, datetime.now(UTC)).cause(request.store, request.file.holders)
+    return closures(grid, clock.now()).cause(request.store, request.file.holders)
 
 
 def _stuck(grid: Grid, request: Request) -> StuckTransfer:
-    file, unreadable = request.file, closures(grid, datetime.now(UTC)).unreadable
+    file, unreadable = request.file, closures(grid, clock.now()).unreadable
     return StuckTransfer(
         file.scope,
         file.name,

@@ -1,0 +1,48 @@
+"""The time of day for server processes: the cluster's, so that one machine's wrong clock changes nothing.
+
+It is the median of the clocks of the catalogue and of the machines that run processes, as heartbeats report it.
+Between heartbeats it runs on the monotonic clock, which nobody can set.
+"""
+
+import time
+from collections.abc import Iterable
+from datetime import UTC, datetime
+
+TOLERANCE = 2.0  # Seconds. A machine whose clock is this close to the cluster's uses its own.
+CONVINCING = 4  # Readings in a row. When the catalogue's clock leaps, the machines' votes are stale for one heartbeat.
+
+
+def median_skew(skews: Iterable[float]) -> float:
+    """From how far each machine is ahead of the catalogue. The catalogue votes too, and breaks a tie."""
+    votes = sorted([0.0, *skews])
+    return min(votes[(len(votes) - 1) // 2], votes[len(votes) // 2], key=abs)
+
+
+class Clock:
+    def __init__(self) -> None:
+        self._origin: float | None = None  # The cluster's time when the monotonic clock read zero.
+        self._contradicted = 0
+
+    def seconds(self) -> float:
+        own = time.time()
+        if self._origin is None:
+            return own
+        agreed = self._origin + time.monotonic()
+        return own if abs(own - agreed) < TOLERANCE else agreed
+
+    def now(self) -> datetime:
+        return datetime.fromtimestamp(self.seconds(), UTC)
+
+    def note(self, reading: float, asked: float, answered: float) -> None:
+        """The cluster's time was `reading` at some moment between these two of the monotonic clock."""
+        least, most = reading - answered, reading - asked
+        if self._origin is None:
+            self._origin = time.time() - time.monotonic()
+            self._contradicted = CONVINCING
+        nearest = min(max(self._origin, least), most)
+        self._contradicted += 1
+        if abs(nearest - self._origin) < TOLERANCE or self._contradicted >= CONVINCING:
+            self._origin, self._contradicted = nearest, 0
+
+
+clock = Clock()

@@ -1,0 +1,109 @@
+"""One machine is cut from the stores, or has a wrong clock, and still reaches the catalogue."""
+
+import asyncio
+import time
+from contextlib import asynccontextmanager
+
+import pytest
+
+from kestrel.catalogue.queues import workers
+from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.net.clock import clock
+from kestrel.net.wire import HttpError
+from kestrel.runner.context import Context
+from kestrel.runner.process import attend
+
+TRIPPED = "SELECT array_agg(store) FROM events WHERE kind = 'store.sick'"
+LEASED = "SELECT count(*) FROM leases WHERE mover = $1"
+
+
+class Wire:
+    """What lies between one machine and the stores."""
+
+    def __init__(self, silent):
+        self.silent, self.cut = silent, ()
+
+    def carry(self, http):
+        send = http.send
+
+        async def unless_cut(method, url, *rest):
+            if url.startswith(self.cut):
+                await asyncio.sleep(3600 * self.silent)
+                raise HttpError("no route to host")
+            return await send(method, url, *rest)
+
+        http.send = unless_cut
+
+
+@asynccontextmanager
+async def behind(wire, rig, daemon):
+    context = Context(daemon.__name__.rpartition(".")[2], rig.config)
+    for driver in (context.driver, context.pinger):
+        wire.carry(driver.session.http)
+    running = asyncio.create_task(attend(context, daemon.main))
+    try:
+        yield context.worker
+    finally:
+        running.cancel()
+        await asyncio.wait([running])
+
+
+@pytest.mark.parametrize("silent", [True, False], ids=["silently", "with errors"])
+async def test_a_mover_that_is_cut_from_the_stores_gives_them_up_and_calls_none_sick(start, silent):
+    rig, wire = await start(D={}, E={}), Wire(silent)
+    await rig.fill("set", "A", 30)
+    async with behind(wire, rig, mover) as cut_off, rig.running():
+        await rig.until(f"SELECT ({LEASED}) IN (2, 3)", cut_off)
+        wire.cut = ("https://",)
+        await asyncio.gather(*(rig.place("set", store) for store in "BCDE"))
+        await rig.until(f"SELECT ({LEASED}) = 0", cut_off)
+        wire.cut = ()
+        await rig.until(LEASED, cut_off)
+        assert await rig.value(TRIPPED) is None
+
+
+async def test_a_store_that_no_mover_reaches_is_down_until_one_does(start):
+    rig, wire = await start(), Wire(silent=True)
+    await rig.fill("set", "A", 10)
+    async with behind(wire, rig, mover), rig.running():
+        await rig.until("SELECT count(DISTINCT mover) = 2 FROM leases")
+        wire.cut = (rig.store("B").url,)
+        rig.fault("B", "down")
+        rule = await rig.add_rule("set", "B")
+        await rig.until(TRIPPED)
+        rig.fault("B", "ok")
+        await rig.until_state(rule)
+        assert await rig.value(TRIPPED) == [rig.store("B").id]
+
+
+async def test_a_verifier_that_is_cut_from_the_stores_leaves_its_tasks_to_another(start):
+    rig, wire = await start(), Wire(silent=True)
+    wire.cut = ("https://",)
+    file, replica = await rig.start_upload("f", "A", b"physics")
+    rig.sites["A"].plant(file.path(replica), b"physics")
+    async with rig.running(mover), behind(wire, rig, verifier) as cut_off:
+        await rig.until("SELECT true FROM tasks WHERE holder = $1", cut_off)
+        async with rig.running(evaluator, verifier, reaper):
+            await rig.until("SELECT true FROM replicas WHERE state = 'available'")
+    assert await rig.value(TRIPPED) is None
+
+
+@pytest.mark.parametrize("error", [600, -7200])
+async def test_copies_go_on_when_their_movers_clock_is_wrong(start, monkeypatch, error):
+    rig, right = await start(), time.time
+    await rig.fill("set", "A", 10)
+    monkeypatch.setattr(clock, "_origin", None)
+    monkeypatch.setattr(time, "time", lambda: right() + error)  # The stores and the catalogue are other processes.
+    async with rig.running():
+        await rig.place("set", "B")
+    assert await rig.value(TRIPPED) is None
+
+
+async def test_the_machines_outvote_a_catalogue_whose_clock_is_wrong(start, monkeypatch):
+    rig, right = await start(), time.time
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: right() + 600)
+        for worker in (1, 2):
+            patch.setattr(clock, "_origin", None)
+            await rig.db.peek(lambda tx, id_=worker: workers.beat(tx, id_, "api", f"host-{id_}", 1, {}))
+        assert clock.seconds() == pytest.approx(right() + 600, abs=60)
