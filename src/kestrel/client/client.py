@@ -109,16 +109,16 @@ class Client(Transport):
         done.left_out, done.excluded, done.renamed = named.left_out, named.excluded, named.renamed
         return done
 
-    def add_owed_rule(self, dataset: Did, store: str) -> None:
+    def add_owed_rule(self, dataset: Did, store: str, account: str | None = None) -> None:
         with suppress(DuplicateRule):
-            self.add_rule(dataset, where=store, by_upload=True)
+            self.add_rule(dataset, where=store, by_upload=True, account=account)
 
-    def prepare_dataset(self, dataset: Did, store: str, rule: bool) -> bool:
+    def prepare_dataset(self, dataset: Did, store: str, rule: bool, account: str | None = None) -> bool:
         """Makes the dataset with its rule. If it exists, says whether it lacks the rule, and raises if none fits."""
         self.get(route("rses", store))  # A misspelt store must not leave an empty dataset behind.
-        rules = [{"copies": 1, "rse_expression": store, "grouping": "DATASET"}] if rule else []
+        rules = [{"copies": 1, "rse_expression": store, "grouping": "DATASET", "account": account}] if rule else []
         try:
-            self.post(route("dids", *dataset), {"type": "DATASET", "rules": rules})
+            self.post(route("dids", *dataset), {"type": "DATASET", "rules": rules, "account": account})
             return False
         except DataIdentifierAlreadyExists as taken:
             try:
@@ -128,7 +128,7 @@ class Client(Transport):
         if kind != "DATASET":
             raise InvalidObject(f"{dataset} is a {kind.lower()}, not a dataset. Nothing was changed.")
         try:
-            return rule and bool(self.add_rule(dataset, where=store, dry_run=True))
+            return rule and bool(self.add_rule(dataset, where=store, dry_run=True, account=account))
         except DuplicateRule:
             return False
 

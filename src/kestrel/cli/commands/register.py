@@ -19,7 +19,7 @@ from kestrel.model.names import Did
 @click.option("--at", "store", metavar="STORE", required=True, help="Where the files lie.")
 @click.option("--dataset", type=DID, help="The dataset that they join. It is made if need be.")
 @click.option("--no-rule", is_flag=True, help="Do not give the dataset a rule at this store.")
-@click.option("--account", help="The owner of the files that are new.  [default: yours]")
+@click.option("--account", help="Who owns the new files, the dataset and its rule.  [default: yours]")
 @click.option("--prefix", help="What the paths have in front of the store's root, if not its URL.")
 @click.option("--dry-run", is_flag=True, help="Only list what the manifest says.")
 def register(
@@ -41,7 +41,7 @@ def register(
         entries_read = (entry._asdict() for entry in manifest.read_manifest(*reading))
         output.listing(entries_read, manifest.Entry._fields[:4], lambda entry: list(entry.values())[:4])
         return
-    rule_owed = dataset and client.prepare_dataset(dataset, store, not no_rule)
+    rule_owed = dataset and client.prepare_dataset(dataset, store, not no_rule, account)
     new = size = 0
     failed: dict[str, str] = {}
     passing = True
@@ -55,7 +55,7 @@ def register(
                     passing &= isinstance(error, ServiceUnavailable)
             progress.advance(len(batch))
     if dataset and rule_owed and len(failed) < total:
-        client.add_owed_rule(dataset, store)
+        client.add_owed_rule(dataset, store, account)
     skipped = total - new - len(failed)
     output.show(
         {"store": store, "registered": new, "bytes": size, "skipped": skipped, "failed": failed},
