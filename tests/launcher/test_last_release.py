@@ -1,0 +1,73 @@
+"""What the last release wrote, in the middle of its work, opens whole under today's code."""
+
+import shutil
+
+import pytest
+
+from tests.support.released import DATASETS, GRID, SETTINGS, ReleasedCluster
+
+
+@pytest.fixture(scope="module")
+def released(tmp_path_factory):
+    """It is stopped, and has its backup and a copy of its stores beside it."""
+    folder = tmp_path_factory.mktemp("released")
+    with ReleasedCluster(folder / "cluster") as cluster:
+        assert cluster.sql("SELECT max(name) FROM migrations") == [{"max": "0007_clock"}]
+        cluster.populate(backup=folder / "backup")
+        for store in cluster.stores:
+            shutil.copytree(cluster.store_root(store), folder / "stores" / store)
+        yield cluster
+
+
+def test_its_folder_is_upgraded(released, tmp_path):
+    released.upgrade()
+    assert_whole(released, released.contents)
+    released.fault("SICK", "ok")
+    assert_work_goes_on(released, released.contents, tmp_path)
+
+
+def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_path):
+    cluster = start_cluster(SETTINGS, grid=GRID)
+    for store in cluster.stores:
+        shutil.copytree(released.dir.parent / "stores" / store, cluster.store_root(store), dirs_exist_ok=True)
+    cluster.cli("restore", released.dir.parent / "backup", "--yes")
+    assert_whole(cluster, released.contents)
+    assert_work_goes_on(cluster, released.contents, tmp_path)
+
+
+def assert_whole(cluster, contents):
+    cluster.check()
+    for name in DATASETS:
+        listed = {str(file.did): file.bytes for file in cluster.client.files(f"demo:{name}")}
+        assert listed == {did: len(content) for did, content in contents.items() if did.startswith(f"demo:{name}-")}
+    erasures = {one["did"]: one["stage"] for one in cluster.json("erase", "--list")}
+    assert erasures == {"demo:erased": "window", "demo:waiting": "waiting", "demo:scheduled": "scheduled"}
+    held = {one["did"] for one in cluster.json("held", "files")}
+    assert held == {"demo:held-1", "demo:held-2", "demo:erased-1", "demo:erased-2"}
+    rules = cluster.json("rule", "list", "--all")
+    assert sorted(rule["did"].removeprefix("demo:") for rule in rules) == sorted(
+        ["all", "copied", "scheduled", "waiting", *2 * ["taped", "dated", "stuck", "unevaluated", "raw.1"]]
+    )
+    assert [rule["did"] for rule in rules if rule["erases"]] == ["demo:dated"]
+    with cluster.client_as("ada", "ada's password") as ada:
+        assert ada.whoami() == "ada"
+    limits = {one["expression"]: (one["limit"], one["used"]) for one in cluster.json("quota", "list", "ada")}
+    assert limits == {"*": (10**9, 3000), "B": (10**6, 3000)}
+    assert [one["name"] for one in cluster.json("subscription", "list")] == ["raw"]
+    assert cluster.json("metadata", "show", "demo:copied")["period"] == "2024A"
+    assert cluster.json("history", "demo:copied")
+
+
+def assert_work_goes_on(cluster, contents, folder):
+    assert len(cluster.json("erase", "demo:erased", "--undo")["restored_rules"]) == 1
+    (folder / "open").write_bytes(contents["demo:open"])
+    cluster.cli("upload", folder / "open", "--to", "A", "--dataset", "demo:raw.2")
+    cluster.wait_until(lambda: len(cluster.json("rule", "list", "demo:raw.2")) == 2)
+    for rule in cluster.json("rule", "list", "--all"):
+        assert cluster.client.wait(rule["id"], timeout=120).state == "OK"
+    for name in (*DATASETS, "raw.1", "raw.2"):
+        cluster.client.download(f"demo:{name}", to=folder / "back")
+    assert {
+        f"demo:{path.name}": path.read_bytes() for path in (folder / "back").rglob("*") if path.is_file()
+    } == contents
+    cluster.check()

@@ -1,0 +1,97 @@
+"""A cluster run by the code of the last release, taken from git, for testing that today's code carries it over."""
+
+import io
+import os
+import subprocess
+import tarfile
+import zlib
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import Cluster
+
+RELEASE = "0c053eb"
+GRID = """
+[stores.A]
+[stores.B]
+[stores.SICK]
+[stores.TAPE]
+type = "tape"
+[accounts.root]
+scopes = ["demo"]
+quotas = { "*" = "1TB" }
+[accounts.ada]
+password = "ada's password"
+scopes = ["ada"]
+quotas = { "*" = "1GB", "B" = "1MB" }
+"""
+SETTINGS = {"upload.keep": "0s"}
+DATASETS = ("copied", "taped", "held", "erased", "waiting", "dated", "scheduled", "stuck", "unevaluated")
+
+
+def released_source(folder):
+    """Unpacks the release's src/ in the folder, and returns it."""
+    archive = subprocess.run(["git", "archive", RELEASE, "src"], cwd=Path(__file__).parents[2], capture_output=True)
+    if archive.returncode:
+        pytest.skip(f"this needs the commit {RELEASE}, and so a clone with its history")
+    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as tar:
+        tar.extractall(folder, filter="data")
+    return folder / "src"
+
+
+class ReleasedCluster(Cluster):
+    """Its processes and its `cli` are the release's until `upgrade`. Its `client` is always today's."""
+
+    def __init__(self, folder, settings=SETTINGS, *, grid=GRID):
+        super().__init__(folder, settings, grid=grid)
+        self._source = released_source(self.dir / "release")
+        self.contents = {}  # Of each file that `populate` has uploaded, by DID.
+        self.open_upload = None  # The ticket of demo:open, whose bytes are yet to be sent.
+
+    @property
+    def environment(self):
+        return super().environment | ({"PYTHONPATH": str(self._source)} if self._source else {})
+
+    def upgrade(self):
+        self.stop()
+        self._source = None
+        self.start()
+
+    def populate(self, backup=None):
+        """Leaves the cluster stopped in the middle of its work, as it is in the backup. The store SICK is down.
+
+        Each of DATASETS is in the scope demo, with two files, and in the state that its name says.
+        """
+        self.cli("subscription", "add", "raw", "one copy at B", "--match", r"pattern=raw\.")
+        for name in (*DATASETS, "raw.1"):
+            self._upload(name, *["--no-rule"] * (name == "held"))
+        self.cli("metadata", "set", "demo:copied", "run=7", "period=2024A")
+        self.cli("dataset", "create", "demo:all", "--container")
+        self.cli("dataset", "attach", "demo:all", "demo:copied")
+        self.cli("rule", "add", "demo:all", "one copy at B", "--account", "ada", "--wait")
+        self.cli("rule", "add", "demo:taped", "one copy on tape", "--wait")
+        self.cli("rule", "add", "demo:dated", "one copy at B, delete after 30 days", "--wait")
+        self.client.wait(self.client.add_rule("demo:waiting", where="B", locked=True).id, timeout=60)
+        self.cli("dataset", "lifetime", "demo:scheduled", "30d")
+        self.cli("erase", "demo:erased")
+        self.cli("erase", "demo:waiting")
+        self.wait_until(lambda: len(self.json("held", "files")) == 4)  # Those of `held` and of `erased`.
+        self.fault("SICK", "down")
+        self.client.add_rule("demo:stuck", where="SICK")
+        self.wait_until(lambda: self.sql("SELECT FROM tasks WHERE job = 'copy' AND attempts > 0"))
+        content = self.contents["demo:open"] = os.urandom(1000)
+        file = {"did": "demo:open", "bytes": len(content), "adler32": f"{zlib.adler32(content):08x}"}
+        [self.open_upload] = self.client.post("/v1/uploads", {"store": "A", "files": [file]})
+        with self.held("evaluator"):
+            self.client.add_rule("demo:unevaluated", where="B")
+            if backup:
+                self.cli("backup", backup)
+            self.stop()
+
+    def _upload(self, name, *options):
+        (folder := self.dir / "sent" / name).mkdir(parents=True)
+        for number in (1, 2):
+            content = self.contents[f"demo:{name}-{number}"] = os.urandom(1000 * number)
+            (folder / f"{name}-{number}").write_bytes(content)
+        self.cli("upload", *folder.iterdir(), "--to", "A", "--dataset", f"demo:{name}", *options)
