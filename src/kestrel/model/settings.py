@@ -91,6 +91,15 @@ WITNESS_FRESHNESS = _define(
 READ_DIRECTLY = _define(
     "verify.read_directly", "1MiB", parse_size, "Files up to this size are read by Kestrel; larger ones by their store."
 )
+PATIENCE = _define(
+    "verify.patience",
+    "1d",
+    parse_duration,
+    "How long a replica may be unreadable, or not found where a data server may be away, before it is lost.",
+)
+REPORTED_BYTES = _define(
+    "verify.reported_bytes_per_day", "1TB", parse_size, "The most bytes of large files read on one account's reports."
+)
 
 HISTORY_KEEP = _define("history.keep", "90d", parse_duration, "How long events stay in the feed and the history.")
 DRAIN_WINDOW = _define("drain.window", "200000", parse_positive, "Last copies that drains may be moving at once.")

@@ -18,6 +18,10 @@ class Denied(Exception):
     pass
 
 
+class Expired(Denied):
+    pass
+
+
 class Grant(NamedTuple):
     audience: str
     expires: float
@@ -51,7 +55,7 @@ class Access:
         self._grants: dict[str, Grant] = {}
         self._keys = IssuerKeys(issuer, http, on_withdrawal=self._grants.clear)
 
-    async def check(self, token: str, audience: str) -> Grant:
+    async def check(self, token: str, audience: str, overrun: float = 0) -> Grant:
         grant = self._grants.get(token)
         if not grant:
             if len(self._grants) >= _REMEMBERED:
@@ -59,8 +63,8 @@ class Access:
             grant = self._grants[token] = await self._verify(token)
         if grant.audience != audience:
             raise Denied(f"the token is for {grant.audience}, and this store is {audience}")
-        if time.time() >= grant.expires:
-            raise Denied("the token has expired")
+        if time.time() >= grant.expires + overrun:
+            raise Expired("the token has expired")
         return grant
 
     async def _verify(self, token: str) -> Grant:
