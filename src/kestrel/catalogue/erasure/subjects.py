@@ -1,0 +1,40 @@
+"""Gathers the facts on which `decisions.ending` judges.
+
+They are sure to stay true only for a file that is held, and while the collections above are gated.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.ending import Cover, Parent, Subject
+from kestrel.model.files import DidKind
+
+SQL = statements_beside(__file__)
+
+
+async def load(tx: Tx, ids: Collection[int]) -> dict[int, Subject]:
+    """Ids that name nothing live are left out."""
+    if not ids:
+        return {}
+    rows = await tx.rows(SQL.subjects, list(ids))
+    parent_ids = {parent for row in rows for parent in row["parents"]}
+    parents = {
+        id_: Parent(id_, name, DidKind(kind), frozenset(owners), monotonic)
+        for id_, name, kind, owners, monotonic in await tx.for_all(SQL.parents, ((id_,) for id_ in parent_ids))
+    }
+    covers: dict[int, list[Cover]] = defaultdict(list)
+    for did, *rule in await tx.rows(SQL.covers, list(parent_ids.union(ids))):
+        covers[did].append(Cover(*rule))
+    return {
+        id_: Subject(
+            id_,
+            name,
+            DidKind(kind),
+            frozenset(owners),
+            tuple(sorted({rule for did in (id_, *above) for rule in covers[did]})),
+            tuple(parents[parent] for parent in above if parent in parents),
+        )
+        for id_, name, kind, owners, above in rows
+    }

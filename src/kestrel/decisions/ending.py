@@ -1,0 +1,199 @@
+"""May this file, dataset or container end? Every way of ending one asks `judge`, and only `end` unregisters a file.
+
+Once a file has ended, its last copy goes without a witness. So the conditions are all here, and callers only gather
+facts. journal/ending.md has the reasons for them.
+"""
+
+from collections.abc import Mapping
+from datetime import datetime, timedelta
+from enum import Enum, StrEnum, auto
+from typing import NamedTuple
+from uuid import UUID
+
+from kestrel.decisions.transitions import time_to_write
+from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
+
+# The time that the verifier gets to read the remains of a lost file, besides what their size needs.
+SECOND_LOOK = timedelta(hours=1)
+
+
+class Cause(StrEnum):
+    ERASE = "erase"
+    LIFETIME = "lifetime"
+    DELETE_AFTER = "delete after"
+    HELD = "held"
+    WITH_DATASET = "with its dataset"
+    WRITE_OFF = "write-off"
+    NEVER_ARRIVED = "never arrived"
+
+
+class Giver(NamedTuple):
+    """The account that gave an order, as it is now."""
+
+    account: int
+    name: str = ""
+    admin: bool = False
+    active: bool = True
+
+
+class Order(NamedTuple):
+    cause: Cause
+    account: int  # The owner in whose name it is given. That is the giver, unless an administrator gave it.
+    giver: Giver
+
+
+class Cover(NamedTuple):
+    """A live rule on the subject or above it."""
+
+    id: int
+    uuid: UUID
+    did: int
+    target: str
+    account: int
+    account_name: str
+    locked: bool = False
+    by_upload: bool = False
+    draining: bool = False  # A drain's own rule only carries the file away, and ends by itself with the file.
+
+    def __str__(self) -> str:
+        return f"{'locked ' * self.locked}rule {self.uuid.hex} of {self.account_name} on {self.target}"
+
+
+class Parent(NamedTuple):
+    id: int
+    name: str
+    kind: DidKind
+    owners: frozenset[int]
+    monotonic: bool = False
+
+
+class Remains(Enum):
+    """What the stores have of a file that is listed as lost."""
+
+    NONE_SOUND = auto()  # As far as they can be asked.
+    UNREAD = auto()  # Size and checksum are right, but the bytes could not be read at once.
+    SOUND = auto()
+
+
+class Subject(NamedTuple):
+    id: int
+    name: str
+    kind: DidKind
+    owners: frozenset[int]  # The account that made it, and that of its scope.
+    rules: tuple[Cover, ...] = ()
+    parents: tuple[Parent, ...] = ()
+    file: File | None = None  # Needed to write it off or to give it up.
+    remains: Remains = Remains.NONE_SOUND
+    lost_at: datetime | None = None
+
+    def outside(self, dataset: int) -> "Subject":
+        """As it is once it has left a dataset that no rule covers."""
+        return self._replace(parents=tuple(parent for parent in self.parents if parent.id != dataset))
+
+
+class Verdict(NamedTuple):
+    void: str | None = None  # Why the order has no force. It is refused, or lapses if it was given earlier.
+    obstacles: tuple[str, ...] = ()  # What the order must wait for.
+
+    @property
+    def clear(self) -> bool:
+        return not self.void and not self.obstacles
+
+
+def judge(subject: Subject, order: Order) -> Verdict:
+    if void := _lost_right(subject, order) or _wrong_state(subject, order):
+        return Verdict(void)
+    rules = [str(rule) for rule in subject.rules if _rule_keeps(rule, order)]
+    parents = [f"{one.name}, which holds it{why}" for one in subject.parents if (why := _parent_keeps(one, order))]
+    return Verdict(None, (*rules, *parents))
+
+
+def end(file: File, subject: Subject, order: Order) -> bool:
+    """Unregisters the held file if it may end. Its replicas then need no witness to be deleted."""
+    if file.state not in LIVE or not judge(subject._replace(file=file), order).clear:
+        return False
+    file.state = DidState.ERASED if file.state is DidState.REGISTERED else DidState.ABANDONED
+    file.datasets = frozenset()
+    file.locks = frozenset()
+    for replica in file.replicas:
+        if replica.state in (ReplicaState.AVAILABLE, ReplicaState.ARCHIVING):
+            file.change(replica, state=ReplicaState.LEFTOVER, keep_until=None, cached_at=None)
+    return True
+
+
+def abandon_if_hopeless(file: File) -> bool:
+    """Ends a file that was never verified and has no attempt left. No rule or dataset can keep what never arrived."""
+    if file.state is not DidState.PROVISIONAL:
+        return False
+    subject = Subject(file.id, file.name, DidKind.FILE, frozenset({file.owner}))
+    return end(file, subject, Order(Cause.NEVER_ARRIVED, file.owner, Giver(file.owner)))
+
+
+def ends_rule(subject: Subject, order: Order, rule: Cover) -> bool:
+    """Whether the erasure ends this rule when it begins. It waits for all others."""
+    own = (rule.did, rule.account) == (subject.id, order.account) and not rule.locked
+    named = order.cause in (Cause.ERASE, Cause.LIFETIME) or (order.cause is Cause.DELETE_AFTER and rule.by_upload)
+    return own and named
+
+
+def for_members(order: Order) -> Order:
+    """The order that a dataset's erasure gives for each of its files."""
+    return order._replace(cause=Cause.WITH_DATASET)
+
+
+def is_doomed(file: Subject, orders: Mapping[int, Order]) -> bool:
+    """Whether only time stands between the file and its end. `orders` are those that nothing holds up, by DID."""
+    if file.id in orders:
+        return True
+    if not file.parents or any(parent.id not in orders for parent in file.parents):
+        return False
+    # The last of its datasets to go decides, and that may be any.
+    return all(judge(file._replace(parents=()), for_members(orders[parent.id])).clear for parent in file.parents)
+
+
+def _lost_right(subject: Subject, order: Order) -> str | None:
+    """Anyone may put anyone's file in a dataset, so the right is tested for each file too."""
+    giver = order.giver
+    if not giver.active:
+        return f"the account {giver.name}, which asked for it, is no longer active"
+    if not giver.admin and giver.account not in subject.owners:
+        return f"the account {giver.name}, which asked for it, neither owns {subject.name} nor is an administrator"
+    if order.account not in subject.owners:
+        return f"{subject.name} has another owner now"
+    return None
+
+
+def _wrong_state(subject: Subject, order: Order) -> str | None:
+    if order.cause not in (Cause.NEVER_ARRIVED, Cause.WRITE_OFF):
+        return None
+    file = subject.file
+    assert file
+    states = {replica.state for replica in file.replicas}
+    if order.cause is Cause.NEVER_ARRIVED:
+        hopeful = file.state is not DidState.PROVISIONAL or states & {ReplicaState.UPLOADING, ReplicaState.ARCHIVING}
+        return "it may still arrive" if hopeful else None
+    if not file.lost or ReplicaState.ARCHIVING in states:
+        return f"{subject.name} is not lost"
+    # Anyone who may write a file off may also declare its replicas bad, so the catalogue's word is not enough.
+    if subject.remains is Remains.SOUND:
+        return f"{subject.name} is not lost: a store has its bytes, and they will be listed again"
+    unread_for = file.seen_at - (subject.lost_at or file.seen_at)
+    if subject.remains is Remains.UNREAD and unread_for < SECOND_LOOK + time_to_write(file):
+        return f"{subject.name} may not be lost: a store still shows it, and the verifier has yet to read it"
+    return None
+
+
+def _rule_keeps(rule: Cover, order: Order) -> bool:
+    if order.cause is Cause.WRITE_OFF:  # Its purpose is to let rules be satisfied without the file.
+        return not order.giver.admin and not rule.draining and (rule.locked or rule.account != order.account)
+    return not rule.draining
+
+
+def _parent_keeps(parent: Parent, order: Order) -> str | None:
+    if order.cause is Cause.WRITE_OFF and order.giver.admin:
+        return None
+    if parent.monotonic:
+        return " and is monotonic"
+    if parent.kind is DidKind.DATASET and order.account not in parent.owners:
+        return " and is of another account"
+    return " too" if order.cause is Cause.WITH_DATASET else None
