@@ -1,7 +1,7 @@
 """An account's limits and what is left of them."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from kestrel.model.errors import InsufficientAccountLimit
@@ -47,16 +47,31 @@ class Budget:
             limit.used += size
 
     def refusal(self, store: Store, size: int) -> InsufficientAccountLimit:
-        needs = f"it needs {format_size(size)} at {store.name}, and account {self.account!r} has"
-        if not self.covering(store.id):
-            return InsufficientAccountLimit(f"Not enough quota: {needs} no quota there.", needed=size, left=0)
-        tightest = min(self.covering(store.id), key=lambda limit: limit.left)
-        left = max(0, int(tightest.left))
+        """For a charge that does not fit."""
+        refusal = self.refusal_of([(store, size)])
+        return refusal or self._refusal([(store, size)], min(self.covering(store.id), key=lambda limit: limit.left))
+
+    def refusal_of(self, charges: Sequence[tuple[Store, int]]) -> InsufficientAccountLimit | None:
+        """None if they fit together. It gives all that they need under the limit that they pass by most."""
+        if uncovered := [(store, size) for store, size in charges if not self.covering(store.id)]:
+            return self._refusal(uncovered[:1], None)
+        worst, excess = None, 0.0
+        for limit in self.limits:
+            under = [(store, size) for store, size in charges if store.id in limit.stores]
+            if under and (over := sum(size for _, size in under) - limit.left) > excess:
+                worst, excess = self._refusal(under, limit), over
+        return worst
+
+    def _refusal(self, charges: Sequence[tuple[Store, int]], limit: Limit | None) -> InsufficientAccountLimit:
+        size, where = sum(size for _, size in charges), " and ".join(sorted(store.name for store, _ in charges))
+        needs = f"Not enough quota: it needs {format_size(size)} at {where}, and account {self.account!r} has"
+        if not limit:
+            return InsufficientAccountLimit(f"{needs} no quota there.", needed=size, left=0)
+        left = max(0, int(limit.left))
         return InsufficientAccountLimit(
-            f"Not enough quota: {needs} {format_size(left)} of {format_size(tightest.bytes)} left "
-            f"under its limit on {tightest.expression}.",
+            f"{needs} {format_size(left)} of {format_size(limit.bytes)} left under its limit on {limit.expression}.",
             needed=size,
             left=left,
-            limit=int(tightest.bytes),
-            expression=tightest.expression,
+            limit=int(limit.bytes),
+            expression=limit.expression,
         )

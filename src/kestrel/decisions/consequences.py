@@ -9,8 +9,9 @@ from datetime import datetime
 
 from msgspec import Struct
 
+from kestrel.decisions.payers import unlocked
 from kestrel.decisions.sparing import spare
-from kestrel.model.counts import Counter, CounterKey, LockStatus, Occupancy
+from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
 from kestrel.model.files import DISCARDED, DidState, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.tasks import Job
@@ -46,23 +47,37 @@ def tallies(file: File) -> list[CounterKey]:
     present = [replica.store for replica in file.replicas if replica.state is ReplicaState.AVAILABLE]
     supplied = set(present)
     lost = not present and file.state is DidState.REGISTERED
-    keys: list[CounterKey] = [(Counter.STORED, replica.store, _OCCUPANCY[replica.state]) for replica in file.replicas]
+    keys = _stored(file)
     for dataset in file.datasets:
         keys.append((Counter.CONTENT, dataset, 0))
         keys += [(Counter.PRESENT, dataset, store) for store in present]
     unmet = LockStatus.STUCK if lost else LockStatus.REPLICATING
-    placed = False
     for lock in file.locks:
         if lock.store < 0:
             keys.append((Counter.RULE, lock.rule, LockStatus.UNPLACED))
         else:
-            placed = True
             keys.append((Counter.RULE, lock.rule, LockStatus.OK if lock.store in supplied else unmet))
-            keys += (Counter.USAGE, lock.account, lock.store), (Counter.CHARGED, lock.account, 0)
+            keys += (Counter.USAGE, lock.account, lock.store), (Counter.CHARGED, lock.account, Charge.LOCKED)
     if lost:
         keys.append((Counter.LOST, file.owner, 0))
-    elif len(present) == 1 and not placed:
-        keys += (Counter.HELD, file.owner, present[0]), (Counter.CHARGED, file.owner, 1)
+    held, fresh = unlocked(file)
+    if held is not None:
+        keys += (Counter.HELD, file.owner, held), (Counter.CHARGED, file.owner, Charge.HELD)
+    for store in fresh:
+        keys += (Counter.FRESH, file.owner, store), (Counter.CHARGED, file.owner, Charge.FRESH)
+    return keys
+
+
+def _stored(file: File) -> list[CounterKey]:
+    never_verified = file.state in (DidState.PROVISIONAL, DidState.ABANDONED)
+    opened = set()
+    keys: list[CounterKey] = []
+    for replica in file.replicas:
+        unpaid = never_verified and replica.state in DISCARDED
+        if replica.state is ReplicaState.UPLOADING:
+            unpaid = replica.store in opened
+            opened.add(replica.store)
+        keys.append((Counter.STORED, replica.store, Occupancy.UNPAID if unpaid else _OCCUPANCY[replica.state]))
     return keys
 
 

@@ -11,7 +11,8 @@ class Counter(StrEnum):
     RULE = "rule"  # Rule, LockStatus: its locks.
     USAGE = "usage"  # Account, store: its locks there.
     HELD = "held"  # Account, store: last copies of its files that no rule wants.
-    CHARGED = "charged"  # Account, 0: its locks at all stores. Account, 1: its held copies at all stores.
+    FRESH = "fresh"  # Account, store: other uploads of its files, open or finished, that no lock has taken over.
+    CHARGED = "charged"  # Account, Charge: one of those three, at all stores.
     LOST = "lost"  # Account, 0: its registered files with no available replica.
     STORED = "stored"  # Store, Occupancy: its replicas.
 
@@ -23,10 +24,17 @@ class LockStatus(IntEnum):
     UNPLACED = 3  # No store could take the copy.
 
 
+class Charge(IntEnum):
+    LOCKED = 0
+    HELD = 1
+    FRESH = 2
+
+
 class Occupancy(IntEnum):
     AVAILABLE = 0
     ARRIVING = 1
     LEAVING = 2
+    UNPAID = 3  # Repeated and failed uploads. Their size is only a client's word, so they take no room from others.
 
 
 CounterKey = tuple[Counter, int, int]

@@ -23,30 +23,44 @@ direct AS (
 
 -- name: surpluses
 -- The counters whose subjects are in the range, less what the range's files add to any counter.
-WITH placed AS MATERIALIZED (SELECT file, store, r.state, bytes FROM replicas r JOIN files f ON f.id = r.file),
+WITH placed AS MATERIALIZED (
+    SELECT file, store, r.state, keep_until, bytes, f.state IN ('provisional', 'abandoned') AS never_verified
+    FROM replicas r JOIN files f ON f.id = r.file),
 present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
 summary AS MATERIALIZED (
-    SELECT id AS file, bytes, owner, store, copies, copies IS NULL AND state = 'registered' AS lost, kind
-    FROM files f LEFT JOIN (SELECT file, count(*) AS copies, min(store) AS store FROM present GROUP BY file) c ON c.file = f.id),
+    SELECT id AS file, bytes, owner, copies IS NULL AND state = 'registered' AS lost, kind
+    FROM files f LEFT JOIN (SELECT file, count(*) AS copies FROM present GROUP BY file) c ON c.file = f.id),
 locked AS (
     SELECT rule, account, l.store, count(*) AS files, sum(f.bytes) AS bytes,
         CASE WHEN l.store < 0 THEN 3 WHEN p.file IS NOT NULL THEN 0 WHEN lost THEN 2 ELSE 1 END AS status
     FROM locks l JOIN summary f USING (file) LEFT JOIN present p ON (p.file, p.store) = (l.file, l.store)
     GROUP BY rule, account, l.store, status),
-held AS (
-    SELECT owner, store, count(*) AS files, sum(bytes) AS bytes FROM summary f
-    WHERE copies = 1 AND NOT EXISTS (SELECT FROM locks l WHERE l.file = f.file AND l.store > 0) GROUP BY owner, store),
+held AS MATERIALIZED (
+    SELECT DISTINCT ON (file) file, store FROM placed p
+    WHERE state = 'available' AND NOT EXISTS (SELECT FROM locks l WHERE l.file = p.file AND l.store > 0)
+    ORDER BY file, keep_until IS NULL, store),
+fresh AS (
+    SELECT file, store FROM placed p WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')
+        AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (p.file, p.store))
+    EXCEPT TABLE held),
+unlocked AS (
+    SELECT u.kind, charge, owner, store, count(*) AS files, sum(bytes) AS bytes
+    FROM (SELECT *, 'held' AS kind, 1 AS charge FROM held UNION ALL SELECT *, 'fresh', 2 FROM fresh) u
+    JOIN summary USING (file) GROUP BY 1, 2, 3, 4),
+opened AS (SELECT store, bytes, count(*) - 1 AS repeats FROM placed WHERE state = 'uploading' GROUP BY file, store, bytes),
 recount (kind, subject, part, files, bytes) AS (
     SELECT 'content', dataset, 0, count(*), sum(bytes) FROM contents JOIN summary USING (file) GROUP BY dataset
     UNION ALL SELECT 'present', dataset, store, count(*), sum(bytes) FROM contents JOIN present USING (file) GROUP BY 2, 3
     UNION ALL SELECT 'stored', store,
-        CASE WHEN state = 'available' THEN 0 WHEN state IN ('uploading', 'copying', 'archiving') THEN 1 ELSE 2 END,
-        count(*), sum(bytes) FROM placed GROUP BY store, state
+        CASE WHEN state = 'available' THEN 0 WHEN state IN ('copying', 'archiving') THEN 1 WHEN never_verified THEN 3 ELSE 2 END,
+        count(*), sum(bytes) FROM placed WHERE state <> 'uploading' GROUP BY store, state, never_verified
+    UNION ALL SELECT 'stored', store, 1, 1, bytes FROM opened
+    UNION ALL SELECT 'stored', store, 3, repeats, repeats * bytes FROM opened
     UNION ALL SELECT 'rule', rule, status, files, bytes FROM locked
     UNION ALL SELECT 'usage', account, store, files, bytes FROM locked WHERE store > 0
     UNION ALL SELECT 'charged', account, 0, files, bytes FROM locked WHERE store > 0
-    UNION ALL SELECT 'held', owner, store, files, bytes FROM held
-    UNION ALL SELECT 'charged', owner, 1, files, bytes FROM held
+    UNION ALL SELECT kind, owner, store, files, bytes FROM unlocked
+    UNION ALL SELECT 'charged', owner, charge, files, bytes FROM unlocked
     UNION ALL SELECT 'lost', owner, 0, count(*), sum(bytes) FROM summary WHERE lost AND kind = 'file' GROUP BY owner)
 SELECT kind, subject, part, sum(files)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
     SELECT kind::text, subject, part, files, bytes FROM counters

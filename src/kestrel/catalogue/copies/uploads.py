@@ -15,7 +15,7 @@ from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.names.dids import Author, Entries
 from kestrel.catalogue.policy import pending, planning, quotas, rules
 from kestrel.decisions import transitions
-from kestrel.decisions.budget import Budget
+from kestrel.decisions.payers import Room, is_paid_for
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     FileConsistencyMismatch,
@@ -27,6 +27,7 @@ from kestrel.model.events import Event
 from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import UPLOAD_KEEP, UPLOAD_WINDOW
+from kestrel.model.stores import Store
 from kestrel.model.units import format_size
 from kestrel.net.clock import clock
 
@@ -60,25 +61,30 @@ class Known(NamedTuple):
     id: int
     kind: str
     md5: bytes | None
+    owner: int
 
 
 async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
-    """Registers each file if it is new, puts it in its dataset, and opens a new path at the store."""
+    """Registers each file if it is new, puts it in its dataset, and opens a new path at the store.
+
+    Invariant: the file's owner pays from this commit on, and has room for that beside all else that it pays for.
+    """
     datasets = await dids.find_steady(tx, {upload.dataset for upload in uploads if upload.dataset})
     owners = await dids.scope_owners(tx, (upload.did.scope for upload in uploads))
-    budgets = await quotas.budgets(tx, (upload.author.account for upload in uploads), with_held=True)
-    free = await planning.free_space(tx)
     known = await known_names(tx, (upload.did for upload in uploads))
+    payers = [known[upload.did].owner if upload.did in known else upload.author.account for upload in uploads]
+    room = Room(await quotas.budgets(tx, payers, with_held=True), await planning.free_space(tx))
+    new: dict[Did, Upload] = {}
     outcomes: dict[int, Attempt | KestrelError] = {}
     for index, upload in enumerate(uploads):
         try:
             dids.check_scope(owners, upload.did.scope, upload.author)
             check(tx, upload, datasets, is_new=upload.did not in known)
-            if upload.did not in known:
-                _check_room(tx, upload, budgets[upload.author.account], free)
+            if upload.did not in known and upload.did not in new:
+                room.take(upload.author.account, _writable_store(tx, upload), upload.did, upload.bytes)
+                new[upload.did] = upload
         except KestrelError as refusal:
             outcomes[index] = refusal
-    new = {u.did: u for index, u in reversed(list(enumerate(uploads))) if index not in outcomes and u.did not in known}
     created = await register(tx, new)
     added: dict[int, list[int]] = defaultdict(list)
     async with files.hold(tx, (one.id for one in known.values())) as held:
@@ -90,11 +96,14 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
             try:
                 file = created.get(upload.did) or existing(held, upload.did, known[upload.did])
                 check_same(file, upload, (known.get(upload.did) or new[upload.did]).md5)
-                room = None if upload.did in created else (budgets[upload.author.account], free)
-                outcomes[index] = _open(tx, file, upload, datasets, added, room)
+                if file.owner not in room.budgets:
+                    raise Retry("a file changed hands meanwhile")
+                is_first = new.get(upload.did) is upload and not file.replicas
+                outcomes[index] = _open(tx, file, upload, datasets, added, None if is_first else room)
             except KestrelError as refusal:
                 outcomes[index] = refusal
     await pending.add_files(tx, added)
+    await quotas.confirm(tx, room.budgets, room.charged, with_held=True)
     return [outcomes[index] for index in range(len(uploads))]
 
 
@@ -116,20 +125,11 @@ def check(tx: Tx, upload: Upload, datasets: Entries, *, is_new: bool) -> None:
             collections.check_open(dataset)
 
 
-def _check_room(tx: Tx, upload: Upload, budget: Budget, free: dict[int, int]) -> None:
+def _writable_store(tx: Tx, upload: Upload) -> Store:
     store = tx.grid.store_named(upload.store)
     if not store.writable(clock.now()):
         raise UnsupportedOperation(f"{store.name} is not open for writing now.")
-    if budget.room(store.id) < upload.bytes:
-        raise budget.refusal(store, upload.bytes)
-    if store.id in free:
-        if free[store.id] < upload.bytes:
-            left = format_size(max(0, free[store.id]))
-            raise UnsupportedOperation(
-                f"{store.name} has {left} free, and {upload.did} needs {format_size(upload.bytes)}."
-            )
-        free[store.id] -= upload.bytes
-    budget.charge(store.id, upload.bytes)
+    return store
 
 
 async def register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
@@ -147,7 +147,7 @@ async def register(tx: Tx, new: Mapping[Did, Upload]) -> dict[Did, File]:
 
 
 def existing(held: files.Held, did: Did, known: Known) -> File:
-    id_, kind, _ = known
+    id_, kind = known.id, known.kind
     if kind != DidKind.FILE:
         raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {kind}.")
     if id_ not in held or held[id_].state is DidState.ABANDONED:
@@ -175,7 +175,7 @@ def _open(
     upload: Upload,
     datasets: Entries,
     added: dict[int, list[int]],
-    room: tuple[Budget, dict[int, int]] | None,
+    room: Room | None,  # None if it has been taken already.
 ) -> Attempt:
     store = tx.grid.store_named(upload.store)
     dataset = datasets[upload.dataset] if upload.dataset else None
@@ -186,9 +186,9 @@ def _open(
     else:
         if len(file.at(store.id, ReplicaState.UPLOADING)) >= MOST_OPEN:
             raise UnsupportedOperation(f"{file.did} has {MOST_OPEN} unfinished uploads. Try again when they expire.")
-        # A repeated upload is charged once, by the lock that its first attempt brought.
-        if room and not any(lock.store == store.id for lock in file.locks):
-            _check_room(tx, upload, *room)
+        _writable_store(tx, upload)
+        if room and not is_paid_for(file, store.id):
+            room.take(file.owner, store, file.did, file.bytes)
         until = file.seen_at + tx.grid[UPLOAD_WINDOW]
         incarnation = upload.early[1] if upload.early and upload.early[0] == file.id else None
         replica = transitions.begin(file, store.id, ReplicaState.UPLOADING, keep_until=until, incarnation=incarnation)
@@ -212,7 +212,8 @@ async def conclude(tx: Tx, findings: list[Finding]) -> list[File | None]:
     abandoned = []
     async with files.hold(tx, (finding.file for finding in findings)) as held:
         for id_, checked, fault, person in findings:
-            if not (file := held.get(id_)) or not (replica := file.still(checked)):
+            file = held.get(id_)
+            if not file or checked.state is not ReplicaState.UPLOADING or not (replica := file.still(checked)):
                 continue
             if fault is None:
                 store = tx.grid.stores[replica.store]

@@ -1,5 +1,5 @@
 -- name: known
-SELECT scope, name, id, kind, md5 FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
+SELECT scope, name, id, kind, md5, owner FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
 WHERE state <> 'abandoned';
 
 -- name: register

@@ -33,6 +33,10 @@ class Gate(IntEnum):
     STORE = 23
 
 
+def _keys(ids: Iterable[int]) -> list[int]:
+    return sorted({id_ & 0x7FFFFFFF for id_ in ids})
+
+
 class Tx:
     def __init__(self, connection: asyncpg.Connection, grid: Grid, actor: str) -> None:
         self.connection = connection
@@ -91,8 +95,12 @@ class Tx:
 
     async def lock(self, gate: Gate, ids: Iterable[int], *, shared: bool = False) -> None:
         """Locks until the transaction ends. Ids that agree in their low 31 bits merely take turns."""
-        if keys := sorted({id_ & 0x7FFFFFFF for id_ in ids}):
+        if keys := _keys(ids):
             await self.execute(SQL.lock_shared if shared else SQL.lock, gate, keys)
+
+    def defer_lock(self, gate: Gate, ids: Iterable[int]) -> None:
+        """Like `lock`, taken as the deferred writes are sent."""
+        self.defer(SQL.lock_each, ((gate, key) for key in _keys(ids)))
 
     async def try_lock(self, gate: Gate, id_: int) -> bool:
         return bool(await self.value(SQL.try_lock, gate, id_))

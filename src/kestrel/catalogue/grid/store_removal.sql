@@ -25,6 +25,6 @@ dark AS (DELETE FROM dark_files WHERE store = $1),
 probed AS (DELETE FROM probes WHERE store = $1),
 lost AS (DELETE FROM losses WHERE store = $1),
 counted AS (
-    DELETE FROM counters WHERE kind = 'stored' AND subject = $1 OR kind IN ('present', 'usage', 'held') AND part = $1),
+    DELETE FROM counters WHERE kind = 'stored' AND subject = $1 OR kind IN ('present', 'usage', 'held', 'fresh') AND part = $1),
 limited AS (DELETE FROM limits WHERE expression = $2)
 DELETE FROM stores WHERE id = $1;

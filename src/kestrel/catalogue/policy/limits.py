@@ -1,7 +1,7 @@
 """Sets the limits that quotas are judged by, and reports how much of them is used."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from kestrel.catalogue.db.statements import statements_beside
@@ -22,7 +22,7 @@ class Standing:
     limits: dict[str, int | None] = field(default_factory=dict)
     files: Counter[int] = field(default_factory=Counter)
     bytes: Counter[int] = field(default_factory=Counter)  # Of its locks and its reservations.
-    held: Counter[int] = field(default_factory=Counter)  # Bytes of last copies that no rule wants.
+    held: Counter[int] = field(default_factory=Counter)  # Bytes of the uploads and last copies that no lock pays for.
 
 
 def total(amounts: Mapping[int, int], stores: StoreIds) -> int:
@@ -44,20 +44,24 @@ async def set_limits(tx: Tx, wanted: Mapping[tuple[str, str], int | None], index
         (index or tx.grid.index).checked(expression)
     known = await accounts.require(tx, {name for name, _ in wanted})
     names = {account.id: name for name, account in known.items()}
-    if await tx.value(SQL.has_unlimited, [known[name].id for (name, _), size in wanted.items() if size is not None]):
-        # A rule that was planned with no limit does not lock its account. It commits first, or is planned again.
-        await tx.execute(SQL.raise_grid_version)
-        await tx.execute(SQL.await_planners)
-    await tx.lock(Gate.ACCOUNT, names)  # A charge that was judged by the old limit commits first.
+    await _await_charges(tx, names, [known[name].id for (name, _), size in wanted.items() if size is not None])
     rows = [(known[name].id, expression, size) for (name, expression), size in wanted.items()]
     for account, expression, size in await tx.for_all(SQL.set, rows):
         shown = "unlimited" if size is None else format_size(size)
         tx.events.append(Event("quota.set", detail=f"{names[account]} on {expression}: {shown}"))
 
 
+async def _await_charges(tx: Tx, changed: Iterable[int], tightened: list[int]) -> None:
+    """A charge that was judged by the old limits commits first, or is judged again."""
+    if await tx.value(SQL.has_unlimited, tightened):  # Such a charge keeps the grid, and does not lock its account.
+        await tx.execute(SQL.raise_grid_version)
+        await tx.execute(SQL.await_planners)
+    await tx.lock(Gate.ACCOUNT, changed)
+
+
 async def remove(tx: Tx, name: str, expression: str) -> None:
     account = await accounts.named(tx, name)
-    await tx.lock(Gate.ACCOUNT, [account.id])
+    await _await_charges(tx, [account.id], [account.id])
     if not await tx.value(SQL.remove, account.id, expression):
         raise NotFound(f"Account {name} has no limit on {expression!r}.")
     tx.events.append(Event("quota.removed", detail=f"{name} on {expression}"))

@@ -13,7 +13,7 @@ SELECT account, expression, bytes FROM limits WHERE account = ANY($1::int[]) ORD
 -- One statement, so that bytes moving from a reservation to locks are seen exactly once.
 SELECT account, store, sum(files)::bigint, sum(bytes)::bigint, sum(held)::bigint FROM (
     SELECT subject, part, files, bytes, 0 FROM counters WHERE kind = 'usage' AND subject = ANY($1::int[])
-    UNION ALL SELECT subject, part, 0, 0, bytes FROM counters WHERE kind = 'held' AND subject = ANY($1::int[])
+    UNION ALL SELECT subject, part, 0, 0, bytes FROM counters WHERE kind IN ('held', 'fresh') AND subject = ANY($1::int[])
     UNION ALL SELECT account, store, 0, bytes, 0 FROM reservations WHERE account = ANY($1::int[])
 ) u (account, store, files, bytes, held) GROUP BY 1, 2;
 

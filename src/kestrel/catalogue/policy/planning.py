@@ -11,7 +11,7 @@ from typing import NamedTuple
 import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
@@ -66,8 +66,7 @@ def placer_for(terms: Terms, grid: Grid, free: Mapping[int, int] | None = None, 
 
 async def keep_grid(tx: Tx) -> None:
     """Whoever has chosen stores calls this before committing, so that no change to a store misses the choice."""
-    if not await tx.value(SQL.keep_grid, tx.grid.version):
-        raise Retry("the stores changed meanwhile")
+    tx.defer(SQL.keep_grid, [(tx.grid.version,)])
 
 
 async def plan(

@@ -19,10 +19,12 @@ SELECT set_config('statement_timeout',
     (1000 * greatest(0.5, $1::float8 - extract(epoch FROM clock_timestamp() - now())))::int::text, true);
 
 -- name: stored
-SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) GROUP BY subject;
+-- All but `Occupancy.UNPAID`.
+SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part <> 3
+GROUP BY subject;
 
 -- name: keep_grid
-SELECT keep_grid($1);
+SELECT keep_grid(($1::bigint[])[1]);
 
 -- name: by_datasets
 -- The files beneath $1, by their datasets there.

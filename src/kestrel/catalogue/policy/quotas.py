@@ -1,4 +1,4 @@
-"""Quota: the bytes of an account's locks and reservations, against its limits.
+"""Quota: the bytes that an account pays for (`decisions.payers`) and its reservations, against its limits.
 
 A transaction plans on a reading that it takes without a lock. Only at its end, and only if it made a new charge
 under a finite limit, does it lock the account and read again.
@@ -10,13 +10,14 @@ from collections.abc import Collection, Iterable, Mapping
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
+from kestrel.catalogue.policy import planning
 from kestrel.decisions.budget import Budget, Limit
 
 SQL = statements_beside(__file__)
 
 
 async def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> dict[int, Budget]:
-    """`with_held` also counts the last copies that no rule wants, as uploads must."""
+    """`with_held` also counts the uploads and last copies that no lock pays for, as uploads must."""
     found = {}
     accounts, any_store = list(set(accounts)), next(iter(tx.grid.stores), 0)
     for account, name, limits, usage in await tx.rows(SQL.budgets, accounts, with_held, any_store) if accounts else ():
@@ -28,17 +29,21 @@ async def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -
     return found
 
 
-async def confirm(tx: Tx, planned_on: Mapping[int, Budget], charged: Collection[tuple[int, int]]) -> None:
+async def confirm(
+    tx: Tx, planned_on: Mapping[int, Budget], charged: Collection[tuple[int, int]], *, with_held: bool = False
+) -> None:
     """Invariant: no transaction that charges an account at a store commits with a limit on that store exceeded.
 
     Call it last, once the charges are written. The lock is held until the commit, so the next charger sees them.
     """
     limited = [(account, store) for account, store in charged if planned_on[account].room(store) < math.inf]
+    if len(limited) < len(charged):
+        await planning.keep_grid(tx)  # An account's first limit raises the grid's version.
     if not limited:
         return
+    tx.defer_lock(Gate.ACCOUNT, (account for account, _ in limited))
     await tx.flush()
-    await tx.lock(Gate.ACCOUNT, (account for account, _ in limited))
-    current = await budgets(tx, (account for account, _ in limited))
+    current = await budgets(tx, (account for account, _ in limited), with_held=with_held)
     if any(current[account].room(store) < 0 for account, store in limited):
         raise Retry("another change took the quota first")
 

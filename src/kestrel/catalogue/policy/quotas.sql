@@ -4,9 +4,10 @@
 SELECT a.id, a.name, coalesce(own.limits, '{}'),
     ARRAY(SELECT (store, sum(bytes)::bigint) FROM (
               SELECT $3::int AS store, bytes FROM counters
-                  WHERE own.whole AND kind = 'charged' AND subject = a.id AND part <= $2::boolean::int
+                  WHERE own.whole AND kind = 'charged' AND subject = a.id AND (part = 0 OR $2::boolean)
               UNION ALL SELECT part, bytes FROM counters WHERE NOT own.whole AND kind = 'usage' AND subject = a.id
-              UNION ALL SELECT part, bytes FROM counters WHERE NOT own.whole AND kind = 'held' AND subject = a.id AND $2
+              UNION ALL SELECT part, bytes FROM counters
+                  WHERE NOT own.whole AND kind IN ('held', 'fresh') AND subject = a.id AND $2
               UNION ALL SELECT store, bytes FROM reservations WHERE account = a.id) charges
           GROUP BY store)
 FROM accounts a,

@@ -1,13 +1,40 @@
-"""Finds a rule by the start of its id."""
+"""Rule ids: finding a rule by the start of its id, and telling a repeated request from a reused id."""
 
 import re
+from hashlib import blake2b
+from typing import NamedTuple
 from uuid import UUID
+
+import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.errors import InvalidObject, RuleNotFound
+from kestrel.model.errors import Duplicate, InvalidObject, RuleNotFound
+from kestrel.model.rules import Rule, RuleRequest
 
 SQL = statements_beside(__file__)
+
+
+class Stated(NamedTuple):
+    """What was asked under an id. Kestrel 0.1 did not record it."""
+
+    did: int | None
+    digest: int | None
+
+
+def digest(request: RuleRequest) -> int:
+    asked = msgspec.json.encode((request.account, request.terms, request.lifetime, request.erases))
+    return int.from_bytes(blake2b(asked, digest_size=8).digest(), signed=True)
+
+
+def check_repeat(request: RuleRequest, did: int, stated: Stated, live: Rule | None) -> None:
+    """Only the very request that made a rule is acknowledged again, whatever has become of the rule since."""
+    if stated.digest is None and live and (live.account, live.terms) == (request.account, request.terms):
+        stated = Stated(live.did, digest(request))
+    if (live.did if live else stated.did) not in (did, None):
+        raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")
+    if stated.digest != digest(request):
+        raise Duplicate(f"The id {request.uuid.hex} was used for a rule with other terms. Choose a new one.")
 
 
 async def complete(tx: Tx, prefix: str) -> UUID:

@@ -14,7 +14,7 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import pending, planning, quotas
+from kestrel.catalogue.policy import pending, planning, quotas, rule_ids
 from kestrel.decisions import plans
 from kestrel.decisions.placement import weight_of
 from kestrel.decisions.plans import Plan
@@ -106,10 +106,12 @@ async def add(
         )
         for request in requests
     ]
-    found = [(key, row[0]) for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]]
-    repeats = {uuid for key, uuid in found if uuid == key[0]}  # Such a rule may have ended or changed since.
-    twins = {key[1:]: uuid for key, uuid in found if uuid != key[0]}
-    stated_on = {rule.uuid: rule.did for rule in (await get(tx, repeats)).values()} if repeats else {}
+    found = [
+        (key, row[0], row[1]) for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]
+    ]
+    stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
+    twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
+    live = await get(tx, stated) if stated else {}
     containers = [entry.id for entry in targets.values() if entry.kind is DidKind.CONTAINER]
     too_wide = await planning.wider_than(tx, containers, planning.MANY_UNITS if briefly else planning.MOST_UNITS)
     units = await planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide)
@@ -122,9 +124,8 @@ async def add(
             target = targets[request.did]
             if request.did in gone:
                 raise DataIdentifierNotFound(f"There is no file {request.did}.")
-            if stated_on.get(request.uuid, target.id) != target.id:
-                raise InvalidObject(f"The id {request.uuid.hex} is that of a rule on other data. Choose a new one.")
-            if request.uuid in repeats or request.uuid in stated_on:
+            if request.uuid in stated:
+                rule_ids.check_repeat(request, target.id, stated[request.uuid], live.get(request.uuid))
                 outcomes.append(Accepted(request.uuid, None))
                 continue
             if twin := twins.get(key[1:]):
@@ -144,7 +145,7 @@ async def add(
             outcomes.append(refusal)
             continue
         budgets[request.account] = plan.budget
-        twins[key[1:]], stated_on[request.uuid] = request.uuid, target.id
+        twins[key[1:]], stated[request.uuid] = request.uuid, rule_ids.Stated(target.id, rule_ids.digest(request))
         accepted.append((request, target, plan))
         outcomes.append(Accepted(request.uuid, plan))
     if accepted and not dry_run:
@@ -182,6 +183,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             request.lifetime,
             request.erases and request.account in (target.owner, target.scope_owner),
             request.by_upload,
+            rule_ids.digest(request),
         )
         for request, target, plan in accepted
     ]

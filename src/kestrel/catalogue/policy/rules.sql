@@ -5,12 +5,14 @@ SELECT coalesce(
     (SELECT uuid FROM stated_rules WHERE uuid = new.uuid),
     (SELECT uuid FROM rules WHERE uuid = new.uuid),
     (SELECT uuid FROM rules WHERE NOT ended
-        AND (did, account + 0, md5(clauses::text)) = (new.did, new.account, md5(new.clauses::jsonb::text))))
+        AND (did, account + 0, md5(clauses::text)) = (new.did, new.account, md5(new.clauses::jsonb::text)))),
+    (SELECT (did, digest) FROM stated_rules WHERE uuid = new.uuid)
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[]) WITH ORDINALITY new (uuid, did, account, clauses, n)
 ORDER BY n;
 
 -- name: add
-WITH stated AS (INSERT INTO stated_rules SELECT unnest($1::uuid[]) ON CONFLICT DO NOTHING RETURNING uuid)
+WITH stated AS (
+    INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $18::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
                    comment, stores, subscription, expires_at, erases, by_upload)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,

@@ -1,4 +1,7 @@
-"""Room at stores. Every replica counts, from the moment its path is recorded until its deletion is confirmed."""
+"""Room at stores. A replica counts from the moment its path is recorded until its deletion is confirmed.
+
+Repeated and failed uploads do not, since they cost no quota and could otherwise fill a store with no byte sent.
+"""
 
 from collections.abc import Collection, Iterable
 from datetime import timedelta

@@ -1,9 +1,10 @@
 -- name: used
-SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store)
+-- Here and below, all but `Occupancy.UNPAID`.
+SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part <> 3)
 FROM unnest($1::int[]) store;
 
 -- name: outlook
-SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int) AS used,
+SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part <> 3) AS used,
     (SELECT coalesce(sum(bytes), 0)::bigint FROM (
         SELECT bytes FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL
             AND (due < now() + '1 hour' OR attempts > 0)

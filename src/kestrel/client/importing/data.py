@@ -146,7 +146,8 @@ class DataImport:
                 rules.append(rule)
         answers = self._kestrel.call("POST", "/v1/rules", {"rules": list(map(_request, rules))}, timeout=300)
         for rule, answer in zip(rules, answers, strict=True):
-            if answer["error"] and answer["error"]["ExceptionClass"] != "DuplicateRule":
+            # An earlier run has used the id, when the rule had longer to live.
+            if answer["error"] and answer["error"]["ExceptionClass"] not in ("DuplicateRule", "Duplicate"):
                 self._ledger.problems[f"rule {rule['id']}"] = answer["error"]["ExceptionMessage"]
             else:
                 self._ledger.count("rules")

@@ -1,0 +1,57 @@
+-- Every byte has a payer from the start of its upload.
+
+-- A value that is added to an enum cannot be used in the same transaction, so the type is made anew.
+DROP VIEW totals;
+ALTER TYPE counter_kind RENAME TO former_counter_kind;
+DO $$ BEGIN
+    EXECUTE format('CREATE TYPE counter_kind AS ENUM (%s, ''fresh'')', (
+        SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum
+        WHERE enumtypid = 'former_counter_kind'::regtype));
+END $$;
+ALTER TABLE counters ALTER kind TYPE counter_kind USING kind::text::counter_kind;
+DROP TYPE former_counter_kind;
+
+CREATE VIEW totals AS
+SELECT kind, subject, part, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes FROM counters GROUP BY 1, 2, 3;
+
+DELETE FROM counters WHERE kind = 'held' OR (kind = 'charged' AND part = 1);
+
+WITH held AS MATERIALIZED (
+    SELECT DISTINCT ON (file) file, store FROM replicas r
+    WHERE state = 'available' AND NOT EXISTS (SELECT FROM locks l WHERE l.file = r.file AND l.store > 0)
+    ORDER BY file, keep_until IS NULL, store),
+fresh AS (
+    SELECT file, store FROM replicas r
+    WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')
+        AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
+    EXCEPT TABLE held),
+unlocked AS (
+    SELECT u.kind, u.part, owner, store, count(*) AS files, sum(bytes) AS bytes
+    FROM (SELECT *, 'held' AS kind, 1 AS part FROM held UNION ALL SELECT *, 'fresh', 2 FROM fresh) u JOIN dids ON id = file
+    GROUP BY 1, 2, 3, 4),
+unpaid AS (
+    SELECT store, 1 AS was, count(*) - 1 AS files, (count(*) - 1) * bytes AS bytes
+    FROM replicas r JOIN dids ON id = file WHERE r.state = 'uploading' GROUP BY file, store, dids.bytes
+    UNION ALL SELECT store, 2, 1, bytes FROM replicas r JOIN dids f ON id = file
+    WHERE r.state IN ('bad', 'leftover', 'deleting') AND f.state IN ('provisional', 'abandoned')),
+changes (kind, subject, part, files, bytes) AS (
+    SELECT kind, owner, store, files, bytes FROM unlocked
+    UNION ALL SELECT 'charged', owner, part, files, bytes FROM unlocked
+    UNION ALL SELECT 'stored', store, was, -files, -bytes FROM unpaid
+    UNION ALL SELECT 'stored', store, 3, files, bytes FROM unpaid)
+INSERT INTO counters AS c (kind, subject, part, files, bytes, shard)
+SELECT kind::counter_kind, subject, part, sum(files), sum(bytes), 0 FROM changes GROUP BY 1, 2, 3
+ON CONFLICT (kind, subject, part, shard) DO UPDATE SET files = c.files + excluded.files, bytes = c.bytes + excluded.bytes;
+
+-- It raises, and so needs no answer and can travel with a transaction's other writes.
+DROP FUNCTION keep_grid;
+CREATE FUNCTION keep_grid(bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(0, 3);
+    IF NOT EXISTS (SELECT FROM grid_version WHERE version = $1) THEN
+        RAISE serialization_failure USING MESSAGE = 'the stores or the limits changed meanwhile';
+    END IF;
+END $$;
+
+-- What was asked under each id, so that only that same request counts as a repeat. Unknown for earlier rules.
+ALTER TABLE stated_rules ADD did bigint, ADD digest bigint;

@@ -1,0 +1,57 @@
+"""Who pays for a file's bytes at each store.
+
+A lock's account pays where it has a lock. The file's owner pays for whatever else stays: an upload from its start
+until a lock takes it over, and the last copy that no rule wants. Nobody pays for what the reaper or a cache may drop.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from kestrel.decisions.budget import Budget
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.files import DISCARDED, File, ReplicaState
+from kestrel.model.names import Did
+from kestrel.model.stores import Store
+from kestrel.model.units import format_size
+
+
+class Unlocked(NamedTuple):
+    """The stores at which a file is paid for without a lock."""
+
+    held: int | None  # Of the copy that will stay, if no rule wants any.
+    fresh: set[int]  # Of its other uploads, open or finished. Repeated attempts at a store are paid for once.
+
+
+def unlocked(file: File) -> Unlocked:
+    locked = {lock.store for lock in file.locks if lock.store > 0}
+    fresh = {replica.store for replica in file.replicas if replica.keep_until and replica.state not in DISCARDED}
+    held = None
+    if not locked and (available := file.available):
+        held = min([(replica.keep_until is None, replica.store) for replica in available])[1]
+    return Unlocked(held, fresh - locked - {held})
+
+
+def is_paid_for(file: File, store: int) -> bool:
+    """Whether one more attempt to upload it there would cost nothing."""
+    return any(lock.store == store for lock in file.locks) or bool(file.at(store, ReplicaState.UPLOADING))
+
+
+class Room:
+    """What a batch of uploads may take: its payers' quota, and the space at those stores that have a capacity."""
+
+    def __init__(self, budgets: Mapping[int, Budget], free: dict[int, int]) -> None:
+        self.budgets, self._free = budgets, free
+        self.charged: set[tuple[int, int]] = set()  # Accounts and stores.
+
+    def take(self, account: int, store: Store, did: Did, size: int) -> None:
+        """Raises the refusal."""
+        budget = self.budgets[account]
+        if budget.room(store.id) < size:
+            raise budget.refusal(store, size)
+        if store.id in self._free:
+            if self._free[store.id] < size:
+                left = format_size(max(0, self._free[store.id]))
+                raise UnsupportedOperation(f"{store.name} has {left} free, and {did} needs {format_size(size)}.")
+            self._free[store.id] -= size
+        budget.charge(store.id, size)
+        self.charged.add((account, store.id))
