@@ -74,6 +74,7 @@ HARMLESS = {
     "POST /v1/rules/progress": "reads",
     "POST /v1/suspects": "only causes a probe",
     "POST /replicas/suspicious": "only causes a probe",
+    "POST /v1/login/copy": "gives a token that ends with the caller's own",
     "POST /v1/logout": "revokes the caller's own token",
 }
 

@@ -3,10 +3,12 @@
 import asyncio
 import re
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
+from contextlib import aclosing
 from typing import Any, TypeVar, cast
 from uuid import UUID
 
+from kestrel.api.authentication import Authenticator, SignIn
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
@@ -21,6 +23,7 @@ from kestrel.runner.context import Context
 
 T = TypeVar("T")
 _TRY = re.compile(r"([0-9a-f]{32})/([0-9]{1,9})")
+CONFIRMED_FOR = 0.25  # Seconds. With the authenticator's own delay, a revocation takes one second.
 HUNG_UP = "The client has hung up, so its call was dropped."
 
 
@@ -32,7 +35,7 @@ def _current_grids(context: Context) -> Batcher[None, Grid]:
 
 
 class Call:
-    __slots__ = ("_shared", "caller", "context", "read_at", "request")
+    __slots__ = ("_confirmed_at", "_shared", "_sign_in", "caller", "context", "read_at", "request")
 
     caller: Caller  # Unset on public routes.
 
@@ -41,6 +44,23 @@ class Call:
         self.request = request
         self.read_at = time.monotonic()
         self._shared = shared
+        self._sign_in: SignIn | None = None
+        self._confirmed_at = self.read_at
+
+    def act_as(self, sign_in: SignIn) -> None:
+        self._sign_in, self.caller = sign_in, sign_in.caller
+
+    async def confirm_access(self) -> None:
+        """Call it after any wait that the client can prolong, since its access may have been taken away meanwhile."""
+        if self._sign_in and (now := time.monotonic()) - self._confirmed_at > CONFIRMED_FOR:
+            await self.shared(Authenticator).confirm(self.request, self._sign_in)
+            self._confirmed_at = now
+
+    async def while_allowed(self, body: AsyncGenerator[bytes]) -> AsyncGenerator[bytes]:
+        async with aclosing(body):
+            async for chunk in body:
+                await self.confirm_access()
+                yield chunk
 
     @property
     def grid(self) -> Grid:
@@ -92,6 +112,7 @@ class Call:
         With `try_last`, the call's other tries do not wait for the work, so it must be harmless if one commits.
         """
         this_try = self.numbered_try
+        await self.confirm_access()
 
         async def unless_replaced(tx: Tx) -> T:
             if not self.request.awaited:

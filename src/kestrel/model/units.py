@@ -4,8 +4,11 @@ import re
 from contextlib import suppress
 from datetime import datetime, timedelta
 from decimal import Decimal
+from ipaddress import IPv4Network, IPv6Network, ip_network
 
 from kestrel.model.errors import InvalidObject
+
+Network = IPv4Network | IPv6Network
 
 _QUANTITY = re.compile(r"\s*(\d{1,20}(?:\.\d{1,20})?)\s*([A-Za-z]*)\s*")
 _DAY = 86400
@@ -79,6 +82,13 @@ def parse_share(text: str) -> float:
     if not re.fullmatch(r"(100|\d?\d(\.\d+)?)%", text):
         raise InvalidObject(f"{text!r} is not a percentage from 0% to 100%.")
     return float(text[:-1]) / 100
+
+
+def parse_networks(text: str) -> tuple[Network, ...]:
+    try:
+        return tuple(map(ip_network, text.replace(",", " ").split()))
+    except ValueError:
+        raise InvalidObject(f"{text!r} is not a list of addresses, such as 192.0.2.7, 10.1.0.0/16.") from None
 
 
 def parse_period(text: str) -> timedelta | None:

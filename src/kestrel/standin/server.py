@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import ssl
 
@@ -17,6 +18,7 @@ PATIENCE = 300
 
 def serve(spec: StandinSpec) -> None:
     """Runs until SIGTERM or SIGINT."""
+    os.environ["no_proxy"] = "*"  # The API's keys are fetched with urllib, which would use the machine's web proxy.
     run_loop(_serve(spec))
 
 

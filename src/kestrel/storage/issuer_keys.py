@@ -1,18 +1,16 @@
-"""The keys that a token issuer publishes, found through OpenID Connect discovery."""
+"""The keys that a token issuer publishes, found through OpenID Connect discovery and read by PyJWT's key client."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
-from typing import Any
 
 import jwt
-import msgspec
 
 from kestrel.net.client import Http
-from kestrel.net.wire import HttpError
 
-KEYS_LIFE = 600  # A withdrawn key is noticed this many seconds later, at worst.
 _REFETCH_AFTER = 0.25  # Unknown key ids must not flood the issuer.
+_TIMEOUT = 5
 
 
 class IssuerUnreachable(Exception):
@@ -20,50 +18,50 @@ class IssuerUnreachable(Exception):
 
 
 class IssuerKeys:
-    def __init__(self, issuer: str, http: Http, on_withdrawal: Callable[[], None] = lambda: None) -> None:
+    """No key is used more than `life` seconds after the issuer last listed it, even if the issuer is down.
+
+    PyJWT's client blocks, so it runs in a thread. Its own cache is off, since every look-up would then need a thread.
+    """
+
+    def __init__(self, issuer: str, http: Http, on_withdrawal: Callable[[], None], life: float = 3600) -> None:
         self.issuer = issuer
-        self._http = http
-        self._on_withdrawal = on_withdrawal
+        self.good_until = -math.inf  # By the monotonic clock.
+        self._tls, self._life, self._on_withdrawal = http.tls, life, on_withdrawal
         self._keys: dict[str | None, jwt.PyJWK] = {}
         self._fetching = asyncio.Lock()
-        self._fetched_at = -1e9
+        self._fetched_at = -math.inf
         self._fetch_error: str | None = None
-        self._refresh: asyncio.Task[None] | None = None
-
-    async def key_of(self, token: str) -> jwt.PyJWK:
-        """The key that the token claims to be signed with. Raises a PyJWTError if the issuer has no such key."""
-        return await self.key(jwt.get_unverified_header(token).get("kid"))
 
     async def key(self, key_id: str | None) -> jwt.PyJWK:
-        now = time.monotonic()
-        if key_id not in self._keys:
-            await self._fetch(now)
-        elif now - self._fetched_at > KEYS_LIFE and not self._fetching.locked():
-            self._refresh = asyncio.create_task(self._fetch(now))
-        if key_id in self._keys:
+        """Raises a PyJWTError if the issuer has no such key."""
+        asked_at = time.monotonic()
+        if key_id not in self._keys or asked_at >= self.good_until:
+            async with self._fetching:
+                if self._fetched_at < asked_at:
+                    await self._refresh()
+        if key_id in self._keys and asked_at < self.good_until:
             return self._keys[key_id]
         if self._fetch_error:
             raise IssuerUnreachable(f"cannot get the keys of {self.issuer}: {self._fetch_error}")
         raise jwt.InvalidKeyError("the issuer does not list the token's key")
 
-    async def _fetch(self, wanted_at: float) -> None:
-        async with self._fetching:
-            if self._fetched_at > wanted_at:
-                return
-            await asyncio.sleep(max(0, self._fetched_at + _REFETCH_AFTER - time.monotonic()))
-            self._fetched_at = time.monotonic()
-            try:
-                configuration = await self._get(f"{self.issuer.rstrip('/')}/.well-known/openid-configuration")
-                keys = jwt.PyJWKSet.from_dict(await self._get(configuration["jwks_uri"])).keys
-            except (HttpError, KeyError, msgspec.DecodeError, jwt.PyJWTError) as error:
-                self._fetch_error = str(error)
-                return
-            if self._keys.keys() - {key.key_id for key in keys}:
-                self._on_withdrawal()
-            self._keys, self._fetch_error = {key.key_id: key for key in keys}, None
+    async def _refresh(self) -> None:
+        await asyncio.sleep(max(0, self._fetched_at + _REFETCH_AFTER - time.monotonic()))
+        began = time.monotonic()
+        try:
+            keys = {key.key_id: key for key in await asyncio.to_thread(self._fetch)}
+        except (jwt.PyJWTError, OSError, ValueError) as error:
+            self._fetched_at, self._fetch_error = began, str(error)
+            return
+        if self._keys.keys() - keys.keys():
+            self._on_withdrawal()
+        self._keys, self._fetched_at, self._fetch_error, self.good_until = keys, began, None, began + self._life
 
-    async def _get(self, url: str) -> dict[str, Any]:
-        with await self._http.send("GET", url, {}, timeout=5) as reply:
-            if reply.status != 200:
-                raise HttpError(f"{url} answered {reply.status}")
-            return msgspec.json.decode(await reply.read(1 << 20), type=dict[str, Any])
+    def _fetch(self) -> list[jwt.PyJWK]:
+        discovery = self._client(f"{self.issuer.rstrip('/')}/.well-known/openid-configuration").fetch_data()
+        return self._client(str(discovery.get("jwks_uri"))).get_signing_keys()
+
+    def _client(self, url: str) -> jwt.PyJWKClient:
+        if self.issuer.startswith("https://") and not url.startswith("https://"):
+            raise ValueError(f"it names {url} as the place of its keys, which is not an https URL")
+        return jwt.PyJWKClient(url, cache_jwk_set=False, timeout=_TIMEOUT, ssl_context=self._tls)

@@ -13,15 +13,18 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts, passwords
 from kestrel.model.accounts import Caller, Membership, is_oidc
-from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound
+from kestrel.model.errors import CannotAuthenticate, InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
+
+REFUSAL = "The token is unknown, expired or revoked. Sign in again."
 
 
 class Login(NamedTuple):
     identity: int
     password_hash: str | None
+    revoked_at: datetime | None  # An issuer's tokens from before then are refused.
     caller: Caller
 
 
@@ -39,18 +42,23 @@ async def version(tx: Tx) -> UUID:
 async def sessions(tx: Tx, tokens: list[str]) -> list[Session | Exception]:
     digests = [_digest(token) for token in tokens]
     found = {row[0]: Session(Caller(*row[2:]), row[1]) for row in await tx.rows(SQL.callers, digests)}
-    refusal = "The token is unknown, expired or revoked. Sign in again."
-    return [found.get(digest) or CannotAuthenticate(refusal) for digest in digests]
+    return [found.get(digest) or CannotAuthenticate(REFUSAL) for digest in digests]
 
 
 async def find_login(tx: Tx, identity: str, account: str | None) -> Login | None:
     row = await tx.row(SQL.login, identity, account)
-    return Login(row[0], row[1], Caller(*row[2:])) if row else None
+    return Login(row[0], row[1], row[2], Caller(*row[3:])) if row else None
+
+
+async def still_entitled(tx: Tx, caller: Caller) -> bool:
+    """Whether the person may still act as the account, with the same rights, whatever has become of their token."""
+    return bool(await tx.value(SQL.still_entitled, caller.id, caller.admin, caller.person))
 
 
 async def issue(tx: Tx, login: Login, life: timedelta) -> tuple[str, datetime]:
     """A token and its expiry, for someone whose password has just been checked."""
     token = _new_token()
+    await tx.execute(SQL.begin_issuing)
     expiry = await tx.value(SQL.issue, _digest(token), login.identity, login.caller.id, login.password_hash, life)
     if expiry is None:
         raise CannotAuthenticate("The password or the membership has just been changed.")
@@ -58,30 +66,62 @@ async def issue(tx: Tx, login: Login, life: timedelta) -> tuple[str, datetime]:
     return token, expiry
 
 
-async def mint(tx: Tx, names: Sequence[str], life: timedelta) -> tuple[dict[str, str], datetime]:
-    """A token for each account, with no password asked, and their expiry."""
+async def derive(tx: Tx, parent: str) -> tuple[str, datetime]:
+    """A token that can be revoked by itself, and that ends when its parent does."""
+    token = _new_token()
+    await tx.execute(SQL.begin_issuing)
+    if (expiry := await tx.value(SQL.derive, _digest(token), _digest(parent))) is None:
+        raise CannotAuthenticate(REFUSAL)
+    return token, expiry
+
+
+async def mint(
+    tx: Tx, names: Sequence[str], life: timedelta, by: Caller, own_token: str
+) -> tuple[dict[str, str], datetime]:
+    """A token for each account, with no password asked, and their expiry. They end if `by` loses the right to mint."""
+    await tx.execute(SQL.begin_issuing)
+    if is_bearer(own_token):
+        minter = await tx.row(SQL.minter_named, by.person, by.id)
+    else:
+        minter = await tx.row(SQL.minter_of_token, _digest(own_token))
+    if minter is None:
+        raise CannotAuthenticate(REFUSAL)
     known = await accounts.require(tx, names)
+    if suspended := [name for name in names if known[name].status != "active"]:
+        raise UnsupportedOperation(f"The account {suspended[0]} is suspended. No token was minted.")
     tokens = {name: _new_token() for name in names}
     digests, ids = [_digest(token) for token in tokens.values()], [known[name].id for name in tokens]
-    expiries = await tx.column(SQL.mint, digests, ids, life)
+    expiries = await tx.column(SQL.mint, digests, ids, life, *minter)
     tx.events += [Event("token.minted", detail=f"for {name}") for name in tokens]
     return tokens, expiries[0]
 
 
 async def revoke(tx: Tx, token: str) -> None:
+    await tx.execute(SQL.begin_revoking)
     await tx.execute(SQL.revoke, _digest(token))
 
 
+async def revoke_account(tx: Tx, name: str) -> None:
+    """The tokens for the account, those that it minted, and those that its own people hold for other accounts."""
+    account = await accounts.named(tx, name)
+    await tx.execute(SQL.begin_revoking)
+    await tx.execute(SQL.revoke_account, account.id)
+    await tx.execute(SQL.revoke_people, await tx.column(SQL.own_people, account.id))
+    tx.events.append(Event("token.revoked", detail=f"all of {name}"))
+
+
 async def revoke_all(tx: Tx) -> None:
+    await tx.execute(SQL.begin_revoking)
     await tx.execute(SQL.revoke_all)
 
 
 async def set_password(tx: Tx, identity: str, password_hash: str) -> None:
-    """Revokes the identity's tokens too."""
+    """Revokes the identity's tokens too, and those that it minted."""
+    await tx.execute(SQL.begin_revoking)
     id_ = None if is_oidc(identity) else await tx.value(SQL.set_passwords, [identity], [password_hash])
     if id_ is None:
         raise NotFound(f"Nobody signs in with the user name {identity!r}.")
-    await tx.execute(SQL.revoke_identity, id_)
+    await tx.execute(SQL.revoke_people, [id_])
     tx.events.append(Event("password.set", detail=identity))
 
 
@@ -97,6 +137,8 @@ async def add_members(tx: Tx, wanted: Sequence[Membership], *, dry_run: bool = F
     rows = [(member.identity, known[member.account].id, member.preferred) for member in wanted]
     added = await tx.for_all(SQL.add_memberships, rows)
     tx.events += [Event("member.added", detail=f"{identity} to {account}") for identity, account in added]
+    if any(known[account].status != "active" for _, account in added):
+        await tx.execute(SQL.revoke_lapsed)  # Joining a suspended account can shut someone out.
     given = {member.identity: member.password for member in wanted if member.password is not None}
     first = {name: given[name] for name in await tx.column(SQL.without_password, list(given))}
     tx.events += [Event("password.set", detail=name) for name in first]
@@ -117,7 +159,23 @@ async def _set_first_passwords(tx: Tx, given: Mapping[str, str]) -> None:
         await tx.for_all(SQL.set_passwords, [(name, hash_) for password, hash_ in hashes for name in users[password]])
 
 
+async def remove_members(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:
+    """Each is an identity and an account. Refuses if that would part someone from the account that shuts them out."""
+    if not leaving:
+        return
+    await accounts.hold(tx)
+    shut_out = await tx.column(SQL.shut_out, [identity for identity, _ in leaving])
+    for identity, account in leaving:
+        await remove_member(tx, identity, account)
+    if back := await tx.row(SQL.with_a_way_in, shut_out):
+        raise UnsupportedOperation(
+            f"{back[0]} is shut out with their suspended account, and without it could act as {back[1]} again. "
+            f"Take them out of {back[1]} first. Nothing was changed."
+        )
+
+
 async def remove_member(tx: Tx, identity: str, account: str) -> None:
+    await tx.execute(SQL.begin_revoking)
     if not await tx.value(SQL.remove_membership, identity, (await accounts.named(tx, account)).id):
         raise NotFound(f"{identity!r} is not a member of {account}.")
     await tx.execute(SQL.forget_unused, identity)
@@ -128,8 +186,18 @@ async def members(tx: Tx, account: int) -> list[str]:
     return await tx.column(SQL.members, account)
 
 
+async def memberships_of(tx: Tx, names: Sequence[str]) -> list[tuple[str, str]]:
+    """Each identity and account, for the named accounts."""
+    return [(identity, name) for identity, name in await tx.rows(SQL.memberships_of_accounts, names)]
+
+
 async def accounts_of(tx: Tx, identity: str) -> list[int]:
     return await tx.column(SQL.accounts_of, identity)
+
+
+def is_bearer(token: str) -> bool:
+    """An OpenID Connect issuer's, and not one of ours."""
+    return "." in token
 
 
 def _new_token() -> str:

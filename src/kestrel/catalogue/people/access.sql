@@ -7,19 +7,46 @@ FROM tokens t JOIN accounts a ON a.id = t.account LEFT JOIN identities i ON i.id
 WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > now() AND a.status = 'active';
 
 -- name: login
-SELECT i.id, i.password_hash, a.id, a.name, a.admin, i.name
-FROM identities i JOIN memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
-WHERE i.name = $1 AND a.name = coalesce($2, a.name) AND a.status = 'active'
+SELECT i.id, i.password_hash, m.revoked_at, a.id, a.name, a.admin, i.name
+FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
+WHERE i.name = $1 AND a.name = coalesce($2, a.name)
 ORDER BY m.preferred DESC, a.name = i.name DESC, a.id LIMIT 1;
 
+-- name: still_entitled
+SELECT a.status = 'active' AND (a.admin OR NOT $2) AND (a.name = $3 OR EXISTS (
+    SELECT FROM identities i JOIN usable_memberships m ON m.identity = i.id WHERE i.name = $3 AND m.account = a.id))
+FROM accounts a WHERE a.id = $1;
+
+-- name: begin_issuing
+-- Whoever revokes changes the version first. So either we see what they did, or they wait and see our token.
+LOCK access_version IN SHARE MODE;
+
+-- name: begin_revoking
+UPDATE access_version SET version = gen_random_uuid();
+
 -- name: issue
--- The locks make a change of password or membership wait, so that it revokes this token too.
-INSERT INTO tokens SELECT $1, m.account, m.identity, now() + $5
-FROM memberships m JOIN identities i ON i.id = m.identity
-WHERE m.identity = $2 AND m.account = $3 AND i.password_hash = $4 FOR SHARE RETURNING expires_at;
+INSERT INTO tokens (digest, account, identity, expires_at) SELECT $1, m.account, m.identity, now() + $5
+FROM usable_memberships m JOIN identities i ON i.id = m.identity
+WHERE m.identity = $2 AND m.account = $3 AND i.password_hash = $4 RETURNING expires_at;
+
+-- name: derive
+INSERT INTO tokens (digest, parent, account, identity, expires_at, minter, minter_account, admins)
+SELECT $1, digest, account, identity, expires_at, minter, minter_account, admins
+FROM tokens WHERE digest = $2 AND expires_at > now() RETURNING expires_at;
+
+-- name: minter_of_token
+SELECT coalesce(t.identity, t.minter), CASE WHEN t.identity IS NULL THEN t.minter_account ELSE t.account END,
+    t.admins || t.account
+FROM tokens t JOIN accounts a ON a.id = t.account WHERE t.digest = $1 AND a.admin;
+
+-- name: minter_named
+SELECT i.id, a.id, ARRAY[a.id]
+FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
+WHERE i.name = $1 AND a.id = $2 AND a.admin;
 
 -- name: mint
-INSERT INTO tokens SELECT digest, account, NULL, now() + $3 FROM unnest($1::bytea[], $2::int[]) t (digest, account)
+INSERT INTO tokens (digest, account, expires_at, minter, minter_account, admins)
+SELECT digest, account, now() + $3, $4, $5, $6 FROM unnest($1::bytea[], $2::int[]) t (digest, account)
 RETURNING expires_at;
 
 -- name: forget_expired
@@ -30,10 +57,33 @@ DELETE FROM tokens WHERE digest = ANY(ARRAY(
 DELETE FROM tokens WHERE digest = $1;
 
 -- name: revoke_all
-DELETE FROM tokens;
+WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp()) DELETE FROM tokens;
 
--- name: revoke_identity
-DELETE FROM tokens WHERE identity = $1;
+-- name: revoke_people
+WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp() WHERE identity = ANY($1::int[]))
+DELETE FROM tokens WHERE identity = ANY($1::int[]) OR minter = ANY($1::int[]);
+
+-- name: revoke_account
+WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp() WHERE account = $1)
+DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins));
+
+-- name: revoke_lapsed
+SELECT revoke_lapsed_tokens();
+
+-- name: own_people
+SELECT i.id FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account
+WHERE a.id = $1 AND (a.kind = 'user' OR a.name = i.name);
+
+-- name: shut_out
+SELECT i.name FROM identities i JOIN shut_out_people s ON s.identity = i.id WHERE i.name = ANY($1::text[]);
+
+-- name: with_a_way_in
+SELECT i.name, a.name FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
+WHERE i.name = ANY($1::text[]) ORDER BY 1, 2 LIMIT 1;
+
+-- name: memberships_of_accounts
+SELECT i.name, a.name FROM accounts a JOIN memberships m ON m.account = a.id JOIN identities i ON i.id = m.identity
+WHERE a.name = ANY($1::text[]) ORDER BY 2, 1;
 
 -- name: add_identities
 INSERT INTO identities (name) SELECT unnest($1::text[]) ON CONFLICT DO NOTHING;

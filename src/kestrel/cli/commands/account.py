@@ -87,7 +87,18 @@ def member(name: str, identity: str, oidc: bool, remove: bool) -> None:
 @click.argument("name", metavar="ACCOUNT")
 @click.option("--undo", is_flag=True, help="Make it active again.")
 def suspend(name: str, undo: bool) -> None:
-    """Shut an account out. Its rules stay in force."""
+    """Shut an account out. Its rules stay in force.
+
+    Its tokens are revoked for good. A person whose own account it is cannot act as their groups meanwhile.
+    """
     status = "ACTIVE" if undo else "SUSPENDED"
     connect().put(route("accounts", name), {"status": status})
     output.show({"account": name, "status": status}, f"{name} is now {status.lower()}.")
+
+
+@account.command()
+@click.argument("name", metavar="ACCOUNT")
+def revoke(name: str) -> None:
+    """Revoke every token of an account, minted ones too. Its people may sign in again."""
+    connect().delete(route("v1", "tokens", name))
+    output.show({"account": name, "revoked": True}, f"The tokens of {name} are revoked.")

@@ -111,7 +111,7 @@ async def change_account(call: Call, account: str, body: AccountChange) -> None:
 
 @route("DELETE", "/accounts/{account}", Who.ADMIN)
 async def remove_account(call: Call, account: str) -> None:
-    """Nobody can act as it any more. Its rules and data stay."""
+    """Nobody can act as it any more, and its tokens are revoked. Its rules and data stay."""
     await call.write(lambda tx: accounts.change(tx, account, status="deleted"))
 
 
@@ -164,7 +164,7 @@ async def add_identity(call: Call, account: str, body: Identity) -> None:
 
 @route("DELETE", "/accounts/{account}/identities", Who.ADMIN)
 async def remove_identity(call: Call, account: str, body: Identity) -> None:
-    await call.write(lambda tx: access.remove_member(tx, body.identity, account))
+    await call.write(lambda tx: access.remove_members(tx, [(body.identity, account)]))
 
 
 def _type_of(identity: str) -> str:

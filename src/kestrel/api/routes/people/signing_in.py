@@ -5,21 +5,17 @@ from typing import Annotated
 
 import msgspec
 
-from kestrel.api.admission import Allowance
 from kestrel.api.authentication import token_of
 from kestrel.api.call import Call
 from kestrel.api.inputs import MOST_ITEMS
+from kestrel.api.passwords import PasswordCheck
 from kestrel.api.rucio_forms import rucio_date
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.people import access, passwords
-from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable, TooManyRequests
+from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.settings import API_TOKEN_LIFE
 from kestrel.model.units import parse_duration
 from kestrel.net.server import Response
-from kestrel.runner.context import Context
-
-FAILURES_A_MINUTE = 20  # For one user name from one address.
-MOST_WAITING = 500
 
 
 class Credentials(Input):
@@ -50,32 +46,8 @@ class Minted(msgspec.Struct):
     expires_at: datetime
 
 
-class PasswordCheck:
-    def __init__(self, context: Context) -> None:
-        self._db = context.db
-        self._failures = Allowance(depth=60)
-        self._waiting = 0
-
-    async def __call__(self, address: str | None, username: str, password: bytes, account: str | None) -> access.Login:
-        key = address, username[:500]
-        if self._failures.used_up(key):
-            raise TooManyRequests("Too many wrong passwords were given for this user name. Try again in a minute.")
-        if self._waiting >= MOST_WAITING:
-            raise ServiceUnavailable("Too many people are signing in at once. Try again shortly.")
-        self._waiting += 1
-        try:
-            login = await self._db.read(lambda tx: access.find_login(tx, username, account))
-            right = await passwords.matches(login.password_hash if login else None, password)
-        finally:
-            self._waiting -= 1
-        if not (login and right):
-            self._failures.spend(key, 60 / FAILURES_A_MINUTE)
-            raise CannotAuthenticate("The user name or password is wrong, or that user may not act as this account.")
-        return login
-
-
 async def _sign_in(call: Call, username: str, password: bytes, account: str | None) -> Token:
-    login = await call.shared(PasswordCheck)(call.request.remote, username, password, account)
+    login = await call.shared(PasswordCheck)(call.request, username, password, account)
     token, expires_at = await call.context.db.run(lambda tx: access.issue(tx, login, tx.grid[API_TOKEN_LIFE]))
     return Token(token, login.caller.account, expires_at)
 
@@ -98,7 +70,22 @@ async def log_in_with_headers(call: Call) -> Response:
 
 @route("POST", "/v1/logout", Who.USER)
 async def log_out(call: Call) -> None:
-    await call.write(lambda tx: access.revoke(tx, token_of(call.request)))
+    token = _own_token(call, "Only its issuer can revoke an OpenID Connect token.")
+    await call.write(lambda tx: access.revoke(tx, token))
+
+
+@route("POST", "/v1/login/copy", Who.USER)
+async def copy_sign_in(call: Call) -> Token:
+    """A second token, as for a browser. Signing out with it leaves the caller's, and it ends when the caller's does."""
+    parent = _own_token(call, "An OpenID Connect token cannot be copied. Use the token itself.")
+    token, expires_at = await call.write(lambda tx: access.derive(tx, parent))
+    return Token(token, call.caller.account, expires_at)
+
+
+def _own_token(call: Call, refusal: str) -> str:
+    if access.is_bearer(token := token_of(call.request)):
+        raise UnsupportedOperation(refusal)
+    return token
 
 
 @route("PUT", "/v1/password", Who.OWNER)
@@ -108,13 +95,20 @@ async def change_password(call: Call, body: PasswordChange) -> None:
     if username != call.caller.person:
         call.caller.require_admin()
     elif not call.caller.admin:
-        await call.shared(PasswordCheck)(call.request.remote, username, (body.old_password or "").encode(), None)
+        await call.shared(PasswordCheck)(call.request, username, (body.old_password or "").encode(), None)
     password_hash = await passwords.hashed(body.password)
     await call.write(lambda tx: access.set_password(tx, username, password_hash))
 
 
 @route("POST", "/v1/tokens", Who.ADMIN)
 async def mint_tokens(call: Call, body: Minting) -> Minted:
-    """A token for each of the accounts, for robots and load tests."""
+    """A token for each of the accounts, for robots and load tests. They end if their minter loses the right to mint."""
     life = call.grid[API_TOKEN_LIFE] if body.lifetime is None else parse_duration(body.lifetime)
-    return Minted(*await call.write(lambda tx: access.mint(tx, body.accounts, life)))
+    own_token = token_of(call.request)
+    return Minted(*await call.write(lambda tx: access.mint(tx, body.accounts, life, call.caller, own_token)))
+
+
+@route("DELETE", "/v1/tokens/{account}", Who.ADMIN)
+async def revoke_tokens(call: Call, account: str) -> None:
+    """Revokes every token of the account and of its own people, and those that it minted. They may sign in again."""
+    await call.write(lambda tx: access.revoke_account(tx, account))
