@@ -1,7 +1,10 @@
+from datetime import timedelta
+
 import pytest
 
 from kestrel.model.errors import InvalidObject
-from kestrel.model.grid_file import parse_grid_file
+from kestrel.model.grid_file import StoreEntry, parse_grid_file
+from kestrel.model.stores import Store
 
 GRID = """
 [settings]
@@ -58,6 +61,39 @@ def test_a_bad_file_names_the_cause_and_changes_nothing(root, text, cause):
     reply = root("POST", "/v1/apply", {"grid": f"{text}\n[accounts.bystander]\n"})
     assert cause in reply.json()["ExceptionMessage"]
     assert apply(root, "[accounts.bystander]", dry_run=True) == [("account.added", "bystander")]
+
+
+def test_a_key_that_is_left_out_stays_as_it_is(root):
+    apply(root, GRID + '[stores.LYON]\nurl = "https://127.0.0.1:4/"\nsite = "lyon"\ncontinent = "europe"')
+    assert apply(root, '[stores.LYON]\ncapacity = "1kB"') == [("store.changed", "LYON: capacity none -> 1000")]
+    ((_, detail),) = apply(root, "[stores.LYON]\nattributes = { tier = 1 }")
+    assert detail.endswith("-> {continent=europe, site=lyon, tier=1}")
+    ((_, detail),) = apply(root, '[stores.LYON]\nsite = ""')
+    assert detail.endswith("-> {continent=europe, tier=1}")
+    assert apply(root, "[stores.LYON]\n[stores.GENEVA]\n[accounts.mei]\n[accounts.higgs]") == []
+
+
+def test_a_list_or_a_table_that_is_given_is_whole(root):
+    apply(root, GRID)
+    apply(root, '[accounts.ana]\npassword = "x"\nmembers = ["mei"]\nscopes = ["a", "b", "c"]\nquotas."*" = "1TB"')
+    less = '[accounts.ana]\nmembers = []\nscopes = ["a"]\nquotas = {}\n[accounts.higgs]\nscopes = ["c"]'
+    preview = apply(root, less, dry_run=True)
+    assert sorted(preview) == [
+        ("member.removed", "mei from ana"),
+        ("quota.removed", "ana on *"),
+        ("scope.assigned", "b to root"),
+        ("scope.assigned", "c to higgs"),
+    ]
+    assert apply(root, less) == preview and apply(root, less) == []
+    assert root.log_in("ana", "x")("POST", "/dids/b/new", {"type": "DATASET"}).status_code == 403
+
+
+def test_only_a_new_stand_in_needs_no_time_to_settle_and_none_replaces_a_real_store():
+    entry = StoreEntry(url="https://127.0.0.1:1/data/", standin={})
+    assert entry.changes(None)["settling"] == timedelta(0)
+    assert "settling" not in entry.changes(Store(1, "A", entry.url))
+    with pytest.raises(InvalidObject, match="would replace"):
+        entry.changes(Store(1, "A", "https://store.example/data/"))
 
 
 def test_a_file_saved_on_windows_reads_the_same():

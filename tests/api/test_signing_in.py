@@ -1,13 +1,15 @@
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import jwt
 import psycopg
 import pytest
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
-from jwt.algorithms import ECAlgorithm
 
+from kestrel.api.passwords import origin_of
+from kestrel.model.units import parse_networks
 from kestrel.storage.tokens import new_signing_key
+from tests.support.bearers import bearer
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
 from tests.support.standins import Issuer
@@ -48,6 +50,41 @@ def test_wrong_passwords_are_slowed_down_for_that_name_only(root, person):
     statuses = [root("POST", "/v1/login", {"username": "target", "password": "x"}).status_code for _ in range(40)]
     assert statuses[:20] == [401] * 20 and 429 in statuses
     assert works(root.log_in(person, "secret"))
+
+
+def statuses_at_once(root, username, passwords, **options):
+    with ThreadPoolExecutor(100) as pool:
+        replies = pool.map(
+            lambda password: root("POST", "/v1/login", {"username": username, "password": password}, **options),
+            passwords,
+        )
+        return Counter(reply.status_code for reply in replies)
+
+
+def test_wrong_passwords_sent_at_once_count_in_full_and_right_ones_not_at_all(root, person):
+    assert statuses_at_once(root, person, ["secret"] * 100) == {200: 100}
+    began = time.monotonic()
+    statuses = statuses_at_once(root, person, map(str, range(200)))
+    assert statuses.keys() == {401, 429} and statuses[401] <= 21 + (time.monotonic() - began) / 3
+
+
+def test_behind_a_proxy_a_strangers_mistakes_lock_nobody_else_out(root, person):
+    assert statuses_at_once(root, person, map(str, range(40)), headers={"X-Forwarded-For": "192.0.2.1"})[429]
+    assert statuses_at_once(root, person, ["secret"], headers={"X-Forwarded-For": "192.0.2.2"}) == {200: 1}
+
+
+@pytest.mark.parametrize(
+    ("peer", "forwarded_for", "origin"),
+    [
+        ("192.0.2.1", "192.0.2.2", "192.0.2.1"),
+        ("10.0.0.1", "192.0.2.2, 192.0.2.3, 10.0.0.2", "192.0.2.3"),
+        ("::ffff:10.0.0.1", "2001:db8::7", "2001:db8::/64"),
+        ("10.0.0.1", "unknown", "10.0.0.1"),
+        ("10.0.0.1", "", "10.0.0.1"),
+    ],
+)
+def test_only_our_own_proxies_are_believed_about_an_address(peer, forwarded_for, origin):
+    assert origin_of(peer, forwarded_for, parse_networks("10.0.0.0/8, ::1")) == origin
 
 
 def test_the_catalogue_holds_no_password_and_no_usable_token(root, person, catalogue_url):
@@ -109,14 +146,6 @@ def test_a_groups_changes_are_recorded_under_the_person(root, person, catalogue_
     assert works(own)
 
 
-def bearer(issuer, subject, key=None, **claims):
-    claims = {"iss": issuer.url, "sub": subject, "aud": "kestrel", "exp": time.time() + 600} | claims
-    private = load_pem_private_key((key or issuer.keys[-1]).private_pem.encode(), None)
-    return jwt.encode(
-        claims, jwt.PyJWK(ECAlgorithm.to_jwk(private, as_dict=True)), "ES256", {"kid": issuer.keys[-1].id}
-    )
-
-
 def enrol(root, issuer, person):
     identity = {"identity": f"SUB={person}, ISS={issuer.url}", "authtype": "OIDC"}
     root.ok("POST", f"/accounts/{person}/identities", identity)
@@ -137,6 +166,9 @@ def test_a_bad_bearer_token_is_refused(root, issuer, person):
         bearer(issuer, "stranger"),
         bearer(issuer, person, aud="another service"),
         bearer(issuer, person, iss="https://localhost:1"),
+        bearer(issuer, person, aud=["kestrel", "https://wlcg.cern.ch/jwt/v1/any"]),
+        bearer(issuer, person, scope="storage.read:/ openid"),
+        bearer(issuer, person, scope=None),
         bearer(issuer, person, exp=time.time() - 1),
         bearer(issuer, person, key=new_signing_key()),
         jwt.encode(claims, None, "none", {"kid": issuer.keys[-1].id}),

@@ -53,7 +53,7 @@ class Call:
     async def confirm_access(self) -> None:
         """Call it after any wait that the client can prolong, since its access may have been taken away meanwhile."""
         if self._sign_in and (now := time.monotonic()) - self._confirmed_at > CONFIRMED_FOR:
-            await self.shared(Authenticator).confirm(self.request, self._sign_in)
+            await self.shared(Authenticator).confirm(self.request, self._sign_in, self.read_at)
             self._confirmed_at = now
 
     async def while_allowed(self, body: AsyncGenerator[bytes]) -> AsyncGenerator[bytes]:

@@ -1,10 +1,14 @@
-"""The grid file: stores, accounts with their scopes and quotas, and settings. What it leaves out stays as it is."""
+"""The grid file: stores, accounts with their scopes and quotas, and settings.
+
+A key that it leaves out stays as it is. A key that it gives is the whole value, even if that is a list or a table.
+"""
 
 import io
 import re
 import tomllib
 from collections.abc import Iterator, Mapping
 from typing import Annotated, Any, Literal, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -12,6 +16,7 @@ from kestrel.model.accounts import Kind
 from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import check_setting
 from kestrel.model.spelling import suggestion
+from kestrel.model.stores import Store
 from kestrel.model.units import parse_duration, parse_limit
 
 T = TypeVar("T", bound=msgspec.Struct)
@@ -23,31 +28,42 @@ _CHOICES = {"type": "disk or tape", "kind": "user, group or service"}
 class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     url: str | None = None  # Without one, the store is a stand-in, and the launcher fills it in.
     type: Literal["disk", "tape"] | None = None
-    site: str | None = None  # This and `continent` are short for entries in `attributes`.
+    site: str | None = None  # This and `continent` are attributes with keys of their own. An empty one is removed.
     continent: str | None = None
-    attributes: dict[str, Scalar] | None = None  # If given, replaces them all.
+    attributes: dict[str, Scalar] | None = None  # If given, replaces all the others.
     capacity: str | None = None
     cache: bool | None = None
     settling: str | None = None
     max_inbound: Count | None = None
     max_outbound: Count | None = None
-    standin: dict[str, Any] = {}  # Read only by the launcher.
+    standin: dict[str, Any] | None = None  # The launcher reads it, and leaves an empty table in each stand-in's entry.
 
-    def changes(self, attributes: Mapping[str, str]) -> dict[str, Any]:
-        """The fields of `Store` that this sets, for a store that now has these attributes."""
-        shorthand = {key: value for key, value in (("site", self.site), ("continent", self.continent)) if value}
-        given = attributes if self.attributes is None else self.attributes
+    def changes(self, old: Store | None) -> dict[str, Any]:
+        """The fields of `Store` that this sets."""
+        settling = self.settling
+        if self.standin is not None:
+            if old is None:
+                settling = settling or "0s"  # A stand-in syncs before it answers.
+            elif urlsplit(old.url).hostname != urlsplit(self.url or "").hostname:
+                raise InvalidObject(f"With no url, a stand-in would replace {old.url}. Give the url.")
         fields = {
             "url": self.url,
             "tape": self.type and self.type == "tape",
-            "attributes": {key: as_text(value) for key, value in given.items()} | shorthand,
+            "attributes": self._attributes(old.attributes if old else {}),
             "cache": self.cache,
-            "settling": None if self.settling is None else parse_duration(self.settling),
+            "settling": None if settling is None else parse_duration(settling),
             "max_inbound": self.max_inbound,
             "max_outbound": self.max_outbound,
         }
         capacity = {} if self.capacity is None else {"capacity": parse_limit(self.capacity)}
         return {name: value for name, value in fields.items() if value is not None} | capacity
+
+    def _attributes(self, old: Mapping[str, str]) -> dict[str, str]:
+        own_keys = {"site": self.site, "continent": self.continent}
+        new = {key: text for key, text in old.items() if self.attributes is None or key in own_keys}
+        new |= {key: as_text(value) for key, value in (self.attributes or {}).items()}
+        new |= {key: text for key, text in own_keys.items() if text}
+        return {key: text for key, text in new.items() if own_keys.get(key) != ""}
 
 
 class AccountEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -56,9 +72,9 @@ class AccountEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tru
     email: str | None = None
     share: Annotated[float, msgspec.Meta(ge=0.001, le=1_000_000)] | None = None
     password: str | None = None  # The first password of the person who has the account's name.
-    members: list[str] = []  # Other identities that may act as the account.
-    scopes: list[str] = []
-    quotas: dict[str, str] = {}  # From a store expression to a size, or "unlimited".
+    members: list[str] | None = None  # Other identities that may act as the account.
+    scopes: list[str] | None = None
+    quotas: dict[str, str] | None = None  # From a store expression to a size, or "unlimited".
 
     def changes(self) -> dict[str, Any]:
         """The fields of `Account` that this sets."""
@@ -99,10 +115,8 @@ def parse_grid_file(content: bytes) -> GridFile:
     for key, text in grid.settings.items():
         check_setting(key, text)
     for name, store in grid.stores.items():
-        if store.url is not None and store.standin:
+        if store.url is not None and store.standin is not None:
             raise InvalidObject(f"In the grid file, [stores.{name}] has both a url and a standin table. Keep one.")
-        if store.url is None and store.settling is None:
-            store.settling = "0s"  # A stand-in syncs before it answers.
     return grid
 
 

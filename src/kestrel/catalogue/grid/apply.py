@@ -6,7 +6,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.people import access, accounts, handover, scopes
 from kestrel.catalogue.policy import limits
-from kestrel.model.accounts import Membership
+from kestrel.model.accounts import ROOT, Membership
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.grid_file import GridFile
@@ -19,7 +19,7 @@ class Difference(NamedTuple):
 
 
 async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Difference]:
-    """Adds and changes, and removes nothing. Run it as a long transaction if it has many new passwords."""
+    """It removes no store or account. Run it as a long transaction if it has many new passwords."""
     await tx.flush()
     await tx.execute("SAVEPOINT applying")
     index = await _apply_stores(tx, grid)
@@ -30,8 +30,11 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
             "or make their account active first. Nothing was changed."
         )
     await access.add_members(tx, _memberships(grid), dry_run=dry_run)
-    await scopes.assign(tx, _scope_owners(grid))
+    await access.remove_members(tx, await _unlisted_members(tx, grid))
+    await scopes.assign(tx, dict.fromkeys(await _unlisted_scopes(tx, grid), ROOT) | _scope_owners(grid))
     await limits.set_limits(tx, _limits(grid), index)
+    for name, expression in await _unlisted_limits(tx, grid):
+        await limits.remove(tx, name, expression)
     await settings.change(tx, {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text})
     found = [Difference(event.kind, event.detail or "") for event in tx.events]
     if dry_run:
@@ -47,7 +50,7 @@ async def _apply_stores(tx: Tx, grid: GridFile) -> StoreIndex:
         if name not in old and entry.url is None:
             raise InvalidObject(f"The new store {name} has no url. Only `kestrel up --grid` starts stand-in stores.")
         try:
-            changes[name] = entry.changes(old[name].attributes if name in old else {})
+            changes[name] = entry.changes(old.get(name))
         except InvalidObject as error:
             raise InvalidObject(f"Store {name}: {error.message}") from None
     return StoreIndex((await stores.save(tx, changes)).values())
@@ -57,13 +60,36 @@ def _memberships(grid: GridFile) -> list[Membership]:
     own = [
         Membership(name, name, entry.password) for name, entry in grid.accounts.items() if entry.password is not None
     ]
-    return own + [Membership(member, name) for name, entry in grid.accounts.items() for member in entry.members]
+    return own + [Membership(member, name) for name, entry in grid.accounts.items() for member in entry.members or ()]
+
+
+async def _unlisted_members(tx: Tx, grid: GridFile) -> list[tuple[str, str]]:
+    """The person who has the account's name need not be listed."""
+    listed = {name: {name, *entry.members} for name, entry in grid.accounts.items() if entry.members is not None}
+    return [(who, name) for who, name in await access.memberships_of(tx, list(listed)) if who not in listed[name]]
+
+
+async def _unlisted_scopes(tx: Tx, grid: GridFile) -> list[str]:
+    listed = {name: set(entry.scopes) for name, entry in grid.accounts.items() if entry.scopes is not None}
+    owners = await scopes.everything(tx)
+    return [scope for scope, name in owners.items() if name in listed and scope not in listed[name]]
+
+
+async def _unlisted_limits(tx: Tx, grid: GridFile) -> list[tuple[str, str]]:
+    listed = {name: entry.quotas for name, entry in grid.accounts.items() if entry.quotas is not None}
+    known = await accounts.require(tx, listed)
+    standings = await limits.standings(tx, [account.id for account in known.values()])
+    return [
+        (name, expression)
+        for name, quotas in listed.items()
+        for expression in sorted(standings[known[name].id].limits.keys() - quotas.keys())
+    ]
 
 
 def _scope_owners(grid: GridFile) -> dict[str, str]:
     owners: dict[str, str] = {}
     for name, entry in grid.accounts.items():
-        for scope in entry.scopes:
+        for scope in entry.scopes or ():
             if owners.setdefault(scope, name) != name:
                 raise InvalidObject(f"The grid file gives the scope {scope} to both {owners[scope]} and {name}.")
     return owners
@@ -72,7 +98,7 @@ def _scope_owners(grid: GridFile) -> dict[str, str]:
 def _limits(grid: GridFile) -> dict[tuple[str, str], int | None]:
     found = {}
     for name, entry in grid.accounts.items():
-        for expression, size in entry.quotas.items():
+        for expression, size in (entry.quotas or {}).items():
             try:
                 found[name, expression] = parse_limit(size)
             except InvalidObject as error:

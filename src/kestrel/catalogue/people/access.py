@@ -50,9 +50,9 @@ async def find_login(tx: Tx, identity: str, account: str | None) -> Login | None
     return Login(row[0], row[1], row[2], Caller(*row[3:])) if row else None
 
 
-async def still_entitled(tx: Tx, caller: Caller) -> bool:
-    """Whether the person may still act as the account, with the same rights, whatever has become of their token."""
-    return bool(await tx.value(SQL.still_entitled, caller.id, caller.admin, caller.person))
+async def still_entitled(tx: Tx, caller: Caller, since: timedelta) -> bool:
+    """For a token that has expired: the person has the same rights, and their tokens were not revoked in that time."""
+    return bool(await tx.value(SQL.still_entitled, caller.id, caller.admin, caller.person, since))
 
 
 async def issue(tx: Tx, login: Login, life: timedelta) -> tuple[str, datetime]:

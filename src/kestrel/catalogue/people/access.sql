@@ -15,6 +15,8 @@ ORDER BY m.preferred DESC, a.name = i.name DESC, a.id LIMIT 1;
 -- name: still_entitled
 SELECT a.status = 'active' AND (a.admin OR NOT $2) AND (a.name = $3 OR EXISTS (
     SELECT FROM identities i JOIN usable_memberships m ON m.identity = i.id WHERE i.name = $3 AND m.account = a.id))
+    AND NOT EXISTS (SELECT FROM identities i JOIN memberships m ON m.identity = i.id
+                    WHERE i.name = $3 AND m.account = a.id AND m.revoked_at > now() - $4::interval)
 FROM accounts a WHERE a.id = $1;
 
 -- name: begin_issuing

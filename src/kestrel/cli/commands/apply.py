@@ -14,7 +14,8 @@ from kestrel.model.errors import InvalidObject
 def apply(file: Path, dry_run: bool, yes: bool) -> None:
     """Make stores, accounts, quotas and settings match a grid file.
 
-    The difference is shown first. What the file leaves out stays as it is.
+    The difference is shown first. A key that the file leaves out stays as it is. A list or a table that it gives is
+    whole: other members and quotas are removed, and other scopes pass to root.
     """
     try:
         grid = file.read_text(encoding="utf-8-sig")
@@ -24,7 +25,11 @@ def apply(file: Path, dry_run: bool, yes: bool) -> None:
     for change in changes:
         (output.warn if output.wants_json() else output.say)(f"{change['kind']:<18} {change['detail']}")
     if not changes:
-        output.show({"applied": False, "changes": []}, "The cluster already matches the file.")
+        output.show(
+            {"applied": False, "changes": []},
+            "The cluster already matches the file.\n"
+            "Keys that it leaves out were not compared. To take a right away, say so: admin = false, members = [].",
+        )
     elif dry_run:
         output.show({"applied": False, "changes": changes}, "\nNothing was changed.")
     else:

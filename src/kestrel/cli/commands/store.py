@@ -91,6 +91,7 @@ def change(name: str, attributes: tuple[tuple[str, str], ...], **options: object
     entry = {key: given[key] for key in GRID_KEYS if key in given}
     if attributes:
         entry["attributes"] = {key: value for key, value in (one["attributes"] | dict(attributes)).items() if value}
+        entry |= {key: value for key, value in attributes if key in ("site", "continent")}
     if entry:
         _apply(name, entry | {"url": one["url"]})
     if switches := {f"availability_{key}": given[key] for key in SWITCHES if key in given}:
