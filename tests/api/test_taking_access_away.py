@@ -160,7 +160,11 @@ TAKINGS = {
     "unlist in the grid file": (lambda p: p.apply(f"[accounts.{p.group}]\nmembers = []"), GROUP, {"own"}),
     "demote": (lambda p: p.root.ok("DELETE", f"/accounts/{p.group}/attr/admin"), MINTED, {"own", "group"}),
     "demote in the grid file": (lambda p: p.apply(f"[accounts.{p.group}]\nadmin = false"), MINTED, {"own", "group"}),
-    "demote the deputy": (lambda p: p.apply(f"[accounts.{p.deputy}]\nadmin = false"), {"minted in turn"}, {"own", "group"}),
+    "demote the deputy": (
+        lambda p: p.apply(f"[accounts.{p.deputy}]\nadmin = false"),
+        {"minted in turn"},
+        {"own", "group"},
+    ),
 }
 
 
@@ -286,7 +290,11 @@ def test_a_remembered_bearer_token_is_judged_by_new_settings(root, issuer, setti
 @pytest.mark.parametrize("issuer_answers", [True, False])
 def test_an_idle_process_refuses_a_withdrawn_key(postgres_server, tmp_path, issuer_answers):
     brief_keys = "import kestrel.api.oidc\nkestrel.api.oidc.KEYS_LIFE = 1\n"
-    with fresh_database(postgres_server) as url, running_api(url, tmp_path, brief_keys) as root, Issuer(tmp_path) as issuer:
+    with (
+        fresh_database(postgres_server) as url,
+        running_api(url, tmp_path, brief_keys) as root,
+        Issuer(tmp_path) as issuer,
+    ):
         root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
         name = Person(root, issuer).name
         seen, unseen = (root.with_token(bearer(issuer, name)) for _ in range(2))

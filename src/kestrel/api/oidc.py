@@ -1,6 +1,5 @@
 """Bearer tokens from the OpenID Connect issuer that the settings name."""
 
-import time
 from collections.abc import Hashable
 from typing import Any
 
@@ -10,6 +9,7 @@ from kestrel.catalogue.people import access
 from kestrel.model.accounts import oidc_identity
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
 from kestrel.model.settings import OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.storage.issuer_keys import IssuerKeys, IssuerUnreachable
 
@@ -39,7 +39,7 @@ class Issuer:
         """With it comes the time, by the monotonic clock, at which the token's key must be looked up again."""
         claims = await self._claims(token)
         key_good_until = self._keys.good_until
-        seconds_left = int(claims["exp"]) - time.time()
+        seconds_left = int(claims["exp"]) - clock.seconds()
         if seconds_left <= 0:
             raise CannotAuthenticate("The bearer token has expired.")
         self._require_meant_for_us(claims)

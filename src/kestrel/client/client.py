@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 from uuid import uuid4
@@ -74,13 +75,13 @@ class Client(Transport):
 
     def upload(
         self,
-        paths: Iterable[Path | str],
+        paths: Path | str | Iterable[Path | str],
         *,
         to: str,
         dataset: Name,
         prefix: str = "",
         hidden: bool = False,
-        exclude: Iterable[str] = (),
+        exclude: str | Iterable[str] = (),
         rename: bool = False,
         rule: bool = True,
         workers: int = WORKERS,
@@ -94,6 +95,8 @@ class Client(Transport):
         from kestrel.client.upload import Upload
 
         dataset = _did(dataset)
+        paths = [paths] if isinstance(paths, str | PathLike) else paths  # A string would be read letter by letter.
+        exclude = [exclude] if isinstance(exclude, str) else exclude
         named = name_files(map(Path, paths), dataset.scope, prefix, hidden=hidden, exclude=exclude, rename=rename)
         if not (files := named.files):
             but = ", but for hidden or excluded ones" if named.left_out or named.excluded else ""
@@ -157,7 +160,7 @@ class Client(Transport):
     def close_dataset(self, did: Name) -> None:
         self.put(route("dids", *_did(did), "status"), {"open": False})
 
-    def attach(self, parent: Name, children: Iterable[Name]) -> None:
+    def attach(self, parent: Name, children: Name | Iterable[Name]) -> None:
         """Children that are attached already are no error."""
 
         def send(some: list[dict[str, str]]) -> None:
@@ -166,7 +169,7 @@ class Client(Transport):
 
         _in_calls(children, "attached", send)
 
-    def detach(self, parent: Name, children: Iterable[Name]) -> None:
+    def detach(self, parent: Name, children: Name | Iterable[Name]) -> None:
         _in_calls(children, "detached", lambda some: self.delete(route("dids", *_did(parent), "dids"), {"dids": some}))
 
     def files(self, did: Name) -> Iterator[File]:
@@ -239,7 +242,8 @@ def _did(name: Name) -> Did:
     return parse_did(name) if isinstance(name, str) else name
 
 
-def _in_calls(names: Iterable[Name], done: str, send: Callable[[list[dict[str, str]]], object]) -> None:
+def _in_calls(names: Name | Iterable[Name], done: str, send: Callable[[list[dict[str, str]]], object]) -> None:
+    names = [names] if isinstance(names, str | Did) else names
     for calls, some in enumerate(batches([_did(name)._asdict() for name in names], NAMES_A_CALL)):
         with partly_done(f"Only the first {calls * NAMES_A_CALL:,} were {done}" if calls else None):
             send(some)

@@ -65,10 +65,11 @@ class Plan(msgspec.Struct, kw_only=True):
         return {role: self.options[f"processes.{role}"] for role in self.roles}
 
     def host_standin(self, name: str, entry: StoreEntry, port: int) -> None:
-        """Gives the entry its URL. A store that is already here keeps its port."""
+        """Gives the entry its URL. A store that is already here keeps its port, and its table if none is given."""
         known = self.standins.get(name)
         tape = entry.type == "tape" if entry.type or not known else known.tape
-        self.standins[name] = Standin.declare(name, known.port if known else port, tape, entry.standin)
+        table = msgspec.to_builtins(known.table) if known and entry.standin is None else entry.standin or {}
+        self.standins[name] = Standin.declare(name, known.port if known else port, tape, table)
         entry.url, entry.standin = self.standins[name].url(self.host), {}
 
     def ports(self) -> list[int]:
