@@ -18,7 +18,7 @@ from kestrel.launcher.roster import Roster
 
 KINDS = 12  # Of log lines and of waits, in a report.
 WAITS = """
-    SELECT application_name, coalesce(wait_event_type || ':' || wait_event, 'CPU') AS wait,
+    SELECT split_part(application_name, '@', 1), coalesce(wait_event_type || ':' || wait_event, 'CPU') AS wait,
         left(regexp_replace(query, '\\s+', ' ', 'g'), 70)
     FROM pg_stat_activity WHERE state <> 'idle' AND backend_type = 'client backend' AND pid <> pg_backend_pid()"""
 _TROUBLE = re.compile(r'"level": "(?:warning|error)".*?"message": "([^"]{1,150})|((?:ERROR|FATAL|PANIC): .{1,120})')

@@ -4,6 +4,7 @@ import gc
 import os
 import shutil
 import sys
+from functools import partial
 from pathlib import Path
 
 import click
@@ -39,6 +40,7 @@ OF_A_RUN = _options(
     click.option("--seconds", default=120.0),
     click.option("-k", default=1.0, help="The load, in multiples of the daily mix's uploads and look-ups."),
     click.option("--without", multiple=True, help="A kind of fault, a part, catalogue, services, stores or outside."),
+    click.option("--sick", is_flag=True, help="Add machines that are sick but alive. With --timed, only those."),
     TIMED,
 )
 OF_A_MACHINE = _options(
@@ -85,13 +87,12 @@ def describe(folder, settings, timed, **groups):
 @OF_A_RUN
 @click.option("--start", type=float, required=True, help="In Unix time, the same on every machine.")
 @click.option("--system-clock", is_flag=True, help="Skew sets this machine's real clock.")
-def play(folder, record, cluster, client, seed, seconds, k, without, timed, start, system_clock):
+def play(folder, record, cluster, client, seed, seconds, k, without, sick, timed, start, system_clock):
     """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
     here, layout = Cluster(folder), read_layout(cluster)
     without = [*without, *schedule.OUTSIDE * ("outside" in without)]
-    faults = (
-        schedule.one_at_a_time(layout, seconds, without) if timed else schedule.draw(seed, layout, seconds, without)
-    )
+    plan = schedule.one_at_a_time if timed else partial(schedule.draw, seed)
+    faults = plan(layout, seconds, without, sick=sick)
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
     users = machine.start_users(
         here, layout, client, record, k=k, seed=seed, until=start + seconds + CALM_SECONDS, timed=timed

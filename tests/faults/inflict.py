@@ -10,9 +10,21 @@ from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster
-from tests.faults import network, power
+from tests.faults import network, power, sickness
 from tests.faults.record import Fault, Rejoined
-from tests.faults.schedule import CUTS, DAEMONS, DISKS, POWER, SKEWS, SPLIT, STALE, STORE_MODES
+from tests.faults.schedule import (
+    CUTS,
+    DAEMONS,
+    DISKS,
+    OVERLOAD,
+    POWER,
+    SICK_CUTS,
+    SICK_DISKS,
+    SKEWS,
+    SPLIT,
+    STALE,
+    STORE_MODES,
+)
 from tests.support.nodes import Nodes
 
 REJOIN_SECONDS = 180
@@ -29,7 +41,8 @@ class Inflicter:
     def run(self, faults, start, *, timed):
         self._heal()
         zero = time.monotonic() + start - time.time()  # The wall clock is among the things that go wrong.
-        mine = [fault for fault in faults if fault.host in (self._host, *["primary", "catalogue"] * bool(self._node))]
+        names = (self._host, *["primary", "standby", "catalogue"] * bool(self._node))
+        mine = [fault for fault in faults if fault.host in names]
         for number, fault in enumerate(mine):
             if not self._has_old_disk and "old disk" in (each.kind for each in mine[number:]) and self._redundant():
                 Nodes(self._machine).copy_disk(self._node)
@@ -42,6 +55,8 @@ class Inflicter:
                 if fault.kind == STALE:
                     with network.cut(self._layout["lookups"], incoming=True, outgoing=True):
                         time.sleep(fault.seconds)
+                continue
+            if fault.host == "standby" and self._node != getattr(self._redundant(), "synchronous", None):
                 continue
             if prepared := self._prepare(fault, rows):
                 action, detail = prepared
@@ -77,6 +92,16 @@ class Inflicter:
             sides = [catalogue + services + stores, catalogue, services, *([catalogue[:1]] if self._node else [stores])]
             peers = catalogue if fault.kind == SPLIT else pick(sides)
             return network.cut(peers, incoming=fault.kind != "mute", outgoing=fault.kind != "deaf"), peers
+        if fault.kind in SICK_CUTS:
+            peers = [host for group in SICK_CUTS[fault.kind] for host in self._layout[group]]
+            return network.cut(peers, incoming=True, outgoing=True), peers
+        if fault.kind in SICK_DISKS:
+            disk = sickness.hung_disk if fault.kind == "hung disk" else sickness.crawling_disk
+            return sickness.has_own_disk(self._machine.dir) and (disk(self._machine.dir), self._node)
+        if fault.kind == OVERLOAD:
+            return self._overloaded(), self._node
+        if fault.part == "migration":
+            return sickness.frozen_migration(self._machine.database_url), None
         if fault.kind in POWER:
             destroyed, everyone = fault.kind == "destroyed", catalogue + services + lookups + stores
             possible = Roster.load(self._machine.directory).find_supervisor() and (not destroyed or self._redundant())
@@ -120,6 +145,14 @@ class Inflicter:
         self._has_old_disk = False
         with network.cut(peers, incoming=True, outgoing=True), power.off(self._machine.directory, destroyed=destroyed):
             yield
+
+    @contextmanager
+    def _overloaded(self):
+        started = "SELECT pg_postmaster_start_time()"
+        before = self._machine.sql(started)
+        with sickness.overload(self._machine.dir):
+            yield
+        assert self._machine.sql(started) == before, "Overload alone caused a failover."
 
     @contextmanager
     def _skewed(self, seconds):

@@ -14,10 +14,10 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
 from tests.faults import clocks, network, power
 from tests.faults.deployment import write_cluster_file
-from tests.faults.schedule import CUTS, POWER, SPLITS
+from tests.faults.schedule import CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 
 
-def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False, patience=240, plant=None):
+def run_here(folder, *, seed, seconds, k, settings=None, without=(), sick=False, timed=False, patience=240, plant=None):
     """Leaves the record in folder/record. Partitions and power losses need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
     net = "192.0.2" if isolated else "127.0.0"
@@ -27,8 +27,8 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
     deploy(write_cluster_file(folder, layout, settings or {}, ports, timed=timed), home)
-    without = [*without, *([] if isolated else [*CUTS, *SPLITS]), *([] if skewed else ["skew"])]
-    without += [] if (own_disks := isolated and power.available()) else POWER
+    without = [*without, OVERLOAD, *([] if isolated else [*CUTS, *SPLITS, *SICK_CUTS]), *([] if skewed else ["skew"])]
+    without += [] if (own_disks := isolated and power.available()) else [*POWER, *SICK_DISKS]
     for program in ("postgres", "etcd"):  # The machines reach no network from which to install them.
         binaries.program(program)
     for host in hosts:  # The logs outlive the machines' disks.
@@ -68,6 +68,7 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), timed=False
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
             options = [f"--start={time.time() + 8}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
+            options += ["--sick"] * sick
             step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
             step("census", layout["stores"], f"--patience={patience}")
             step("gather", layout["stores"])

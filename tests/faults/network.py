@@ -1,4 +1,4 @@
-"""Separate machines on one: each has its own mounts and network, on a bridge that leads nowhere else. Needs root."""
+"""Separate machines on one: each has its own mounts, name and network, on a closed bridge. Needs root."""
 
 import os
 import subprocess
@@ -9,6 +9,7 @@ from tests.support.cluster import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 _DEVICE = "kestrel0"
+_OWN = ["--net", "--mount", "--uts"]
 _NOBODY = "02:00:00:00:00:01"
 
 
@@ -26,9 +27,9 @@ def _ip(prefix, *commands):
 @contextmanager
 def _namespace():
     """Yields the process that holds it open, and the prefix that runs a command in it."""
-    with subprocess.Popen(["unshare", "--net", "--mount", "cat"], stdin=subprocess.PIPE, cwd=REPOSITORY) as holder:
+    with subprocess.Popen(["unshare", *_OWN, "cat"], stdin=subprocess.PIPE, cwd=REPOSITORY) as holder:
         wait_until(lambda: Path(f"/proc/{holder.pid}/comm").read_text() == "cat\n")
-        yield holder.pid, ["nsenter", f"--target={holder.pid}", "--net", "--mount", "--wd"]
+        yield holder.pid, ["nsenter", f"--target={holder.pid}", *_OWN, "--wd"]
 
 
 @contextmanager
@@ -40,6 +41,7 @@ def machines(hosts):
         prefixes = {}
         for number, host in enumerate(hosts):
             pid, prefixes[host] = stack.enter_context(_namespace())
+            subprocess.run([*prefixes[host], "hostname", f"machine-{number}"], check=True)
             _ip(
                 switch,
                 f"link add name port{number} type veth peer name {_DEVICE} netns {pid}",

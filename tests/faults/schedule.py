@@ -12,7 +12,10 @@ SPLITS = [SPLIT, STALE]
 DISKS = ["old disk", "empty disk"]
 BLACKOUT = "blackout"  # All three catalogue machines lose power at once.
 POWER = ["power loss", BLACKOUT, "destroyed"]
-OUTSIDE = [*CUTS, *SPLITS, *POWER]  # A machine can do these to itself only in a local run.
+SICK_DISKS = ["hung disk", "crawling disk"]
+SICK_CUTS = {"cut from the services": ["services", "lookups"], "cut from the stores": ["stores"]}
+OVERLOAD = "overload"  # It must cause no failover. On one machine it would starve the users too.
+OUTSIDE = [*CUTS, *SPLITS, *POWER, *SICK_CUTS]  # A machine can do these to itself only in a local run.
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
 
@@ -47,6 +50,18 @@ TIMED = [
 ]
 TIMED_SECONDS = 15
 
+# Machines that are sick but alive. Only runs with `sick` have these, so that a seed draws the same without it.
+SICK = [
+    ("services", "cut from the stores", "service machine"),
+    ("services", "skew", "service machine"),
+    ("services", "frozen", "migration"),
+    *[("catalogue", kind, node) for kind in SICK_DISKS for node in ["primary", "standby"]],
+    ("catalogue", "cut from the services", "primary"),
+    ("catalogue", "skew", "catalogue machine"),
+    ("catalogue", OVERLOAD, "primary"),
+]
+SICK_SECONDS = 30  # In a timed run. A cost that lasts as long as its fault then stands out.
+
 
 @dataclass(frozen=True)
 class Planned:
@@ -54,24 +69,27 @@ class Planned:
     seconds: float
     kind: str
     part: str
-    host: str  # Or "primary", for whichever catalogue machine then is, or "catalogue" for all three.
+    host: str  # Or "primary" or "standby", for whichever catalogue machine then is, or "catalogue" for all three.
     dice: float  # Picks among the processes, peers or amounts.
 
 
-def draw(seed, layout, seconds, without=()):
+def draw(seed, layout, seconds, without=(), *, sick=False):
     """The catalogue has one fault at a time, and so has each other machine. Those lanes overlap freely."""
     lanes = [("catalogue", ["primary"] * 3 + layout["catalogue"])]
     lanes += [(group, [host]) for group in ("services", "stores") for host in layout[group]]
     faults = []
     for number, (group, hosts) in enumerate(lanes):
         rng, now, deck = random.Random(f"{seed}/{number}"), 0.0, []
-        menu = [entry for entry in MENUS[group] if not {group, *entry} & set(without)]
+        extra = [(kind, part) for of, kind, part in SICK if sick and of == group and kind != OVERLOAD]
+        menu = [entry for entry in MENUS[group] + 3 * extra if not {group, *entry} & set(without)]
         while menu:
             deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
             kind, part = deck.pop()
             host, lasts = ("primary", SECONDS[group][1]) if kind in SPLITS else (rng.choice(hosts), lasts)
             host = "catalogue" if kind == BLACKOUT else host
+            if kind != "skew" and (kind, part) in extra:  # Long enough to be noticed and acted on.
+                host, lasts = part if group == "catalogue" else host, SECONDS[group][1] + lasts
             if (now := at + lasts) > seconds:
                 break
             faults.append(Planned(at, lasts, kind, part, host, rng.random()))
@@ -79,12 +97,14 @@ def draw(seed, layout, seconds, without=()):
     return sorted(faults, key=lambda fault: fault.at)
 
 
-def one_at_a_time(layout, seconds, without=()):
+def one_at_a_time(layout, seconds, without=(), *, sick=False):
     faults, at = [], 20
-    for group, kind, part in (entry for entry in TIMED if not set(entry) & set(without)):
+    for group, kind, part in (entry for entry in (SICK if sick else TIMED) if not set(entry) & set(without)):
         host = "primary" if group == "catalogue" else layout[group][-1]
         fails_over = part in ("postgres", "catalogue machine")
         lasts, rest = (TIMED_SECONDS, 30) if fails_over else (9, 1) if kind in SIGNALS[:2] else (TIMED_SECONDS, 5)
+        if sick:
+            host, lasts, rest = part if part == "standby" else host, SICK_SECONDS, 30 if group == "catalogue" else 10
         faults.append(Planned(at, lasts, kind, part, host, 0.99 if kind == "skew" else 0.0))
         at += lasts + rest
     return [fault for fault in faults if fault.at + fault.seconds <= seconds]

@@ -3,6 +3,7 @@
 import asyncio
 import signal
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 import msgspec
@@ -108,7 +109,10 @@ class Replicated(Catalogue):
             node = self.node(directory, name)
             manage = partial(patroni.command, node, sizing)
             watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--node={name}")
-            members.append(Program("etcd", program_name(name, "etcd"), partial(etcd.command, node), patience=2))
+            member = Program("etcd", program_name(name, "etcd"), partial(etcd.command, node), patience=2)
+            # A member with an old disk fails until both others are there to replace it.
+            relies_on_others = node.file("joined").exists() and len(self.hosted) < len(self.group)
+            members.append(replace(member, outlasts_failures=relies_on_others))
             managers.append(Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS))
             watchdogs.append(Program("watchdog", program_name(name, "watchdog"), watch))
         return [members, managers, watchdogs]

@@ -15,7 +15,7 @@ from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
-from kestrel.launcher.ha.patroni import raise_connection_limit
+from kestrel.launcher.ha.patroni import keep_slots, raise_connection_limit
 from kestrel.launcher.plan import Contents, Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
@@ -78,6 +78,7 @@ class Machine:
         if isinstance(catalogue, Replicated) and catalogue.hosted:
             self._awaited = "the catalogue's standbys"
             await wait_until_redundant(node := catalogue.node(directory, catalogue.hosted[0]), catalogue.hosted)
+            await keep_slots(node)
             if await raise_connection_limit(node, self._sizing().connections):
                 log.warning(
                     "The catalogue needs more connections. On each of its machines, run: kestrel restart catalogue"

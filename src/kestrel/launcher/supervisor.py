@@ -32,6 +32,7 @@ class Program:
     stop_signal: signal.Signals = signal.SIGTERM
     patience: float = 5  # Seconds from the request to stop until it is killed.
     background: bool = False  # When cores are short, it gives way to the others.
+    outlasts_failures: bool = False  # They may end when another machine returns, so they do not end a start.
 
 
 def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
@@ -104,7 +105,9 @@ class Supervisor:
             log.warning("%s", trouble)
             entry.restarts += 1
             failures = 0 if code < 0 else 1 if time.monotonic() - started > _STEADY_SECONDS else failures + 1
-            if failures >= _FAILURES_THAT_END_A_START and not self.failure.done():
+            if failures == _FAILURES_THAT_END_A_START and program.outlasts_failures:
+                log.warning("%s keeps failing, and is tried again.%s", program.name, self._last_words(program))
+            elif failures == _FAILURES_THAT_END_A_START and not self.failure.done():
                 self.failure.set_result(f"{trouble}{self._last_words(program)}")
             await asyncio.sleep(min(0.1 * (2 ** min(failures, 8) - 1), _LONGEST_PAUSE))
 

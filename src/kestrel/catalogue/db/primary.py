@@ -41,8 +41,8 @@ async def connect_to_primary(url: str) -> asyncpg.Connection:
 
 
 class Lookout:
-    def __init__(self, url: str, on_change: Callable[[], None]) -> None:
-        self._url, self._on_change = url, on_change
+    def __init__(self, url: str, on_change: Callable[[], None], name: str = "kestrel") -> None:
+        self._url, self._on_change, self._settings = url, on_change, {"application_name": name}
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
         self._found = asyncio.Event()
@@ -62,7 +62,9 @@ class Lookout:
     async def _watch(self, server: Server) -> None:
         while True:
             with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
-                connection = await asyncpg.connect(self._url, host=server.host, port=server.port, timeout=_PATIENCE)
+                connection = await asyncpg.connect(
+                    self._url, host=server.host, port=server.port, timeout=_PATIENCE, server_settings=self._settings
+                )
                 try:
                     while True:
                         self._note(server, await connection.fetchval(_TIMELINE, timeout=_PATIENCE))

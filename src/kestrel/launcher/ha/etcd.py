@@ -11,6 +11,7 @@ from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node, program_name
+from kestrel.launcher.ha.stepping_out import wait_until_in
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +23,7 @@ async def command(node: Node, gave_up: bool) -> list[str]:
     itself, at the leader's first heartbeat, and exits. Such a member, like one with no disk, leaves the group
     and joins as a stranger. Only the other two together can allow that, and then they hold all that was decided.
     """
+    await wait_until_in(node)
     async with node.session() as session:
         others = Consensus(session, node.others)
         while not (state := await _way_in(node, others, gave_up)):

@@ -13,6 +13,7 @@ from kestrel.launcher import binaries, postgres, unprivileged
 from kestrel.launcher.ha import catch_up, disk_check, etcd, rewind
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
+from kestrel.launcher.ha.stepping_out import wait_until_in
 from kestrel.launcher.roster import find_postmaster
 
 _REPLICATION = {
@@ -25,19 +26,30 @@ _REPLICATION = {
     "wal_retrieve_retry_interval": "500ms",
     "wal_keep_size": "128MB",
 }
+_CLONING = "-c wal_sender_timeout=10min"  # Else one stall of a disk, in hours of copying, starts the clone again.
+# An absent standby's slot keeps the WAL that it needs, up to a limit in bytes. Patroni would drop it after 30 minutes.
+_SLOTS = {"member_slots_ttl": "7d"}
 
 
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
+    await wait_until_in(node)
     if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
         view = await etcd.wait_for_majority(node)
         await asyncio.to_thread(disk_check.set_aside_if_unfit, node, view.marks.get(node.name, 0))
     write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
-    _write_rewind_script(node)
+    _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
+    _write_script(node, "clone", "env", f"PGOPTIONS={_CLONING}", str(binaries.program("pg_basebackup")))
     path = node.file("patroni.yml")
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
     node.data.parent.mkdir(exist_ok=True)
     unprivileged.hand_over(node.data)
     return unprivileged.command(sys.executable, "-P", "-m", "patroni", path)
+
+
+async def keep_slots(node: Node) -> None:
+    """For a cluster that was founded without this setting."""
+    async with node.session() as session:
+        await ask_patroni(session, node.address, "PATCH", "config", _SLOTS)
 
 
 async def raise_connection_limit(node: Node, wanted: int) -> bool:
@@ -90,7 +102,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
             "connect_address": f"{address.host}:{address.postgres}",
             "data_dir": str(node.data),
             "bin_dir": str(binaries.program("postgres").parent),
-            "bin_name": {"pg_rewind": str(node.file("rewind"))},
+            "bin_name": {"pg_rewind": str(node.file("rewind")), "pg_basebackup": str(node.file("clone"))},
             "pgpass": str(node.file("pgpass")),
             "authentication": {"superuser": admin, "replication": admin},
             "pre_promote": _catch_up_command(node),
@@ -102,9 +114,8 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
     }
 
 
-def _write_rewind_script(node: Node) -> None:
-    argv = [sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind"))]
-    write_private(script := node.file("rewind"), f'#!/bin/sh\nexec {shlex.join(argv)} "$@"\n')
+def _write_script(node: Node, name: str, *argv: str) -> None:
+    write_private(script := node.file(name), f'#!/bin/sh\nexec {shlex.join(argv)} "$@"\n')
     script.chmod(0o700)
 
 
@@ -127,6 +138,7 @@ def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]
         "failsafe_mode": True,
         "check_timeline": True,
         "maximum_lag_on_failover": 2**40,  # Off: unsent WAL was never acknowledged, and old disks have their own check.
+        **_SLOTS,
         "postgresql": {
             "use_pg_rewind": True,
             "use_slots": True,

@@ -3,7 +3,7 @@
 It ends the lease of a primary that has gone silent, long before the lease would run out. That can lose no write,
 for the same reason that an expiry cannot: the old primary commits nothing without this very standby.
 It has its standby cloned again when the WAL that it needs is gone. It has a primary whose disk is full step down.
-And it sees to the succession.
+It sees to the succession, and takes its own node out while that is sick.
 """
 
 import asyncio
@@ -17,15 +17,15 @@ import aiohttp
 import asyncpg
 import psutil
 
+from kestrel.decisions.fitness import BEAT
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
+from kestrel.launcher.ha.stepping_out import SteppingOut
 from kestrel.launcher.ha.succession import name_successor_if_due
 from kestrel.launcher.roster import family, find_postmaster
 
 log = logging.getLogger(__name__)
 
-# Time is counted in beats, not read from a clock, so that a pause of our own is not taken for another's silence.
-_BEAT = 0.25
 _REFUSAL = 1.0  # The seconds of silence for which a refused connection counts: that server is not slow but dead.
 _STRANDED_LOOKS = 30  # A second apart.
 
@@ -38,6 +38,7 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
             watchdog.step_down_when_full(),
+            SteppingOut(node, silence, lambda: watchdog.view).run(),
         )
 
 
@@ -46,30 +47,30 @@ class _Watchdog:
         self._node = node
         self._session = session
         self._consensus = Consensus(session, node.group)
-        self._view = View()
+        self.view = View()
         self._silent_beats = self._refusals = 0
 
     async def follow_etcd(self) -> None:
         listening: asyncio.Task[None] | None = None
         while True:
             with suppress(Unanswered):
-                before, self._view = self._view, await self._consensus.view()
-                if self._view.revisions.get("leader") != before.revisions.get("leader"):
+                before, self.view = self.view, await self._consensus.view()
+                if self.view.revisions.get("leader") != before.revisions.get("leader"):
                     if listening:
                         listening.cancel()
                     self._silent_beats = self._refusals = 0
                     listening = asyncio.create_task(self._listen(leader)) if (leader := self._leader()) else None
-                await name_successor_if_due(self._node, self._session, self._consensus, self._view)
+                await name_successor_if_due(self._node, self._session, self._consensus, self.view)
             await asyncio.sleep(1)
 
     async def depose_silent_primary(self, silence: timedelta) -> None:
         asking: asyncio.Task[dict[str, Any]] | None = None
         attempts: set[asyncio.Task[None]] = set()  # One that meets etcd's own election is lost, so none is waited for.
         while True:
-            await asyncio.sleep(_BEAT)
+            await asyncio.sleep(BEAT)
             self._silent_beats += 1
-            view, silent, leader = self._view, self._silent_beats * _BEAT, self._leader()
-            if not leader or view.synchronous != self._node.name or silent <= 2 * _BEAT:
+            view, silent, leader = self.view, self._silent_beats * BEAT, self._leader()
+            if not leader or view.synchronous != self._node.name or silent <= 2 * BEAT:
                 asking = None
                 continue
             asking = asking or asyncio.create_task(ask_patroni(self._session, leader, "GET", "patroni"))
@@ -100,7 +101,7 @@ class _Watchdog:
         stepped_down = False
         while True:
             await asyncio.sleep(1)
-            full, view = self._node.disk_is_full, self._view
+            full, view = self._node.disk_is_full, self.view
             stepped_down = full and (stepped_down or bool(self._leader()))
             if full and not stepped_down and view.leader and view.synchronous:
                 log.warning("The disk of %s is full, so it hands over to %s.", view.leader, view.synchronous)
@@ -109,7 +110,7 @@ class _Watchdog:
 
     async def _stranded_at(self) -> int | str | None:
         """Our position in the WAL, if we are a standby that nothing depends on and that is not being fed."""
-        if not self._leader() or self._silent_beats * _BEAT > 1 or self._view.synchronous == self._node.name:
+        if not self._leader() or self._silent_beats * BEAT > 1 or self.view.synchronous == self._node.name:
             return None
         status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
         if status.get("state") == "starting":  # It cannot be asked until it has replayed enough to be consistent.
@@ -121,7 +122,7 @@ class _Watchdog:
 
     def _leader(self) -> Address | None:
         """The holder of the lease, unless that is us."""
-        return next((address for address in self._node.others if address.name == self._view.leader), None)
+        return next((address for address in self._node.others if address.name == self.view.leader), None)
 
     async def _listen(self, primary: Address) -> None:
         while True:
@@ -131,10 +132,10 @@ class _Watchdog:
                     while True:
                         await connection.execute("SELECT", timeout=10)
                         self._silent_beats = self._refusals = 0
-                        await asyncio.sleep(_BEAT)
+                        await asyncio.sleep(BEAT)
                 finally:
                     connection.terminate()
-            await asyncio.sleep(_BEAT)
+            await asyncio.sleep(BEAT)
 
     async def _connect(self, primary: Address) -> asyncpg.Connection:
         try:

@@ -1,0 +1,69 @@
+"""When a catalogue node that is alive does more harm than good, and should leave the work to the other two.
+
+Time is counted in beats of the node's watchdog, so that a pause of its own is not taken for a fault.
+"""
+
+from collections import Counter, deque
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+BEAT = 0.25
+SLOW_SYNC = 0.2  # Seconds. A commit waits for two syncs, and a call for several commits.
+# A second. One spinning disk does more, so a disk that does as much is busy, and the next primary's would be too.
+BUSY_OPERATIONS, BUSY_BYTES = 100, 8 << 20
+WRONG_CLOCK = 10.0  # Seconds.
+
+
+class DiskSample(NamedTuple):
+    sync_seconds: float  # Of the latest probe, finished or not.
+    operations: int  # Completed by the device since it started, or 0 if that is unknown.
+    bytes: int
+
+
+class DiskTrend:
+    """A disk is sick if it syncs slowly although it gets little done."""
+
+    def __init__(self, patience: int) -> None:
+        self._patience = patience
+        self._slow: deque[bool] = deque(maxlen=patience * 4 // 3)  # A throttled disk lets a few syncs pass.
+        self._samples: deque[DiskSample] = deque(maxlen=patience + 1)
+
+    def note(self, sample: DiskSample) -> None:
+        self._slow.append(sample.sync_seconds > SLOW_SYNC)
+        self._samples.append(sample)
+
+    @property
+    def quick(self) -> bool:
+        return sum(self._slow) <= self._patience // 3
+
+    @property
+    def sick(self) -> bool:
+        if sum(self._slow) < self._patience or not self._slow[-1]:
+            return False
+        first, last, seconds = self._samples[0], self._samples[-1], len(self._samples) * BEAT
+        operations, size = (last.operations - first.operations) / seconds, (last.bytes - first.bytes) / seconds
+        return operations < BUSY_OPERATIONS and size < BUSY_BYTES
+
+
+class NodeReport(NamedTuple):
+    """What a node's PostgreSQL says."""
+
+    quick_disk: bool  # By the word of its watchdog.
+    replicating: bool  # It is a primary, or is fed by one.
+    clock_ahead: float  # Of the asker's, in seconds.
+    callers: Collection[str]  # As "role@machine": the processes that have just reached it.
+
+
+def can_carry_on(others: Sequence[NodeReport | None]) -> bool:
+    return all(other and other.quick_disk for other in others)
+
+
+def flaw_of_primary(own: NodeReport, successor: NodeReport, spare: NodeReport) -> str | None:
+    """What a failover would mend. Since the successor must be better, the lead cannot pass back and forth."""
+    here, there = (Counter(caller.partition("@")[0] for caller in each.callers) for each in (own, successor))
+    if here <= there and (roles := [role for role in sorted(there) if 2 * here[role] <= there[role]]):
+        return f"half or more of the machines that run the {roles[0]} reach its standby, but not it"
+    error = own.clock_ahead - successor.clock_ahead
+    if abs(error) > WRONG_CLOCK and abs(successor.clock_ahead - spare.clock_ahead) < WRONG_CLOCK / 2:
+        return f"its clock differs from both standbys' by {error:+.0f} s"
+    return None

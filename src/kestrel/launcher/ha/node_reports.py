@@ -1,0 +1,52 @@
+"""What the three nodes' servers say of themselves. It passes through no disk, and not through etcd."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import asyncpg
+
+from kestrel.decisions.fitness import NodeReport
+from kestrel.launcher.ha.node import Address, Node
+from kestrel.model.node import ROLES
+
+_EVERY = 0.5
+_PATIENCE = 2.0
+# A watchdog tells the others of its disk through the name of its connection to its own server.
+_NAMES = {True: "watchdog, quick disk", False: "watchdog"}
+_REPORT = f"""SELECT coalesce(bool_or(application_name = '{_NAMES[True]}'), false),
+    NOT pg_is_in_recovery() OR EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
+    extract(epoch FROM now())::float8,
+    coalesce(array_agg(DISTINCT application_name) FILTER (WHERE split_part(application_name, '@', 1) = ANY($1)
+        AND (state_change > now() - interval '1 s' OR state = 'active' AND wait_event_type IS DISTINCT FROM 'Client')
+    ), '{{}}'),
+    set_config('application_name', $2, false)
+    FROM pg_stat_activity"""
+
+
+class NodeReports:
+    def __init__(self, node: Node, quick_disk: Callable[[], bool]) -> None:
+        self._node, self._quick_disk = node, quick_disk
+        self.latest: dict[str, NodeReport] = {}  # Of the nodes that answer.
+
+    async def run(self) -> None:
+        await asyncio.gather(*map(self._follow, self._node.group))
+
+    async def _follow(self, address: Address) -> None:
+        while True:
+            with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
+                connection = await asyncpg.connect(self._node.admin_url(address), timeout=_PATIENCE)
+                try:
+                    while True:
+                        self.latest[address.name] = await self._ask(connection, address)
+                        await asyncio.sleep(_EVERY)
+                finally:
+                    connection.terminate()
+            self.latest.pop(address.name, None)
+            await asyncio.sleep(_EVERY)
+
+    async def _ask(self, connection: asyncpg.Connection, address: Address) -> NodeReport:
+        name = _NAMES[address == self._node.address and self._quick_disk()]
+        [(quick_disk, replicating, now, callers, _)] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
+        return NodeReport(quick_disk, replicating, now - time.time(), callers)

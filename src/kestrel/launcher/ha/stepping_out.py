@@ -1,0 +1,129 @@
+"""A node that is sick but alive kills its own servers, and keeps them down until it is well.
+
+The other two then see a dead machine, which they survive in seconds and without losing a write. Nothing from the first
+slow sync to the kill touches the disk, since that may hang whoever does.
+"""
+
+import asyncio
+import fcntl
+import logging
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import timedelta
+
+import psutil
+
+from kestrel.decisions.fitness import BEAT, DiskTrend, can_carry_on, flaw_of_primary
+from kestrel.launcher import roster
+from kestrel.launcher.ha.consensus import View
+from kestrel.launcher.ha.disk_probe import DiskProbe
+from kestrel.launcher.ha.node import Node, program_name
+from kestrel.launcher.ha.node_reports import NodeReports
+
+log = logging.getLogger(__name__)
+
+_SICK_DISK = "its disk has hung or slowed to a crawl"
+# These are in beats.
+_FAILOVER = int(10 / BEAT)  # If the other two have not settled after so long, a sick node is better than none.
+_FIRST_REST, _LONGEST_REST = int(5 / BEAT), int(120 / BEAT)  # For which the disk must be quick again.
+_FORGIVEN_AFTER = int(60 / BEAT)
+_CALLERS_DELAY = int(1 / BEAT)  # It takes so long to see that a caller has gone.
+
+
+async def wait_until_in(node: Node) -> None:
+    """For the supervisor. The watchdog holds a lock while the node is out, so a dead one keeps nothing down."""
+    with suppress(FileNotFoundError), node.file("joined").open() as file:
+        while True:
+            with suppress(BlockingIOError):
+                return fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            await asyncio.sleep(BEAT)
+
+
+class SteppingOut:
+    def __init__(self, node: Node, patience: timedelta, view: Callable[[], View]) -> None:
+        self._node, self._view = node, view
+        self._patience = max(4, int(patience.total_seconds() / BEAT))
+        self._probe, self._disk = DiskProbe(node.data), DiskTrend(self._patience)
+        self._reports = NodeReports(node, lambda: self._disk.quick)
+        self._processes: dict[str, psutil.Process | None] = {}
+        self._beats = 0
+        self._replicating_at = -math.inf  # Both others. A sick primary may have stopped feeding them by now.
+
+    async def run(self) -> None:
+        await asyncio.gather(self._reports.run(), self._find_processes(), self._judge())
+
+    async def _find_processes(self) -> None:
+        def find() -> dict[str, psutil.Process | None]:
+            entries = roster.Roster.load(self._node.directory).entries
+            programs = {role: entries.get(program_name(self._node.name, role)) for role in ("patroni", "etcd")}
+            found = {role: entry.find() if entry else None for role, entry in programs.items()}
+            return found | {"postgres": roster.find_postmaster(self._node.data)}
+
+        while True:
+            self._processes = await asyncio.to_thread(find)
+            await asyncio.sleep(1)
+
+    async def _judge(self) -> None:
+        while not self._node.file("joined").exists():
+            await asyncio.sleep(BEAT)
+        rest, back_at = _FIRST_REST, -math.inf
+        with self._node.file("joined").open() as lock:
+            while True:
+                reason = await self._await_reason()
+                rest = _FIRST_REST if self._beats - back_at > _FORGIVEN_AFTER else min(2 * rest, _LONGEST_REST)
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                for role, process in self._processes.items():
+                    if process and (role != "etcd" or reason == _SICK_DISK):  # A slow leader holds up all of etcd.
+                        roster.kill(process)
+                log.warning("%s steps out, because %s.", self._node.name, reason)
+                await (self._await_recovery(rest) if reason == _SICK_DISK else self._await_successor())
+                fcntl.flock(lock, fcntl.LOCK_UN)
+                log.warning("%s steps in again.", self._node.name)
+                back_at = self._beats
+
+    async def _beat(self) -> bool:
+        """Whether the other two are up, and have quick disks."""
+        await asyncio.sleep(BEAT)
+        self._beats += 1
+        self._disk.note(self._probe.sample())
+        others = [self._reports.latest.get(other.name) for other in self._node.others]
+        if all(other and other.replicating for other in others):
+            self._replicating_at = self._beats
+        return can_carry_on(others)
+
+    async def _await_reason(self) -> str:
+        flawed = 0
+        while True:
+            dispensable = await self._beat() and self._beats - self._replicating_at < _FAILOVER
+            view = self._view()
+            flaw = self._flaw_as_primary(view)
+            flawed = flawed + 1 if flaw else 0
+            if not dispensable or not view.leader or (view.leader == self._node.name and not view.synchronous):
+                continue
+            if self._disk.sick:
+                return _SICK_DISK
+            if flaw and flawed >= max(self._patience - _CALLERS_DELAY, 2 * _CALLERS_DELAY):
+                return flaw
+
+    def _flaw_as_primary(self, view: View) -> str | None:
+        reports = dict(self._reports.latest)
+        own, successor = reports.pop(self._node.name, None), reports.pop(view.synchronous or "", None)
+        if view.leader == self._node.name and own and successor and reports:
+            return flaw_of_primary(own, successor, *reports.values())
+        return None
+
+    async def _await_recovery(self, rest: int) -> None:
+        well = missed = 0
+        while well < rest and missed < _FAILOVER:
+            missed = 0 if await self._beat() and self._succeeded() else missed + 1
+            well = well + 1 if self._disk.quick else 0
+
+    async def _await_successor(self) -> None:
+        for _ in range(_FAILOVER):
+            await self._beat()
+            if self._succeeded():
+                return
+
+    def _succeeded(self) -> bool:
+        return self._view().leader not in (None, self._node.name)
