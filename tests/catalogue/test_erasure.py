@@ -17,7 +17,7 @@ from kestrel.model.files import DidKind
 from kestrel.standin.faults import set_fault
 from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import did, eventually, only
-from tests.support.rule_steps import add_as, expire, new_account, sql
+from tests.support.rule_steps import add_as, expire, new_account, pass_time, sql
 
 
 @pytest.fixture
@@ -205,9 +205,8 @@ async def test_nothing_is_erased_out_of_a_monotonic_collection(rig):
     assert (await erase(rig, "f")).waits_for == ["t:set, which holds it and is monotonic"]
 
 
-async def pass_time(rig, minutes):
-    await sql(rig, "UPDATE events SET at = at - $1::interval", timedelta(minutes=minutes))
-    await sql(rig, "UPDATE erasures SET due = due - $1::interval", timedelta(minutes=minutes))
+async def wait(rig, minutes):
+    await pass_time(rig, minutes)
     await expirer.trim_events(rig.db)
     await expire(rig)
 
@@ -219,7 +218,7 @@ async def test_what_happens_late_in_a_window_gets_a_whole_one(rig, news, history
     await rig.set("history.keep", history)
     await rig.upload("g", "A")
     await erase(rig)
-    await pass_time(rig, 50)
+    await wait(rig, 50)
     if news == "attachment":
         await rig.attach("set", "g")
     elif news == "upload":
@@ -227,11 +226,11 @@ async def test_what_happens_late_in_a_window_gets_a_whole_one(rig, news, history
     else:
         await rig.remove_rule(await rig.add_rule("set", "A"))
     shown = (await erase(rig)).due
-    await pass_time(rig, 5)
-    await pass_time(rig, 50)
+    await wait(rig, 5)
+    await wait(rig, 50)
     assert await live(rig) == {"set", "f", "g"}
     assert shown > datetime.now(UTC) + timedelta(minutes=50)
-    await pass_time(rig, 6)
+    await wait(rig, 6)
     assert await live(rig) == ({"g"} if news == "passing rule" else set())
 
 

@@ -169,7 +169,7 @@ def test_an_heir_gets_everything_and_the_leaver_nothing(site, upload):
     )
     assert [(one["store"], one["files"]) for one in omar.get("/v1/held", account="omar")] == [("NEAR", 3)]
     assert [one["account"] for one in site.json("subscription", "list")] == ["omar", "omar"]
-    assert [one["did"] for one in omar.get("/v1/erasures", account="omar")] == [held.did]
+    assert preview["erasures"] == 1 and omar.get("/v1/erasures", did=held.did) == []
     time.sleep(1)  # Long enough for a copy or deletion to have begun.
     assert len(site.store_log("HOME")) == writes
     upload("HOME", client=omar, scope="mei")

@@ -1,11 +1,12 @@
 """Steps on a rig that the tests of rule changes and erasure share."""
 
 from dataclasses import replace
+from datetime import timedelta
 from functools import partial
 
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import accounts
+from kestrel.catalogue.people import accounts, handover
 from kestrel.catalogue.policy import limits, revision, rules
 from kestrel.daemons import evaluator, expirer
 from kestrel.model.rules import Clause
@@ -53,6 +54,26 @@ async def expire(rig):
     for step in expirer.STEPS:
         while await rig.db.run(partial(expirer.unless_paused, step)):
             pass
+
+
+async def pass_time(rig, minutes):
+    """For rules and erasures. The expirer is taken to have watched it pass."""
+    for table, columns in {
+        "rules": ["expires_at"],
+        "erasures": ["due", "asked_at", "window_from"],
+        "window_restarts": ["at"],
+        "order_reviews": ["due"],
+        "events": ["at"],
+    }.items():
+        earlier = ", ".join(f"{column} = {column} - $1::interval" for column in columns)
+        await sql(rig, f"UPDATE {table} SET {earlier}", timedelta(minutes=minutes))
+
+
+async def retire(rig, leaver, heir):
+    """Returns what was done."""
+    who = await rig.db.read(lambda tx: handover.parties(tx, leaver, heir))
+    await rig.db.run(lambda tx: handover.shut_out(tx, who))
+    return [item async for items in handover.hand_over(rig.db, who, "root") for item in items]
 
 
 async def locked_at(rig, name, *, leaving=False):

@@ -59,6 +59,17 @@ def dids_given(arguments: Iterable[Did], file: IO[str] | None) -> list[Did]:
     return list(dict.fromkeys(dids))
 
 
+def will_ask(yes: bool) -> bool:
+    return not yes and sys.stdin.isatty()
+
+
+def confirm(question: str, yes: bool, *, final: bool = False) -> None:
+    if will_ask(yes):
+        click.confirm(question, abort=True, err=True)
+    elif not yes and final:
+        raise click.UsageError(f"{question} There is no terminal to ask at, so add --yes. Nothing was changed.")
+
+
 def read_password(prompt: str, from_stdin: bool, *, twice: bool = False) -> str:
     """Passwords are never arguments, which other users of the machine could see."""
     if from_stdin:
@@ -83,4 +94,5 @@ from_file_option = click.option(
 parallel_option = click.option(
     "--parallel", type=click.IntRange(1, 32), default=WORKERS, show_default=True, help="Files to move at once."
 )
+yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask. A script needs it for what cannot be undone.")
 password_option = click.option("--password-stdin", is_flag=True, help="Read the password from standard input.")

@@ -27,7 +27,14 @@ async def expire_rules(tx: Tx) -> bool:
     return await rules.expire(tx, BATCH) == BATCH
 
 
-STEPS = (expire_rules, erasing.begin_due, erasing.look_at_waiting, erasing.make_final, erasing.empty_datasets)
+STEPS = (
+    expire_rules,
+    erasing.review_orders,
+    erasing.begin_due,
+    erasing.look_at_waiting,
+    erasing.make_final,
+    erasing.empty_datasets,
+)
 
 
 async def unless_paused(step: Work[bool], tx: Tx) -> bool:

@@ -1,11 +1,12 @@
 """What a drain does about a file that is still at its store."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from enum import StrEnum
 from typing import NamedTuple
 
 from kestrel.decisions.sparing import awaits_replacement, spare
-from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
+from kestrel.model.errors import InsufficientTargetRSEs
+from kestrel.model.files import DISCARDED, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
 
 
@@ -27,6 +28,35 @@ def pins(expression: str, store: int, grid: Grid) -> bool:
     """Whether it allows this store, and none that stays."""
     allowed = grid.index.matching(expression)
     return store in allowed and all(grid.stores[id_].draining for id_ in allowed)
+
+
+def taken(found: Iterable[File], rule: int, store: int) -> set[int]:
+    """Where other rules keep copies of their own. A rule that moved there would share one, and leave a copy fewer."""
+    stores: set[int] = set()
+    for file in found:
+        sharing = {rule} | {lock.rule for lock in file.locks if lock.store == store and not _has_more(file, lock)}
+        stores.update(
+            lock.store for lock in file.locks if lock.rule not in sharing and lock.store > 0 and not lock.leaving
+        )
+    return stores
+
+
+def _has_more(file: File, lock: Lock) -> bool:
+    """Whether its rule asks for several copies of the file."""
+    return sum(other.rule == lock.rule and not other.leaving for other in file.locks) > 1
+
+
+def elsewhere(destination: str, taken: Collection[int], grid: Grid) -> str:
+    """The expression for the destination without the stores that are taken."""
+    allowed = [grid.stores[id_] for id_ in grid.index.matching(destination) if not grid.stores[id_].draining]
+    if not (names := sorted(store.name for store in allowed if store.id in taken)):
+        return destination
+    if len(names) == len(allowed):
+        raise InsufficientTargetRSEs(
+            f"Other rules already keep a copy at {' and '.join(names)}, so moving this one there would leave one "
+            "fewer. Drain to other stores, or move or remove the rule if that is what you want."
+        )
+    return f"({destination})\\({'|'.join(names)})"
 
 
 def is_at(file: File, store: int) -> bool:

@@ -6,7 +6,7 @@ facts. journal/ending.md has the reasons for them.
 
 from collections.abc import Mapping
 from datetime import datetime, timedelta
-from enum import Enum, StrEnum, auto
+from enum import IntEnum, StrEnum, auto
 from typing import NamedTuple
 from uuid import UUID
 
@@ -67,7 +67,7 @@ class Parent(NamedTuple):
     monotonic: bool = False
 
 
-class Remains(Enum):
+class Remains(IntEnum):
     """What the stores have of a file that is listed as lost."""
 
     NONE_SOUND = auto()  # As far as they can be asked.
@@ -129,11 +129,16 @@ def abandon_if_hopeless(file: File) -> bool:
     return end(file, subject, Order(Cause.NEVER_ARRIVED, file.owner, Giver(file.owner)))
 
 
-def ends_rule(subject: Subject, order: Order, rule: Cover) -> bool:
-    """Whether the erasure ends this rule when it begins. It waits for all others."""
-    own = (rule.did, rule.account) == (subject.id, order.account) and not rule.locked
-    named = order.cause in (Cause.ERASE, Cause.LIFETIME) or (order.cause is Cause.DELETE_AFTER and rule.by_upload)
-    return own and named
+def rules_ended(subject: Subject, order: Order) -> list[Cover]:
+    """The rules that an erasure ends when it begins. It waits for all others."""
+    if judge(subject, order).void:
+        return []
+    own = [
+        rule for rule in subject.rules if (rule.did, rule.account) == (subject.id, order.account) and not rule.locked
+    ]
+    if order.cause is Cause.DELETE_AFTER:
+        return [rule for rule in own if rule.by_upload]
+    return own if order.cause in (Cause.ERASE, Cause.LIFETIME) else []
 
 
 def for_members(order: Order) -> Order:
@@ -141,14 +146,18 @@ def for_members(order: Order) -> Order:
     return order._replace(cause=Cause.WITH_DATASET)
 
 
-def is_doomed(file: Subject, orders: Mapping[int, Order]) -> bool:
-    """Whether only time stands between the file and its end. `orders` are those that nothing holds up, by DID."""
-    if file.id in orders:
+def is_doomed(file: Subject, clear: Mapping[int, Order], emptying: Order | None = None) -> bool:
+    """Whether only time stands between the file and its end.
+
+    `clear` has the orders that nothing holds up, by DID. `emptying` is that of an erased dataset which has the file.
+    """
+    if file.id in clear:
         return True
-    if not file.parents or any(parent.id not in orders for parent in file.parents):
+    if any(parent.id not in clear for parent in file.parents):
         return False
     # The last of its datasets to go decides, and that may be any.
-    return all(judge(file._replace(parents=()), for_members(orders[parent.id])).clear for parent in file.parents)
+    orders = [clear[parent.id] for parent in file.parents] or ([emptying] if emptying else [])
+    return bool(orders) and all(judge(file._replace(parents=()), for_members(order)).clear for order in orders)
 
 
 def _lost_right(subject: Subject, order: Order) -> str | None:

@@ -1,9 +1,16 @@
 """Which replicas may be deleted, and which copies may bear witness to that."""
 
 from collections import Counter
+from collections.abc import Iterable
+from datetime import datetime, timedelta
 
+from kestrel.model.erasure import Undoable
 from kestrel.model.files import DISCARDED, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.settings import ERASURE_WINDOW
+from kestrel.model.stores import Store
+
+SOON = timedelta(seconds=5)  # By then the expirer should have taken an erasure's next step.
 
 
 def spare(file: File) -> list[Replica]:
@@ -44,6 +51,22 @@ def _owed_to_stuck_rules(file: File) -> int:
     short = {lock.rule for lock in file.locks if lock.store < 0}
     asked = Counter(lock.rule for lock in file.locks if lock.rule in short and not lock.leaving) if short else {}
     return max(asked.values(), default=0)
+
+
+def kept_for_undo(store: Store, erasures: Iterable[Undoable], grid: Grid, now: datetime) -> datetime | None:
+    """Until when a spare copy stays because of these erasures, at least. A tape copy is too dear to make again.
+
+    An erasure can wait for years, and then keeps only what an undo would want back. A drain waits for none.
+    """
+    if not store.tape or store.draining:
+        return None
+    dates = []
+    for stage, due, ended in erasures:
+        if stage != "waiting":
+            dates.append(due)
+        elif any(store.id in grid.index.matching(rule.terms.expression) for rule in ended):
+            dates.append(now + grid[ERASURE_WINDOW])
+    return max(now + SOON, *dates) if dates else None
 
 
 def waiting_rules(file: File) -> set[int]:

@@ -1,6 +1,33 @@
-"""What an erasure takes with it, in the words that users are told."""
+"""The stages of an erasure, what it keeps for an undo, and what it takes with it."""
+
+from datetime import datetime
+from typing import Literal, NamedTuple
+from uuid import UUID
+
+import msgspec
 
 from kestrel.model.files import DidKind
+from kestrel.model.rules import Terms
+
+Stage = Literal["scheduled", "waiting", "window", "final"]
+
+
+class EndedRule(msgspec.Struct):
+    uuid: UUID
+    account: int
+    terms: Terms
+    expires_at: datetime | None
+    subscription: int | None
+    by_upload: bool
+
+
+class Undoable(NamedTuple):
+    """An erasure whose time has come, and that is not final."""
+
+    stage: Stage
+    due: datetime
+    ended: list[EndedRule]
+
 
 WHAT_GOES = {
     DidKind.FILE: "Every copy of the file goes, the last one included.",

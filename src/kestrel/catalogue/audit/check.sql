@@ -150,3 +150,16 @@ EXCEPT SELECT file, store FROM queued WHERE job = 'reap'
 SELECT rule, store, bytes FROM reservations r WHERE rule >= $1 AND rule < $2
     AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule)
     AND NOT EXISTS (SELECT FROM (SELECT unnest(rules) FROM stirred) s (rule) WHERE s.rule = r.rule)
+
+-- name: nothing_was_erased_under_a_rule
+-- A drain's rule follows its file a moment later.
+SELECT f.scope, f.name, r.uuid AS rule FROM rules r JOIN files f ON f.id = r.did
+WHERE r.did >= $1 AND r.did < $2 AND NOT r.ended AND f.state IN ('erased', 'abandoned')
+    AND NOT EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id))
+
+-- name: every_order_to_erase_has_its_right_or_is_to_be_reviewed
+SELECT f.scope, f.name, g.name AS giver FROM erasures e JOIN files f ON f.id = e.did
+LEFT JOIN scopes s ON s.name = f.scope LEFT JOIN accounts g ON g.id = e.giver
+WHERE e.did >= $1 AND e.did < $2 AND f.state IN ('provisional', 'registered') AND (e.stage <> 'scheduled' OR e.due > now())
+    AND (g.status = 'active' AND (g.admin OR g.id IN (f.owner, s.account)) AND e.account IN (f.owner, s.account)) IS NOT TRUE
+    AND NOT EXISTS (SELECT FROM order_reviews v WHERE v.account IN (e.account, e.giver))

@@ -1,17 +1,18 @@
 """What people do about losses: declare them, list the files that have no copy left, and write those off."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import files, paths, replicas
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.erasure import subjects
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import transitions
+from kestrel.decisions import ending
+from kestrel.decisions.ending import Cause, Giver, Order, Remains, Subject
 from kestrel.model.audit import tails
 from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
@@ -75,22 +76,36 @@ async def accept_as_it_is(tx: Tx, store: Store) -> None:
     tx.events.append(Event("store.accepted", store=store.id, detail="What it does not have now is lost."))
 
 
-async def write_off(tx: Tx, names: Sequence[Did], author: Author) -> list[KestrelError | None]:
-    """Invariant: ends only a file that has no available replica while it is held. A repeat succeeds."""
+async def look_at(tx: Tx, names: Sequence[Did], author: Author) -> list[File]:
+    """Those that are listed as lost, and that the author could write off."""
+    entries = (await dids.find(tx, names)).values()
+    ids = (entry.id for entry in entries if author.admin or author.account in (entry.owner, entry.scope_owner))
+    return [file for file in (await files.look(tx, ids)).values() if file.lost]
+
+
+async def write_off(
+    tx: Tx, names: Sequence[Did], author: Author, remains: Mapping[int, Remains] | None = None
+) -> list[KestrelError | None]:
+    """Invariant: ends only a file that has no available replica while it is held. A repeat succeeds.
+
+    `remains` has what the stores have just shown of these files, by id.
+    """
     if tx.grid[DELETION_PAUSED]:
         raise UnsupportedOperation("Deletion is paused, and writing off is a way of erasing. Nothing was changed.")
     found = await dids.find(tx, names)
     erased = {Did(*row) for row in await tx.for_all(SQL.erased, set(names) - found.keys())}
     outcomes: dict[Did, KestrelError | None] = dict.fromkeys(erased)
     async with files.hold(tx, (entry.id for entry in found.values())) as held:
-        # An owner may declare every replica bad, so "lost" alone gives no right over what others keep.
-        wanted = {} if author.admin else await erasures.rules_of_others(tx, held, author.account)
+        known = await subjects.load(tx, held)
+        lost_at = dict(map(tuple, await tx.rows(SQL.lost_at, list(held))))
         for name in set(names) - erased:
             try:
-                found[name].check_author(author)
-                if rule := wanted.get(found[name].id):
-                    raise AccessDenied(f"Only an administrator may write {name} off, because {rule} covers it.")
-                _write_off(tx, name, held.get(found[name].id), author)
+                (entry := found[name]).check_author(author)
+                if entry.id not in held or entry.id not in known:
+                    raise DataIdentifierNotFound(f"{name} is not a file.")
+                seen = (remains or {}).get(entry.id, Remains.NONE_SOUND)
+                subject = known[entry.id]._replace(file=held[entry.id], remains=seen, lost_at=lost_at.get(entry.id))
+                _write_off(tx, held[entry.id], subject, author)
                 outcomes[name] = None
             except KestrelError as refusal:
                 outcomes[name] = refusal
@@ -98,10 +113,12 @@ async def write_off(tx: Tx, names: Sequence[Did], author: Author) -> list[Kestre
     return [outcomes[name] for name in names]
 
 
-def _write_off(tx: Tx, name: Did, file: File | None, author: Author) -> None:
-    if file is None:
-        raise DataIdentifierNotFound(f"{name} is not a file.")
-    if not file.lost or any(replica.state is ReplicaState.ARCHIVING for replica in file.replicas):
-        raise UnsupportedOperation(f"{name} is not lost, so it cannot be written off.")
-    transitions.unregister(file, DidState.ERASED)
-    tx.events.append(Event("file.written_off", file.id, actor=author.person))
+def _write_off(tx: Tx, file: File, subject: Subject, author: Author) -> None:
+    owner = file.owner if author.admin else author.account
+    order = Order(Cause.WRITE_OFF, owner, Giver(author.account, admin=author.admin))
+    if ending.end(file, subject, order):
+        tx.events.append(Event("file.written_off", file.id, actor=author.person))
+    elif (verdict := ending.judge(subject, order)).void:
+        raise UnsupportedOperation(f"{verdict.void}, so it cannot be written off.")
+    else:
+        raise AccessDenied(f"Only an administrator may write {file.did} off, because of {verdict.obstacles[0]}.")

@@ -15,3 +15,6 @@ WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
 -- name: neighbours
 SELECT file FROM replicas WHERE file >= $2 AND file <= $3 AND store = $1 AND state = 'available'
 ORDER BY random() LIMIT $4;
+
+-- name: lost_at
+SELECT file, max(found_at) FROM losses WHERE file = ANY($1::bigint[]) AND outcome <= 'lost' GROUP BY file;

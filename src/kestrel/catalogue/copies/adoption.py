@@ -17,10 +17,10 @@ from kestrel.catalogue.grid import settings
 from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.policy import pending
-from kestrel.decisions import transitions
+from kestrel.decisions import ending, transitions
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.files import DidState, File, Replica, ReplicaState
+from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.model.stores import Store
@@ -91,7 +91,7 @@ async def register(
                 added[datasets[name].id].append(file.id)
         for file in created.values():
             if not file.replicas:
-                transitions.unregister(file, DidState.ABANDONED)
+                ending.abandon_if_hopeless(file)
     await pending.add_files(tx, added)
     return [outcomes[index] for index in range(len(checked))]
 

@@ -8,12 +8,12 @@ from datetime import timedelta
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.erasure import erasures, orders, subjects
 from kestrel.catalogue.policy import pending
-from kestrel.decisions import transitions
+from kestrel.decisions import ending
+from kestrel.decisions.ending import Order, Subject
 from kestrel.model.events import Event
-from kestrel.model.files import LIVE, DidKind, DidState, File
+from kestrel.model.files import DidKind, File
 from kestrel.model.settings import ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
@@ -23,22 +23,43 @@ FILES_AT_ONCE = 1000
 UNWATCHED = timedelta(minutes=1)
 
 
+async def review_orders(tx: Tx) -> bool:
+    """Goes through the orders of an account that has lost a right, so that they lapse now and not when they are due."""
+    if not (review := await tx.row(SQL.take_review)):
+        return False
+    ids = await tx.column(SQL.orders_of, review["account"], review["after_did"], BATCH)
+    if len(ids) == BATCH:
+        await tx.execute(SQL.go_on_reviewing, review["account"], ids[-1])
+    await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take, ids)))
+    return True
+
+
 async def begin_due(tx: Tx) -> bool:
-    if due := await tx.column(SQL.take_due, "scheduled", BATCH):
+    due = await orders.cases(tx, await tx.column(SQL.take_due, "scheduled", BATCH))
+    if await erasures.lapse(tx, due):
+        return True
+    if due:
         await erasures.begin(tx, due)
     return len(due) == BATCH
 
 
 async def look_at_waiting(tx: Tx) -> bool:
-    if due := await tx.column(SQL.take_due, "waiting", BATCH):
-        await erasures.reconsider(tx, due)
+    due = await orders.cases(tx, await tx.column(SQL.take_due, "waiting", BATCH))
+    if await erasures.lapse(tx, due):
+        return True
+    await erasures.reconsider(tx, due)
     return len(due) == BATCH
 
 
 async def watch_clock(tx: Tx) -> None:
     """A long gap between two readings is a jump of the clock, or an outage. Nobody could undo anything in it."""
-    if (gap := await tx.value(SQL.watch_clock)) and gap > UNWATCHED:
-        await tx.execute(SQL.extend_windows, gap, tx.grid[ERASURE_WINDOW])
+    window = tx.grid[ERASURE_WINDOW]
+    if not (gap := await tx.value(SQL.watch_clock)):
+        return
+    if gap > UNWATCHED:
+        await tx.execute(SQL.restart_windows, await tx.column(SQL.open_windows), window)
+        await tx.execute(SQL.extend_windows, gap, window)
+    await tx.execute(SQL.forget_restarts, window + UNWATCHED)
 
 
 async def make_final(tx: Tx) -> bool:
@@ -57,11 +78,15 @@ async def make_final(tx: Tx) -> bool:
     async with files.hold(tx, set(ids) - collections.keys()) as held:
         if not gates.issuperset(await tx.column(SQL.gates, ids)):
             raise Retry("it joined another collection meanwhile")
-        clear = set(await erasures.reconsider(tx, ids))
-        clear -= set(await tx.column(SQL.restart_windows, list(clear), tx.grid[ERASURE_WINDOW]))
+        cases = await orders.cases(tx, ids)
+        clear = set(await erasures.reconsider(tx, cases))
+        for id_, still_open in await tx.rows(SQL.restart_windows, list(clear), tx.grid[ERASURE_WINDOW]):
+            if still_open:
+                clear.remove(id_)
         for row in due:
+            subject, order = cases[row["did"]]
             if row["did"] in clear and row["did"] in held:
-                _unregister(tx, held[row["did"]], row["person"])
+                _end(tx, held[row["did"]], subject, order, row["person"])
             elif row["did"] in clear and row["did"] in collections:
                 tx.events.append(Event(f"{row['kind']}.erased", row["did"], actor=row["person"]))
     await tx.execute(SQL.finish, list(clear - collections.keys()))
@@ -76,24 +101,22 @@ async def empty_datasets(tx: Tx) -> bool:
     """Takes files out of an erased dataset, and unregisters those of its owner that nothing else wants."""
     if not (due := await tx.rows(SQL.take_due, "final", 1)):
         return False
-    dataset, account, person, _ = due[0]
+    dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):
         await tx.execute(SQL.finish, [dataset])
         return True
+    order = ending.for_members((await orders.of(tx, [dataset]))[dataset])
     async with files.hold(tx, ids) as held:
-        ruled = set(await tx.column(SQL.with_rules, ids))
-        scope_owners = await dids.scope_owners(tx, (file.scope for file in held.values()))
+        members = await subjects.load(tx, held)
         for file in held.values():
-            file.datasets -= {dataset}
-            # Anyone may put anyone's file in a dataset, so erasing that gives no right over the file.
-            if not file.datasets and file.id not in ruled and account in (file.owner, scope_owners.get(file.scope)):
-                _unregister(tx, file, person)
+            if dataset in file.datasets:  # It may have ended while we waited for it.
+                file.datasets -= {dataset}
+                _end(tx, file, members.get(file.id), order, person)
     await pending.add_files(tx, {dataset: [file.id for file in held.values() if file.locks]}, releasing=True)
     await tx.execute(SQL.yield_turn, dataset)
     return True
 
 
-def _unregister(tx: Tx, file: File, person: str | None) -> None:
-    if file.state in LIVE:
-        transitions.unregister(file, DidState.ERASED if file.state is DidState.REGISTERED else DidState.ABANDONED)
+def _end(tx: Tx, file: File, subject: Subject | None, order: Order, person: str | None) -> None:
+    if subject and ending.end(file, subject, order):
         tx.events.append(Event("file.erased", file.id, actor=person))

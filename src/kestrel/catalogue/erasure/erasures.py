@@ -4,9 +4,9 @@ scheduled -> waiting (for other rules) <-> window (in which to undo it) -> final
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from datetime import datetime, timedelta
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 from uuid import UUID
 
 import asyncpg
@@ -14,38 +14,34 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
+from kestrel.catalogue.erasure import orders, subjects
+from kestrel.catalogue.erasure.orders import Case
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import rules
+from kestrel.decisions import ending
+from kestrel.decisions.ending import Cause, Giver, Order
+from kestrel.model.erasure import EndedRule, Stage
 from kestrel.model.errors import DuplicateRule, KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import Did
-from kestrel.model.rules import RuleRequest, Terms
+from kestrel.model.rules import RuleRequest
 from kestrel.model.settings import DELETION_PAUSED, ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
-
-Cause = Literal["erase", "lifetime", "delete after", "held"]
-Stage = Literal["scheduled", "waiting", "window", "final"]
-
-
-class EndedRule(msgspec.Struct):
-    uuid: UUID
-    terms: Terms
-    expires_at: datetime | None
-    subscription: int | None
-    by_upload: bool
 
 
 class Erasure(msgspec.Struct):
     did: str
     type: str
     account: str
-    cause: Cause
+    cause: str
     stage: Stage
     due: datetime | None  # When it begins, if it is scheduled; when it becomes final, in the window.
     waits_for: list[str]
     ended_rules: list[str]
+    files: int | None = None  # In the answer to the request: what the dataset holds, or the file itself.
+    bytes: int | None = None
 
 
 class Undone(msgspec.Struct):
@@ -73,11 +69,12 @@ async def erase(tx: Tx, did: Did, author: Author, request: UUID | None = None) -
     entry = (await dids.find(tx, [did]))[did]
     entry.check_author(author)
     if request is None or await tx.value(SQL.note_request, request):
-        await _schedule(tx, entry, author, "erase", timedelta(0))
+        await _schedule(tx, entry, author, Cause.ERASE, timedelta(0))
         if not tx.grid[DELETION_PAUSED]:
-            await begin(tx, [entry.id])
+            await begin(tx, await orders.cases(tx, [entry.id]))
     if not (found := await describe(tx, await tx.rows(SQL.of_dids, [entry.id], tx.grid[ERASURE_WINDOW]))):
         raise UnsupportedOperation(f"This request was made before, and {did} is not being erased now. Use a new id.")
+    found[0].files, found[0].bytes = (await tx.rows(SQL.size, entry.id))[0]
     return found[0]
 
 
@@ -86,64 +83,72 @@ async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author:
     rules.check_lifetime(lifetime)
     await _undo(tx, entry, author)
     if lifetime is not None:
-        await _schedule(tx, entry, author, "lifetime", lifetime)
+        await _schedule(tx, entry, author, Cause.LIFETIME, lifetime)
 
 
 async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: timedelta) -> None:
-    due = await tx.value(SQL.schedule, entry.id, _owner(entry, author), author.person, cause, delay)
+    due = await tx.value(SQL.schedule, entry.id, _owner(entry, author), author.account, author.person, cause, delay)
     if due is None or entry.did not in await dids.find(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
     tx.events.append(Event("erasure.asked", entry.id, detail=f"begins {due:%F %T} UTC", actor=author.person))
 
 
-async def begin(tx: Tx, ids: Collection[int]) -> None:
-    """Ends the rules that these taken erasures end, and keeps their terms for an undo."""
+async def begin(tx: Tx, taken: Mapping[int, Case]) -> None:
+    """Ends the rules that these erasures end, and keeps their terms for an undo."""
+    own = [rule.id for subject, _ in taken.values() if subject for rule in subject.rules if rule.did == subject.id]
+    # Judged again once the rules are taken, since one may just have been locked or given away.
+    rows = {row["id"]: row for row in await tx.rows(SQL.take_rules, own)}
     ended: dict[int, list[EndedRule]] = defaultdict(list)
-    rows = await tx.rows(SQL.rules_to_end, list(ids))
-    for row in rows:
-        rule = rules.from_row(row)
-        ended[rule.did].append(EndedRule(rule.uuid, rule.terms, rule.expires_at, rule.subscription, row["by_upload"]))
-    await rules.end(tx, [row["id"] for row in rows], "rule.erased")
-    await tx.for_all(SQL.begin, ((id_, msgspec.json.encode(ended[id_]).decode()) for id_ in ids))
-    await reconsider(tx, ids)
+    ids = []
+    for subject, order in (await orders.cases(tx, taken)).values():
+        for cover in ending.rules_ended(subject, order) if subject else ():
+            if cover.id in rows:
+                rule = rules.from_row(rows[cover.id])
+                kept = EndedRule(
+                    rule.uuid, rule.account, rule.terms, rule.expires_at, rule.subscription, cover.by_upload
+                )
+                ended[rule.did].append(kept)
+                ids.append(rule.id)
+    await rules.end(tx, ids, "rule.erased")
+    await tx.for_all(SQL.begin, ((id_, msgspec.json.encode(ended[id_]).decode()) for id_ in taken))
+    await reconsider(tx, await orders.cases(tx, taken))
 
 
-async def reconsider(tx: Tx, ids: Collection[int]) -> list[int]:
-    """Sends these taken erasures to wait, or opens their windows. Returns those that nothing holds up."""
-    found = await obstacles(tx, ids)
-    clear = [id_ for id_ in ids if id_ not in found]
-    await tx.execute(SQL.wait, list(found))
-    for id_, due in await tx.rows(SQL.open_window, clear, tx.grid[ERASURE_WINDOW]):
+async def reconsider(tx: Tx, taken: Mapping[int, Case]) -> list[int]:
+    """Sends these erasures to wait, or opens their windows. Returns those that nothing holds up."""
+    clear = [id_ for id_, case in taken.items() if case.verdict.clear]
+    await tx.for_all(SQL.wait, ((id_,) for id_ in taken.keys() - clear))
+    for id_, due in await tx.rows(SQL.open_window, clear, tx.grid[ERASURE_WINDOW]) if clear else ():
         tx.events.append(Event("erasure.due", id_, detail=f"can be undone until {due:%F %T} UTC"))
     return clear
 
 
+async def lapse(tx: Tx, taken: Mapping[int, Case]) -> int:
+    """Calls off those of these erasures that have lost their force, and returns how many. Call it last."""
+    void = {id_: why for id_, case in taken.items() if (why := case.verdict.void)}
+    tx.events += [Event("erasure.lapsed", id_, detail=why) for id_, why in void.items() if taken[id_].subject]
+    if void:
+        await _call_off(tx, void, None)
+    return len(void)
+
+
 async def obstacles(tx: Tx, ids: Collection[int]) -> dict[int, list[str]]:
-    found: dict[int, list[str]] = defaultdict(list)
-    for row in await tx.rows(SQL.covering, list(ids)):
-        found[row["subject"]].append(_named(row))
-    for id_, parent, monotonic in await tx.rows(SQL.keepers, list(ids)):
-        found[id_].append(f"{parent}, which holds it and is {'monotonic' if monotonic else 'of another account'}")
-    return dict(found)
-
-
-async def rules_of_others(tx: Tx, ids: Collection[int], account: int) -> dict[int, str]:
-    """For each DID that a rule of another account covers, one such rule in words."""
-    return {row["subject"]: _named(row) for row in await tx.rows(SQL.covering, list(ids)) if row["account"] != account}
-
-
-def _named(rule: asyncpg.Record) -> str:
-    return f"{'locked ' * rule['locked']}rule {rule['uuid'].hex} of {rule['owner']} on {rule['target']}"
+    """For those of these DIDs whose erasure cannot go on, why not."""
+    verdicts = {id_: case.verdict for id_, case in (await orders.cases(tx, ids)).items()}
+    return {
+        id_: [f"nothing, and will lapse: {verdict.void}"] if verdict.void else list(verdict.obstacles)
+        for id_, verdict in verdicts.items()
+        if not verdict.clear
+    }
 
 
 async def foresee(tx: Tx, entry: Entry, account: int, own_rule: UUID) -> Foresight:
-    ends: list[str] = []
-    waits_for: list[str] = []
-    for row in await tx.rows(SQL.covering, [entry.id]):
-        uploaded = row["by_upload"] and not row["locked"] and (row["did"], row["account"]) == (entry.id, account)
-        if row["uuid"] != own_rule:
-            (ends if uploaded else waits_for).append(_named(row))
-    return Foresight(account in (entry.owner, entry.scope_owner), ends, waits_for)
+    subject = (await subjects.load(tx, [entry.id]))[entry.id]
+    subject = subject._replace(rules=tuple(rule for rule in subject.rules if rule.uuid != own_rule))
+    order = Order(Cause.DELETE_AFTER, account, Giver(account))
+    ends = ending.rules_ended(subject, order)
+    verdict = ending.judge(subject._replace(rules=tuple(rule for rule in subject.rules if rule not in ends)), order)
+    return Foresight(not verdict.void, [str(rule) for rule in ends], list(verdict.obstacles))
 
 
 async def undo(tx: Tx, did: Did, author: Author) -> Undone:
@@ -161,35 +166,54 @@ async def undo(tx: Tx, did: Did, author: Author) -> Undone:
 
 async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     entry.check_author(author)
-    row = await tx.row(SQL.cancel, entry.id)
+    undone = await _call_off(tx, [entry.id], author.person)
     if entry.did not in await dids.find(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
-    if not row:
-        return Undone(cancelled=False)
-    tx.events.append(Event("erasure.undone", entry.id, actor=author.person))
-    requests = [
-        RuleRequest(
-            entry.did,
-            row["account"],
-            one.terms,
-            one.expires_at - row["now"] if one.expires_at else None,
-            one.uuid,
-            one.subscription,
-            author.person,
-            by_upload=one.by_upload,
+    if undone.cancelled:
+        tx.events.append(Event("erasure.undone", entry.id, actor=author.person))
+    return undone
+
+
+async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
+    """Forgets these erasures, and states again the rules that they ended."""
+    rows = await tx.rows(SQL.cancel, list(ids))
+    wanted = [
+        (
+            id_,
+            RuleRequest(
+                Did(*name),
+                one.account,
+                one.terms,
+                one.expires_at - now if one.expires_at else None,
+                one.uuid,
+                one.subscription,
+                person,
+                by_upload=one.by_upload,
+            ),
         )
-        for one in msgspec.convert(row["ended"], list[EndedRule])
-        if not one.expires_at or one.expires_at > row["now"]
+        for id_, ended, now, name in rows
+        for one in msgspec.convert(ended, list[EndedRule])
+        if name and (not one.expires_at or one.expires_at > now)
     ]
+    undone = Undone(cancelled=bool(rows))
+    if not (requests := [request for _, request in wanted]):
+        return undone
     await tx.execute(SQL.free_rule_ids, [request.uuid for request in requests])
-    undone = Undone(cancelled=True)
-    for request, outcome in zip(requests, await rules.add(tx, requests), strict=True):
+    for (id_, request), outcome in zip(wanted, await rules.add(tx, requests), strict=True):
         if not isinstance(outcome, KestrelError):
             undone.restored_rules.append(outcome.uuid.hex)
         elif not isinstance(outcome, DuplicateRule):
             undone.refused_rules.append(f"{request.terms.wish}: {outcome.message}")
-            tx.events.append(Event("rule.refused", entry.id, request.uuid, detail=undone.refused_rules[-1]))
+            tx.events.append(Event("rule.refused", id_, request.uuid, detail=undone.refused_rules[-1]))
     return undone
+
+
+async def call_off_for_leaver(tx: Tx, account: int, most: int) -> int:
+    """Calls off some of the erasures in the account's name, and returns how many. An heir inherits no order."""
+    ids = await tx.column(SQL.take_of_account, account, most)
+    tx.events += [Event("erasure.lapsed", id_, detail="its owner was retired") for id_ in ids]
+    await _call_off(tx, ids, None)
+    return len(ids)
 
 
 async def expiry_of(tx: Tx, ids: Collection[int]) -> dict[int, datetime]:

@@ -1,17 +1,11 @@
 -- name: schedule
--- Asking again does not restart a window.
-INSERT INTO erasures AS e (did, account, person, cause, stage, due) VALUES ($1, $2, $3, $4, 'scheduled', now() + $5)
-ON CONFLICT (did) DO UPDATE SET cause = excluded.cause, person = excluded.person,
-    account = CASE WHEN e.ended = '[]' THEN excluded.account ELSE e.account END,
-    stage = CASE e.stage WHEN 'window' THEN e.stage ELSE excluded.stage END,
-    due = CASE e.stage WHEN 'window' THEN e.due ELSE excluded.due END
-WHERE e.stage <> 'final' RETURNING now() + $5;
-
--- name: rules_to_end
-SELECT r.* FROM erasures e JOIN rules r ON (r.did, r.account) = (e.did, e.account) AND NOT r.ended
-WHERE e.did = ANY($1::bigint[]) AND r.locked IS NOT TRUE
-    AND (e.cause IN ('erase', 'lifetime') OR (e.cause = 'delete after' AND r.by_upload))
-ORDER BY r.id FOR NO KEY UPDATE OF r;
+-- Asking again does not restart a window, unless it is in another owner's name and so takes other files.
+INSERT INTO erasures AS e (did, account, giver, person, cause, stage, due)
+VALUES ($1, $2, $3, $4, $5, 'scheduled', now() + $6)
+ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5,
+    stage = CASE WHEN e.stage = 'window' AND e.account = $2 THEN e.stage ELSE excluded.stage END,
+    due = CASE WHEN e.stage = 'window' AND e.account = $2 THEN e.due ELSE excluded.due END
+WHERE e.stage <> 'final' RETURNING now() + $6;
 
 -- name: begin
 UPDATE erasures e SET ended = e.ended || new.ended::jsonb, asked_at = now()
@@ -23,29 +17,15 @@ UPDATE erasures SET stage = 'waiting', due = now() + least(interval '0.5 s' + (n
 WHERE did = ANY($1::bigint[]);
 
 -- name: open_window
-UPDATE erasures SET stage = 'window', due = now() + $2 WHERE did = ANY($1::bigint[]) AND stage <> 'window'
-RETURNING did, due;
-
--- name: covering
-SELECT subject, r.uuid, r.did, r.account, r.locked, r.by_upload, a.name AS owner, d.scope || ':' || d.name AS target
-FROM unnest($1::bigint[]) subject,
-    LATERAL (SELECT DISTINCT ancestor FROM above(subject || ARRAY(SELECT dataset FROM contents WHERE file = subject))) up
-JOIN rules r ON r.did = up.ancestor AND NOT r.ended JOIN accounts a ON a.id = r.account JOIN dids d ON d.id = r.did
-ORDER BY r.id;
-
--- name: keepers
--- Nothing leaves a monotonic collection, and a file does not leave another account's dataset.
-SELECT e.did, d.scope || ':' || d.name, c.monotonic
-FROM erasures e,
-    LATERAL (SELECT dataset FROM contents WHERE file = e.did UNION ALL SELECT parent FROM links WHERE child = e.did) p (id)
-JOIN names d USING (id) JOIN collections c USING (id)
-WHERE e.did = ANY($1::bigint[]) AND (c.monotonic OR (d.kind = 'dataset' AND e.account NOT IN (SELECT owners(d.id))));
+UPDATE erasures SET stage = 'window', window_from = now(), due = now() + $2
+WHERE did = ANY($1::bigint[]) AND stage <> 'window' RETURNING did, due;
 
 -- name: note_request
 INSERT INTO erasure_requests VALUES ($1) ON CONFLICT DO NOTHING RETURNING true;
 
 -- name: cancel
-DELETE FROM erasures WHERE did = $1 AND stage <> 'final' RETURNING account, ended, now();
+DELETE FROM erasures e WHERE did = ANY($1::bigint[]) AND stage <> 'final'
+RETURNING did, ended, now(), (SELECT ARRAY[scope, name] FROM names WHERE id = e.did);
 
 -- name: free_rule_ids
 -- An ended rule's row lingers until its locks have gone.
@@ -72,3 +52,14 @@ SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause
     greatest(e.due, CASE e.stage WHEN 'window' THEN window_restart(e.did) + $2::interval END) AS due
 FROM erasures e JOIN dids d ON d.id = e.did JOIN accounts a ON a.id = e.account
 WHERE e.did = ANY($1::bigint[]) ORDER BY d.id;
+
+-- name: take_rules
+SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE ORDER BY id FOR NO KEY UPDATE;
+
+-- name: size
+SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
+    SELECT files, bytes FROM counters WHERE kind = 'content' AND subject = $1
+    UNION ALL SELECT 1, bytes FROM dids WHERE id = $1 AND kind = 'file') parts;
+
+-- name: take_of_account
+SELECT did FROM erasures WHERE account = $1 AND stage <> 'final' ORDER BY account, did LIMIT $2 FOR UPDATE;

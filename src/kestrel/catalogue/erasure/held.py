@@ -8,6 +8,9 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import subjects
+from kestrel.catalogue.names.dids import Author
+from kestrel.decisions.ending import Cause
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
@@ -61,17 +64,26 @@ async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
     return found, ids[-1] if len(ids) == PAGE else None
 
 
-async def erase(tx: Tx, selection: Selection, after: int, person: str) -> HeldPage:
+async def erase(tx: Tx, selection: Selection, after: int, author: Author) -> HeldPage:
     """Erases a page. Such an erasure ends no rule, so it waits for one that a file gains meanwhile."""
     found, last = await page(tx, selection, after)
-    asked = await tx.column(SQL.erase, list(found), selection.account, person)
-    tx.events += [Event("erasure.asked", id_, detail="as a held copy", actor=person) for id_ in asked]
+    for id_, subject in (await subjects.load(tx, found)).items():
+        if any(not rule.draining for rule in subject.rules):  # It has no lock yet, or its rule is stuck.
+            del found[id_]
+    stores = [tx.grid.store_named(file.store).id for file in found.values()]
+    asked = await tx.column(SQL.erase, list(found), stores, selection.account, author.account, author.person)
+    tx.events += [Event("erasure.asked", id_, detail="as a held copy", actor=author.person) for id_ in asked]
     return {id_: msgspec.structs.replace(file, erasing=True) for id_, file in found.items()}, last
 
 
-async def undo(tx: Tx, selection: Selection, after: int, person: str) -> HeldPage:
-    """Returns the files of the page whose erasure was cancelled."""
-    found, last = await page(tx, selection, after)
+async def undo(tx: Tx, selection: Selection, after: int, author: Author) -> HeldPage:
+    """Goes by the orders, since their files may no longer be held, or not there. Returns those that it cancelled."""
+    rows = await tx.rows(SQL.ordered, selection.account, after, PAGE)
+    found = {
+        id_: HeldFile(did, tx.grid.stores[store].name if store in tx.grid.stores else "", size, made, datasets, False)
+        for id_, cause, did, store, size, made, datasets in rows
+        if cause == Cause.HELD and selection.store in (None, store) and did and fnmatchcase(did, selection.pattern)
+    }
     undone = await tx.column(SQL.undo, list(found))
-    tx.events += [Event("erasure.undone", id_, actor=person) for id_ in undone]
-    return {id_: msgspec.structs.replace(found[id_], erasing=False) for id_ in undone}, last
+    tx.events += [Event("erasure.undone", id_, actor=author.person) for id_ in undone]
+    return {id_: found[id_] for id_ in undone}, rows[-1][0] if len(rows) == PAGE else None

@@ -15,9 +15,16 @@ FROM dids f,
 WHERE f.id = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
 
 -- name: erase
-INSERT INTO erasures AS e (did, account, person, cause, stage, due)
-SELECT unnest($1::bigint[]), $2, $3, 'held', 'scheduled', now()
-ON CONFLICT (did) DO UPDATE SET cause = 'held', due = now() WHERE e.stage = 'scheduled' AND e.due > now() RETURNING did;
+INSERT INTO erasures AS e (did, held_at, account, giver, person, cause, stage, due)
+SELECT did, store, $3, $4, $5, 'held', 'scheduled', now() FROM unnest($1::bigint[], $2::int[]) new (did, store)
+ON CONFLICT (did) DO UPDATE SET held_at = excluded.held_at, account = $3, giver = $4, person = $5, cause = 'held', due = now()
+WHERE e.stage = 'scheduled' AND e.due > now() RETURNING did;
 
 -- name: undo
 DELETE FROM erasures WHERE did = ANY($1::bigint[]) AND cause = 'held' RETURNING did;
+
+-- name: ordered
+SELECT e.did, e.cause, f.scope || ':' || f.name, e.held_at, f.bytes, f.created_at,
+    ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = e.did)
+FROM (SELECT * FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did LIMIT $3) e
+LEFT JOIN names f ON f.id = e.did ORDER BY e.did;

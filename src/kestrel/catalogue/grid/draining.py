@@ -14,9 +14,10 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import limits, revision, rules
+from kestrel.catalogue.policy import limits, pending, revision, rules
 from kestrel.decisions import draining
 from kestrel.decisions.draining import Cause, Remainder
 from kestrel.model.errors import (
@@ -37,6 +38,7 @@ ACCOUNT = "kestrel-drain"  # Owns the rules that carry last copies away. Nobody 
 IDS_A_STEP = 200_000  # No index leads from a store to its replicas, so a pass reads them all, in ranges.
 FILES_A_STEP = 500
 MOVES_A_STEP = 2000
+SAMPLE = 5  # Files of each dataset that show where other rules have it. Most rules keep a dataset together.
 
 
 class Drain(NamedTuple):
@@ -49,7 +51,7 @@ class Drain(NamedTuple):
 class Step(NamedTuple):
     drain: Drain
     last_copies: list[File]  # Those that have no rule of the drain's yet.
-    pinned_rules: list[int]
+    pinned_rules: dict[int, set[int]]  # Each with the stores to which it must not move.
 
 
 async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool, dead: bool) -> None:
@@ -83,9 +85,9 @@ async def advance(db: Database) -> bool:
             stepped = True
             if step.last_copies:
                 await db.run(partial(_carry_away, drain=step.drain, last_copies=step.last_copies))
-            for rule in step.pinned_rules:
+            for rule, taken in step.pinned_rules.items():
                 try:
-                    await db.run(partial(_redirect, drain=step.drain, id_=rule))
+                    await db.run(partial(_redirect, drain=step.drain, id_=rule, taken=taken))
                 except ServiceUnavailable:
                     raise
                 except KestrelError as refusal:
@@ -103,7 +105,7 @@ async def _step(tx: Tx, store: int) -> Step | None:
         await tx.execute(SQL.end_pass, store, drain.pass_number, done)
         if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
-        return Step(drain, [], await _pinned_rules(tx, store) if drain.move_rules else [])
+        return Step(drain, [], await _pinned_rules(tx, store) if drain.move_rules else {})
     ids = await tx.column(SQL.files_at, store, first, first + IDS_A_STEP, FILES_A_STEP)
     await tx.execute(SQL.advance, store, ids[-1] if len(ids) == FILES_A_STEP else first + IDS_A_STEP)
     found = await files.look(tx, ids)
@@ -121,13 +123,22 @@ async def _step(tx: Tx, store: int) -> Step | None:
     )
     moving = {file for file, _ in moves}
     last_copies = [file for file in remains.get(Remainder(Cause.LAST_COPY), ()) if file.id not in moving]
-    return Step(drain, last_copies, [])
+    return Step(drain, last_copies, {})
 
 
-async def _pinned_rules(tx: Tx, store: int) -> list[int]:
-    """Not found through the files, since such a rule may have none at the store."""
-    short = await tx.rows(SQL.short_rules)
-    return [id_ for id_, clauses in short if any(draining.pins(one["expression"], store, tx.grid) for one in clauses)]
+async def _pinned_rules(tx: Tx, store: int) -> dict[int, set[int]]:
+    """Not found through the files, since such a rule may have none at the store.
+
+    One is left for a later pass while other rules may be about to lock its files somewhere.
+    """
+    pinned = {}
+    for id_, did, clauses in await tx.rows(SQL.short_rules):
+        if any(draining.pins(one["expression"], store, tx.grid) for one in clauses):
+            sample = {row[0]: row[1] for row in await tx.rows(SQL.sample, did, SAMPLE, files.MOST_HELD)}
+            if not await pending.could_lock(tx, sample):
+                found = await files.look(tx, sample)
+                pinned[id_] = draining.taken(found.values(), id_, store)
+    return pinned
 
 
 async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
@@ -145,9 +156,9 @@ async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) ->
 
 
 async def _sort(tx: Tx, store: int, found: Collection[File], moves: set[int]) -> dict[Remainder, list[File]]:
-    """A last copy that is being erased is left alone, since a rule would save it from its dataset's erasure."""
+    """A last copy that is being erased is not worth moving."""
     causes = {file.id: draining.remainder(file, store, tx.grid, moves) for file in found}
-    for id_ in await tx.column(SQL.erasing, [id_ for id_, why in causes.items() if why.cause is Cause.LAST_COPY]):
+    for id_ in await orders.doomed(tx, [id_ for id_, why in causes.items() if why.cause is Cause.LAST_COPY]):
         causes[id_] = Remainder(Cause.ERASING)
     remains = defaultdict(list)
     for file in found:
@@ -167,12 +178,13 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
         await _note_refusal(tx, drain, Remainder(Cause.LAST_COPY), refusals[0])
 
 
-async def _redirect(tx: Tx, drain: Drain, id_: int) -> None:
+async def _redirect(tx: Tx, drain: Drain, id_: int, taken: set[int]) -> None:
     """Points the clauses that allow nothing but draining stores at the destination."""
 
     def redirected(clause: Clause) -> Clause:
-        pinned = draining.pins(clause.expression, drain.store, tx.grid)
-        return replace(clause, expression=drain.destination) if pinned else clause
+        if not draining.pins(clause.expression, drain.store, tx.grid):
+            return clause
+        return replace(clause, expression=draining.elsewhere(drain.destination, taken, tx.grid))
 
     if rule := await revision.take(tx, id_):
         await revision.revise(tx, rule, replace(rule.terms, clauses=tuple(map(redirected, rule.terms.clauses))))
@@ -188,7 +200,8 @@ async def end_moves(tx: Tx, after: int) -> int:
     A rule lasts until the old replica has gone. Without it the reaper could as well take the new one.
     """
     rows = await tx.rows(SQL.review_moves, after, MOVES_A_STEP)
-    over = [(file, rule) for file, rule, is_over in rows if is_over]
+    doomed = await orders.doomed(tx, [row["file"] for row in rows])
+    over = [(file, rule) for file, rule, is_over in rows if is_over or file in doomed]
     await tx.for_all(SQL.forget_moves, over)
     await rules.end(tx, [rule for _, rule in over], "rule.removed")
     return rows[-1]["file"] if len(rows) == MOVES_A_STEP else 0

@@ -42,9 +42,6 @@ ON CONFLICT (store, pass, cause, rule) DO UPDATE SET files = r.files + excluded.
 -- name: note_refusal
 UPDATE drain_remains SET refusal = $5 WHERE (store, pass, cause, rule) = ($1, $2, $3, $4);
 
--- name: erasing
-SELECT file FROM unnest($1::bigint[]) file WHERE being_erased(file);
-
 -- name: moves_of
 SELECT file, rule FROM drain_moves WHERE file = ANY($1::bigint[]);
 
@@ -55,20 +52,26 @@ SELECT count(*) FROM drain_moves;
 INSERT INTO drain_moves SELECT did, id, $2 FROM rules WHERE uuid = ANY($1::uuid[]) ON CONFLICT DO NOTHING;
 
 -- name: short_rules
-SELECT id, clauses FROM rules WHERE shortfall IS NOT NULL;
+SELECT id, did, clauses FROM rules WHERE shortfall IS NOT NULL;
 
 -- name: drifting
 SELECT EXISTS (SELECT FROM drifts WHERE store = $1);
 
 -- name: review_moves
--- A move is over when its file has left or is to be erased, its rule has ended, or its drain has been cancelled or sent elsewhere.
+-- A move is over when its file has left, its rule has ended, or its drain has been cancelled or sent elsewhere.
 -- With EXISTS in place of the arrays, the planner may read all replicas for each page.
 SELECT m.file, m.rule, coalesce(r.ended, true) OR r.clauses -> 0 ->> 'expression' IS DISTINCT FROM d.destination
     OR NOT ARRAY(SELECT store FROM replicas WHERE file = m.file AND state = 'available') && ARRAY(SELECT store FROM drains)
-    OR being_erased(m.file)
 FROM (SELECT * FROM drain_moves WHERE file > $1 ORDER BY file LIMIT $2) m
 LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER BY m.file;
 
 -- name: forget_moves
 DELETE FROM drain_moves m USING unnest($1::bigint[], $2::bigint[]) over (file, rule)
 WHERE (m.file, m.rule) = (over.file, over.rule);
+
+-- name: sample
+SELECT file, ARRAY(SELECT dataset FROM contents c WHERE c.file = drawn.file) FROM (
+    SELECT id FROM dids WHERE id = $1 AND kind = 'file'
+    UNION ALL
+    SELECT file FROM beneath($1) b, LATERAL (SELECT file FROM contents WHERE dataset = b.did ORDER BY dataset, file LIMIT $2) c
+    LIMIT $3) drawn (file);

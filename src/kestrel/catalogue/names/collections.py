@@ -7,6 +7,7 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.erasure import windows
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entries, Entry
 from kestrel.catalogue.policy import pending
@@ -52,6 +53,12 @@ async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = No
         raise UnsupportedOperation(f"{did} is a file, so it is neither open nor closed.")
     if open and not entry.open and not author.admin:
         raise UnsupportedOperation(f"{did} is closed, and only an administrator may open it again.")
+    if open is False and entry.open and (unfinished := await tx.column(SQL.unfinished, entry.id)):
+        # Such a file leaves its datasets if it never arrives, and a closed dataset would seem whole without it.
+        raise UnsupportedOperation(
+            f"{did} cannot be closed while {len(unfinished):,} of its files have not arrived, such as {unfinished[0]}. "
+            "Finish or repeat their uploads, or detach them."
+        )
     await tx.execute(SQL.set_status, entry.id, open, monotonic)
     if open is not None and open != entry.open:
         tx.events.append(Event(f"{entry.kind}.{'opened' if open else 'closed'}", entry.id, actor=author.person))
@@ -104,6 +111,7 @@ async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None
         await pending.add_files(tx, {parent.id: ids}, releasing=True)
     if outside := [member.did for member in members if member.id not in removed]:
         raise DataIdentifierNotFound(f"{outside[0]} is not in {did}. Nothing was detached.")
+    windows.note_release(tx, ids)
     tx.events += [Event("content.detached", id_, detail=f"from {did}", actor=author.person) for id_ in ids]
 
 

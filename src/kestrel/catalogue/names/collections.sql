@@ -29,3 +29,12 @@ SELECT f.scope, f.name
 FROM (SELECT file FROM (SELECT DISTINCT file FROM beneath($1) b JOIN contents c ON c.dataset = b.did) c ORDER BY random()) c,
     LATERAL (SELECT scope, name FROM dids WHERE id = c.file AND state::text = 'registered' OFFSET 0) f
 LIMIT $2;
+
+-- name: unfinished
+-- Every open upload is queued, and there are far fewer of those than a dataset can have files.
+SELECT f.scope || ':' || f.name FROM (
+    SELECT unnest(files) FROM tasks WHERE job = 'upload' AND holder IS NULL
+    UNION SELECT unnest(files) FROM tasks WHERE job = 'upload' AND holder IS NOT NULL) queued (id),
+    LATERAL (SELECT FROM contents WHERE (file, dataset) = (queued.id, $1) OFFSET 0) member,
+    LATERAL (SELECT scope, name FROM dids WHERE id = queued.id AND state::text = 'provisional' OFFSET 0) f
+WHERE NOT EXISTS (SELECT FROM replicas WHERE file = queued.id AND state = 'archiving') ORDER BY 1;

@@ -13,6 +13,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.erasure.held import files_of
 from kestrel.catalogue.people import access, accounts, scopes
 from kestrel.catalogue.policy import limits, revision
@@ -28,7 +29,9 @@ RULES_A_PAGE = 50
 
 
 class Item(msgspec.Struct):
-    kind: Literal["membership", "quota", "scope", "subscriptions", "collections", "files", "rules", "refused"]
+    kind: Literal[
+        "membership", "quota", "scope", "subscriptions", "collections", "files", "rules", "erasures", "refused"
+    ]
     count: int = 1
     detail: str | None = None
 
@@ -48,19 +51,22 @@ async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
 
 
 async def preview(tx: Tx, who: Parties) -> list[Item]:
-    [(rules, collections, file_count, subscriptions)] = await tx.rows(SQL.inventory, who.leaver.id)
+    [(rules, collections, file_count, subscriptions, orders)] = await tx.rows(SQL.inventory, who.leaver.id)
     return [
         *(Item("membership", detail=f"{identity} in {name}") for identity, name in await _memberships(tx, who.leaver)),
         *(_quota_item(expression, size) for expression, size in (await _new_limits(tx, who)).items()),
         *(Item("scope", detail=scope) for scope in await scopes.of_account(tx, who.leaver.id)),
         *(Item("subscriptions", subscriptions), Item("collections", collections)),
-        *(Item("files", file_count), Item("rules", rules)),
+        *(Item("files", file_count), Item("rules", rules), Item("erasures", orders)),
     ]
 
 
 async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[list[Item]]:
     """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it."""
     leaver, heir = who.leaver.id, who.heir.id
+    # First, since the rules that they ended come back, need the leaver's quota, and go to the heir.
+    while count := await db.run(lambda tx: erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE), actor=actor):
+        yield [Item("erasures", count)]
     yield await db.run(partial(_give_rights, who=who), actor=actor)
     yield [Item("collections", await db.run(lambda tx: tx.value(SQL.collections, leaver, heir), long=True))]
     after = 0
@@ -71,6 +77,7 @@ async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[lis
     while ids := await db.run(partial(_give_files, who=who, after=after)):
         yield [Item("files", len(ids))]
         after = ids[-1]
+    await db.run(lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
 
 
 async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
@@ -120,7 +127,6 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
         await limits.remove(tx, leaver.name, expression)
     owned = await scopes.of_account(tx, leaver.id)
     await scopes.assign(tx, dict.fromkeys(owned, heir.name))
-    await tx.execute(SQL.erasures, leaver.id, heir.id)
     return [
         *(_quota_item(expression, size) for expression, size in new.items()),
         *(Item("scope", detail=scope) for scope in owned),

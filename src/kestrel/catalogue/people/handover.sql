@@ -21,9 +21,6 @@ UPDATE subscriptions s SET account = $2, updated_at = now(),
                 THEN s.name || '-' || s.id ELSE s.name END
 WHERE account = $1 RETURNING name;
 
--- name: erasures
-UPDATE erasures SET account = $2 WHERE account = $1;
-
 -- name: collections
 WITH given AS (UPDATE dids SET owner = $2 WHERE kind <> 'file' AND owner = $1 RETURNING 1) SELECT count(*) FROM given;
 
@@ -38,4 +35,8 @@ ORDER BY account, id LIMIT $3;
 SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended),
     (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1),
     (SELECT count(*) FROM dids WHERE owner = $1 AND kind = 'file' AND state = 'registered'),
-    (SELECT count(*) FROM subscriptions WHERE account = $1);
+    (SELECT count(*) FROM subscriptions WHERE account = $1),
+    (SELECT count(*) FROM erasures WHERE account = $1 AND stage <> 'final');
+
+-- name: review_orders
+SELECT review_orders($1);

@@ -92,10 +92,3 @@ WHERE CASE WHEN p.files IS NULL THEN file BETWEEN first_file AND last_file ELSE 
 
 -- name: has_bulk
 SELECT EXISTS (SELECT FROM pending WHERE bulk AND (not_before <= now()) IS NOT FALSE);
-
--- name: postpone_erasures
--- Files that join a dataset in its undo window get a whole window too. `window_restart` reads this event.
-INSERT INTO events (did, kind, actor, detail)
-SELECT did, 'erasure.postponed', actor, 'files were added, so its window starts anew'
-FROM unnest($1::bigint[], $2::text[]) grown (did, actor)
-WHERE (SELECT stage FROM erasures e WHERE e.did = grown.did) = 'window';

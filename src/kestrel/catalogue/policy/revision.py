@@ -17,7 +17,7 @@ from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Stores, Unit
 from kestrel.decisions.plans import Plan
-from kestrel.model.errors import DuplicateRule
+from kestrel.model.errors import DuplicateRule, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
 from kestrel.model.rules import OPTIONS, Grouping, Rule, Terms
@@ -41,6 +41,10 @@ async def revise(
     new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
     if new == rule:
         return None
+    if rule.terms.locked and new.terms.locked and _placing(new.terms) != _placing(rule.terms):
+        raise UnsupportedOperation(
+            f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies, stores, grouping or weight."
+        )
     rules.check_terms(new.terms, tx.grid, rule.terms)
     if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
@@ -121,7 +125,12 @@ async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None
 
 
 def _decisive(rule: Rule) -> object:
-    return rule.account, rule.terms.clauses, rule.terms.grouping, rule.terms.weight
+    return rule.account, _placing(rule.terms)
+
+
+def _placing(terms: Terms) -> object:
+    """All that says where its copies go."""
+    return terms.clauses, terms.grouping, terms.weight
 
 
 def _as_sets(stores: Stores | None, placements: dict[int, Stores]) -> object:

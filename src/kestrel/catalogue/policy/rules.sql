@@ -58,9 +58,10 @@ WITH asked AS (
     SELECT DISTINCT ON (did) did, account, uuid FROM rules
     WHERE id = ANY($1::bigint[]) AND erases AND account IN (SELECT owners(did))),
 scheduled AS (
-    INSERT INTO erasures AS e (did, account, cause, stage, due)
-    SELECT did, account, 'delete after', 'scheduled', now() FROM asked
-    ON CONFLICT (did) DO UPDATE SET cause = excluded.cause, account = excluded.account, due = now()
+    INSERT INTO erasures AS e (did, account, giver, cause, stage, due)
+    SELECT did, account, account, 'delete after', 'scheduled', now() FROM asked
+    ON CONFLICT (did) DO UPDATE SET cause = excluded.cause, account = excluded.account, giver = excluded.giver,
+        person = NULL, due = now()
     WHERE e.stage = 'scheduled' AND e.due > now())
 SELECT did, uuid FROM asked;
 
@@ -68,8 +69,12 @@ SELECT did, uuid FROM asked;
 SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;
 
 -- name: end
-UPDATE rules SET ended = true, updated_at = now(), shortfall = NULL, stuck_since = NULL
-WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE RETURNING id, uuid, did;
+-- The rule may have held up an erasure unseen, whose undo window then starts anew.
+WITH ended AS (
+    UPDATE rules SET ended = true, updated_at = now(), shortfall = NULL, stuck_since = NULL
+    WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE RETURNING id, uuid, did),
+noted AS (INSERT INTO window_restarts (did) SELECT did FROM ended WHERE EXISTS (SELECT FROM erasures WHERE stage = 'window'))
+TABLE ended;
 
 -- name: history
 SELECT rule, kind, detail, at FROM events

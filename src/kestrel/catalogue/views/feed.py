@@ -14,7 +14,6 @@ from kestrel.catalogue.views import history
 from kestrel.catalogue.views.history import Happening
 from kestrel.model.errors import CursorExpired, InvalidObject
 from kestrel.model.events import Event
-from kestrel.model.settings import ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
 
@@ -74,8 +73,6 @@ async def trim(tx: Tx, age: timedelta) -> bool:
     """Removes old events from the feed's beginning only, and records how far. Returns whether there may be more."""
     if not (trimmed := await tx.row(SQL.bounds)):
         return False
-    if await tx.value(SQL.any_undo_window):  # Its end is worked out from the history.
-        age = max(age, tx.grid[ERASURE_WINDOW])
     last = await tx.row(SQL.last_old, *trimmed, age, TRIMMED_AT_ONCE)
     return last is not None and await tx.value(SQL.trim, *trimmed, *last) == TRIMMED_AT_ONCE
 

@@ -13,9 +13,6 @@ SELECT epoch, pg_snapshot_xmin(pg_current_snapshot()) FROM feed;
 -- name: bounds
 SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
 
--- name: any_undo_window
-SELECT EXISTS (SELECT FROM erasures WHERE stage = 'window');
-
 -- name: last_old
 -- The end of the run of old events with which the feed begins.
 SELECT tx, id FROM (

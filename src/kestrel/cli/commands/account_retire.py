@@ -29,12 +29,15 @@ def retire(name: str, heir: str, dry_run: bool) -> None:
         counts[item["kind"]] += item["count"]
         if item["detail"]:
             details[item["kind"]].append(item["detail"])
-    result = {kind: counts[kind] for kind in COUNTED} | {kind: details[kind] for kind in LISTED}
+    result = {kind: counts[kind] for kind in (*COUNTED, "erasures")} | {kind: details[kind] for kind in LISTED}
 
     def describe(_: dict[str, Any]) -> None:
         output.say(f"{heir} would get:" if dry_run else f"{name} is suspended and its tokens are revoked. {heir} got:")
         listed = {label: ", ".join(details[kind]) or "none" for kind, label in LISTED.items()}
         output.fields({kind.capitalize(): counts[kind] for kind in COUNTED} | listed)
+        if counts["erasures"]:
+            erasures = output.plural(counts["erasures"], "erasure or lifetime", "erasures and lifetimes")
+            output.say(f"{erasures} of {name} {'would lapse' if dry_run else 'lapsed'}. {heir} can ask again.")
 
     if not (refused := details["refused"]):
         output.show(result, describe)

@@ -1,4 +1,3 @@
-import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import IO, Any
@@ -7,7 +6,7 @@ import click
 import msgspec
 
 from kestrel.cli import connect, output
-from kestrel.cli.arguments import DID, dids_given, from_file_option, listed_lines
+from kestrel.cli.arguments import DID, confirm, dids_given, from_file_option, listed_lines, yes_option
 from kestrel.cli.commands.audit import LOSS_HEADINGS, audit, audits_of, loss_row, streamed
 from kestrel.cli.progress import Progress
 from kestrel.cli.root import Exit
@@ -18,14 +17,6 @@ from kestrel.model.findings import Declaration, Loss, SoleCopy
 from kestrel.model.names import Did
 
 AT_ONCE = 1000
-yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask. A script needs it for what cannot be undone.")
-
-
-def _confirm(question: str, yes: bool, *, final: bool = False) -> None:
-    if not yes and sys.stdin.isatty():
-        click.confirm(question, abort=True, err=True)
-    elif not yes and final:
-        raise click.UsageError(f"{question} There is no terminal to ask at, so add --yes. Nothing was changed.")
 
 
 def _fail_if_any(complaints: Iterable[str]) -> None:
@@ -50,7 +41,7 @@ def lost(account: str | None, store: str | None) -> None:
 def write_off(dids: tuple[Did, ...], from_file: IO[str] | None, yes: bool) -> None:
     """Give up lost files for good. They leave their datasets, so that their rules can be satisfied."""
     names = [str(did) for did in dids_given(dids, from_file)]
-    _confirm(f"Write off {output.plural(len(names), 'file')}? This cannot be undone.", yes, final=True)
+    confirm(f"Write off {output.plural(len(names), 'file')}? This cannot be undone.", yes, final=True)
     client = connect()
     answers = [
         answer for some in batches(names, AT_ONCE) for answer in client.post("/v1/lost/write-off", {"dids": some})
@@ -65,7 +56,7 @@ def write_off(dids: tuple[Did, ...], from_file: IO[str] | None, yes: bool) -> No
 def approve(store: str, yes: bool) -> None:
     """Let the dark files that are held at a store be deleted. To see them: kestrel audit dark STORE --state held"""
     if held := audits_of(store)[0].dark.get(DarkState.HELD, 0):
-        _confirm(f"Delete {output.plural(held, 'dark file')} at {store}?", yes, final=True)
+        confirm(f"Delete {output.plural(held, 'dark file')} at {store}?", yes, final=True)
         connect().call("POST", route("v1", "audit", store, "approve"), {"files": held}, timeout=600)
     output.show({"store": store, "approved": held}, f"Approved the deletion of {output.plural(held, 'dark file')}.")
 
@@ -75,7 +66,7 @@ def approve(store: str, yes: bool) -> None:
 @yes_option
 def accept(store: str, yes: bool) -> None:
     """Believe a store that has lost its marker folder: it is mounted, and what it lacks is really gone."""
-    _confirm(f"Is the storage of {store} mounted, and are its missing files really gone?", yes)
+    confirm(f"Is the storage of {store} mounted, and are its missing files really gone?", yes)
     connect().post(route("v1", "audit", store, "accept"))
     advice = f"To unlist all that it had at once: kestrel audit declare-lost {store} --all"
     output.show({"store": store}, f"{store} gets a new marker. {advice}")
@@ -99,7 +90,7 @@ def declare_lost(
     if whole == bool(names or from_file):
         raise click.UsageError("Name files or paths, or give --all.")
     if whole and not dry_run:
-        _confirm(f"Declare every replica at {store} lost?", yes)
+        confirm(f"Declare every replica at {store} lost?", yes)
     listed = None if whole else [*names, *(line for _, line in listed_lines(from_file))]
     if listed == []:
         raise click.UsageError("The list names no file.")

@@ -5,7 +5,7 @@ from uuid import uuid4
 import click
 
 from kestrel.cli import cli, connect, output
-from kestrel.cli.arguments import DID
+from kestrel.cli.arguments import DID, confirm, will_ask, yes_option
 from kestrel.cli.root import Exit
 from kestrel.client import route
 from kestrel.model.erasure import WHAT_GOES
@@ -18,14 +18,18 @@ from kestrel.model.names import Did
 @click.option("--undo", is_flag=True, help="Cancel the erasure, and state the rules that it ended again.")
 @click.option("--list", "listing", is_flag=True, help="Only show the erasures under way: yours, or that of the DID.")
 @click.option("--account", help="With --list: whose erasures.")
-def erase(did: Did | None, undo: bool, listing: bool, account: str | None) -> None:
+@click.option("--dry-run", is_flag=True, help="Show what would go and which rules would end, and change nothing.")
+@yes_option
+def erase(did: Did | None, undo: bool, listing: bool, account: str | None, dry_run: bool, yes: bool) -> None:
     """Erase a dataset, container or file for good, last copies included.
 
     Your rules on it end at once, unless they are locked. The erasure waits for every other rule that covers it. Then
-    comes a window (the setting erasure.window) in which you can undo it.
+    comes a window (the setting erasure.window) in which you can undo it. At a terminal it asks first.
     """
     if (listing and undo) or (not listing and (account or not did)):
         raise click.UsageError("Give a DID to erase, a DID and --undo, or --list.")
+    if dry_run and (listing or undo):
+        raise click.UsageError("--dry-run goes with neither --undo nor --list.")
     client = connect()
     if listing or not did:
         query = {"did": str(did)} if did else {"account": account or client.whoami()}
@@ -37,8 +41,24 @@ def erase(did: Did | None, undo: bool, listing: bool, account: str | None) -> No
         )
     elif undo:
         _undo(did)
+    elif dry_run:
+        foreseen = client.post(route("v1", "erasures", *did), dry_run=True)
+        output.show(foreseen, f"{_foretell(foreseen)}\nNothing was changed.")
     else:
+        if will_ask(yes):
+            confirm(f"{_foretell(client.post(route('v1', 'erasures', *did), dry_run=True))}\nErase it?", yes)
         output.show(client.post(route("v1", "erasures", *did), id=uuid4().hex), _describe)
+
+
+def _foretell(erasure: dict[str, Any]) -> str:
+    kind = DidKind(erasure["type"])
+    size = f"{output.plural(erasure['files'], 'file')}, {output.size(erasure['bytes'])}"
+    lines = [f"This would erase the {kind} {erasure['did']}{f' ({size})' * (kind is not DidKind.CONTAINER)}."]
+    lines += [WHAT_GOES[kind], *(f"It would end rule {rule}." for rule in erasure["ended_rules"])]
+    lines += [f"It would wait for {one}." for one in erasure["waits_for"]]
+    if not erasure["waits_for"]:
+        lines.append(f"It could be undone until {datetime.fromisoformat(erasure['due']):%Y-%m-%d %H:%M} UTC.")
+    return "\n".join(lines)
 
 
 def _describe(erasure: dict[str, Any]) -> None:
@@ -46,7 +66,7 @@ def _describe(erasure: dict[str, Any]) -> None:
     for rule in erasure["ended_rules"]:
         output.say(f"Ended rule {rule}.")
     if erasure["ended_rules"]:
-        output.say("Copies that no other rule wants go now. The last copy of each file stays until the erasure.")
+        output.say("Copies that no other rule wants go now, unless they are on tape or the last of their file.")
     if erasure["waits_for"]:
         output.say(f"The erasure of {did} waits for:\n" + "\n".join(f"  {one}" for one in erasure["waits_for"]))
     else:

@@ -19,6 +19,7 @@ from kestrel.model.audit import DarkState, LossOutcome
 from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.findings import DarkFinding, Declaration, Loss, SoleCopy, StoreAudit
 from kestrel.model.names import parse_did
+from kestrel.verification.remains import remains_of
 
 Names = Annotated[list[Annotated[str, Meta(max_length=5000)]], Meta(max_length=MOST_HELD)]
 Number = Annotated[int, Meta(ge=0, le=2**62)]
@@ -98,7 +99,8 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
 async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
     """Takes lost files out of their datasets for good, so that their rules can be satisfied."""
     names = [parse_did(did) for did in body.dids]
-    outcomes = await call.write(lambda tx: lost_files.write_off(tx, names, call.author))
+    remains = await remains_of(call.context, await call.read(lambda tx: lost_files.look_at(tx, names, call.author)))
+    outcomes = await call.write(lambda tx: lost_files.write_off(tx, names, call.author, remains))
     return [
         WrittenOff(did, Failure.of(error) if error else None) for did, error in zip(body.dids, outcomes, strict=True)
     ]

@@ -11,6 +11,7 @@ from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
 from kestrel.catalogue.erasure.held import HeldFile, HeldPage, HeldTotal, Selection
 from kestrel.catalogue.names import dids
+from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.model.names import Did, parse_did
 
@@ -19,6 +20,14 @@ PAGE = 1000
 
 class Erasing(Input):
     id: UUID | None = None  # The same in each repeat of the request.
+    dry_run: bool = False
+
+
+class _DryRun(Exception):
+    """Rolls the transaction back, and carries its answer."""
+
+    def __init__(self, answer: Erasure) -> None:
+        self.answer = answer
 
 
 class ErasureFilter(Input):
@@ -39,7 +48,17 @@ class HeldFilter(Input):
 @route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER)
 async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
-    return await call.write(lambda tx: erasures.erase(tx, Did(scope, name), call.author, query.id))
+
+    async def work(tx: Tx) -> Erasure:
+        erasure = await erasures.erase(tx, Did(scope, name), call.author, query.id)
+        if query.dry_run:
+            raise _DryRun(erasure)
+        return erasure
+
+    try:
+        return await call.write(work)
+    except _DryRun as tried:
+        return tried.answer
 
 
 @route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER)
@@ -98,11 +117,11 @@ async def undo_erasure_of_held_copies(call: Call, body: HeldFilter) -> AsyncIter
 
 
 async def _changed(
-    call: Call, wanted: HeldFilter, change: Callable[[Tx, Selection, int, str], Awaitable[HeldPage]]
+    call: Call, wanted: HeldFilter, change: Callable[[Tx, Selection, int, Author], Awaitable[HeldPage]]
 ) -> AsyncIterator[list[HeldFile]]:
     selection = await _selection(call, wanted)
     call.caller.require_owner(selection.account, f"the files of {wanted.account}")
-    async for found in _pages(lambda after: call.write(lambda tx: change(tx, selection, after, call.caller.person))):
+    async for found in _pages(lambda after: call.write(lambda tx: change(tx, selection, after, call.author))):
         yield found
 
 

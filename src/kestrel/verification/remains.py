@@ -1,0 +1,51 @@
+"""A last look at what the stores have of files that are listed as lost, before they are written off."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection
+from contextlib import suppress
+
+from kestrel.decisions.ending import Remains
+from kestrel.model.files import File, Replica
+from kestrel.model.settings import READ_DIRECTLY
+from kestrel.runner.context import Context
+from kestrel.storage.errors import StorageError
+from kestrel.storage.tape import Locality
+from kestrel.verification.checks import fault_of
+from kestrel.verification.tape import Localities
+
+AT_ONCE = 50  # For each store.
+SILENCE = 10.0  # Seconds after which a store is taken to be away.
+
+
+async def remains_of(context: Context, lost: Collection[File]) -> dict[int, Remains]:
+    """The best that was seen of each. A store that is away shows nothing, since it may never come back."""
+    localities = Localities(context)
+    seen: dict[tuple[int, int], Remains] = {}  # By file and incarnation.
+
+    async def look(file: File, replica: Replica) -> None:
+        if await fault_of(context, file, replica):
+            return
+        key, tape = (file.id, replica.incarnation), context.db.grid.stores[replica.store].tape
+        seen[key] = Remains.UNREAD
+        if tape and await localities(file, replica) is Locality.LOST:
+            del seen[key]
+        elif not tape and file.bytes <= context.db.grid[READ_DIRECTLY]:
+            seen[key] = Remains.NONE_SOUND if await fault_of(context, file, replica, read=True) else Remains.SOUND
+
+    async def work_through(queue: list[tuple[File, Replica]]) -> None:
+        with suppress(TimeoutError):
+            while queue:
+                with suppress(StorageError):
+                    async with asyncio.timeout(SILENCE):
+                        await look(*queue.pop())
+
+    by_store = defaultdict(list)
+    for file in lost:
+        for replica in file.replicas:
+            by_store[replica.store].append((file, replica))
+    await asyncio.gather(*(work_through(queue) for queue in by_store.values() for _ in range(AT_ONCE)))
+    found: dict[int, Remains] = {}
+    for (id_, _), remains in seen.items():
+        found[id_] = max(remains, found.get(id_, remains))
+    return found

@@ -1,0 +1,154 @@
+"""Who may end what, as the manual says it. It shares no code with the product, and knows only what was acknowledged."""
+
+from dataclasses import dataclass, field
+
+WINDOW = 60  # Minutes, like every time here.
+
+
+@dataclass
+class Thing:
+    kind: str
+    scope: str
+    maker: str
+    parents: set[str] = field(default_factory=set)
+    monotonic: bool = False
+    lost: bool = False
+
+
+@dataclass
+class Rule:
+    on: str
+    account: str
+    left: int | None
+    locked: bool
+    erases: bool
+    by_upload: bool
+
+
+@dataclass
+class Order:
+    cause: str
+    owner: str
+    giver: str
+    begins: int
+    begun: bool = False
+    clear_since: int | None = None  # Since when nothing has held it up, and no file has joined it.
+    ended: dict = field(default_factory=dict)
+
+
+@dataclass
+class Model:
+    scopes: dict[str, str]
+    active: set[str]
+    admins: set[str]
+    now: int = 0
+    things: dict[str, Thing] = field(default_factory=dict)
+    rules: dict[object, Rule] = field(default_factory=dict)
+    orders: dict[str, Order] = field(default_factory=dict)
+
+    def owners(self, name):
+        return {self.things[name].maker, self.scopes[self.things[name].scope]}
+
+    def above(self, name):
+        return {name}.union(*(self.above(parent) for parent in self.things[name].parents))
+
+    def covering(self, name):
+        return [rule for rule in self.rules.values() if rule.on in self.above(name)]
+
+    def kept_by_a_collection(self, name, owner):
+        parents = self.things[name].parents
+        foreign = self.things[name].kind == "file" and any(owner not in self.owners(parent) for parent in parents)
+        return foreign or any(self.things[parent].monotonic for parent in parents)
+
+    def held_up(self, name):
+        return bool(self.covering(name)) or self.kept_by_a_collection(name, self.orders[name].owner)
+
+    def has_right(self, order, name):
+        entitled = order.giver in self.admins or order.giver in self.owners(name)
+        return order.giver in self.active and entitled and order.owner in self.owners(name)
+
+    def may_write_off(self, name, account):
+        kept = any(rule.locked or rule.account != account for rule in self.covering(name))
+        own = account in self.owners(name) and not kept and not self.kept_by_a_collection(name, account)
+        return self.things[name].lost and (account in self.admins or own)
+
+    def order(self, name, cause, giver, delay=0):
+        owner = self.things[name].maker if giver in self.admins else giver
+        new = Order(cause, owner, giver, self.now + delay)
+        if old := self.orders.get(name):
+            new.ended, new.clear_since = old.ended, old.clear_since if old.owner == owner else None
+        self.orders[name] = new
+
+    def order_unless_begun(self, name, cause, owner, giver):
+        if name not in self.orders or self.orders[name].begins > self.now:
+            self.orders[name] = Order(cause, owner, giver, self.now)
+
+    def call_off(self, name):
+        for uuid, rule in self.orders.pop(name).ended.items() if name in self.orders else ():
+            self.rules[uuid], rule.erases = rule, False
+
+    def begin(self, name):
+        order = self.orders[name]
+        order.begun = True
+        for uuid, rule in list(self.rules.items()):
+            named = order.cause in ("erase", "lifetime") or (order.cause == "delete after" and rule.by_upload)
+            if named and (rule.on, rule.account) == (name, order.owner) and not rule.locked:
+                order.ended[uuid] = self.rules.pop(uuid)
+
+    def watch_windows(self):
+        for name, order in self.orders.items():
+            if not order.begun or self.held_up(name):
+                order.clear_since = None
+            elif order.clear_since is None:
+                order.clear_since = self.now
+
+    def expire(self):
+        """All that the expirer does before anything is final."""
+        for uuid, rule in list(self.rules.items()):
+            if rule.left is not None and rule.left <= 0 and not rule.locked:
+                del self.rules[uuid]
+                if rule.erases and rule.account in self.owners(rule.on):
+                    self.order_unless_begun(rule.on, "delete after", rule.account, rule.account)
+        for name, order in list(self.orders.items()):
+            if not self.has_right(order, name):
+                self.call_off(name)
+            elif not order.begun and order.begins <= self.now:
+                self.begin(name)
+        self.watch_windows()
+
+    def is_ripe(self, name):
+        order = self.orders.get(name)
+        return bool(order) and order.clear_since is not None and self.now - order.clear_since >= WINDOW
+
+    def follow(self, gone):
+        """Fails unless these may all have been erased together, and they are all that had to go with them."""
+        collections = {name for name in gone if self.things[name].kind != "file"}
+        assert all(map(self.is_ripe, collections)), f"one of {collections} was erased without a ripe order"
+        for name, thing in self.things.items():
+            if thing.kind == "file":
+                orphaned = thing.parents and thing.parents <= collections and not self.covering(name)
+                rights = [self.has_right(self.orders[parent], name) for parent in thing.parents] if orphaned else []
+                if name in gone:
+                    assert self.is_ripe(name) or any(rights), f"{name} was erased, and no order allowed it"
+                else:
+                    assert not (rights and all(rights)), f"{name} outlived its datasets"
+        self.forget(gone)
+
+    def forget(self, gone):
+        self.things = {name: thing for name, thing in self.things.items() if name not in gone}
+        self.rules = {uuid: rule for uuid, rule in self.rules.items() if rule.on not in gone}
+        self.orders = {name: order for name, order in self.orders.items() if name not in gone}
+        for thing in self.things.values():
+            thing.parents -= set(gone)
+
+    def retire(self, leaver, heir):
+        self.active.discard(leaver)
+        self.admins.discard(leaver)
+        for name in [name for name, order in self.orders.items() if order.owner == leaver]:
+            self.call_off(name)
+        self.scopes = {scope: heir if owner == leaver else owner for scope, owner in self.scopes.items()}
+        for thing in self.things.values():
+            thing.maker = heir if thing.maker == leaver else thing.maker
+        for rule in self.rules.values():
+            if rule.account == leaver:
+                rule.account, rule.erases = heir, False

@@ -1,0 +1,308 @@
+"""Random histories that cross every way of ending data with rules, attachments, undos and changes of rights.
+
+Each step is one call, so a seed replays. KESTREL_SEEDS=200 runs more of them.
+"""
+
+import os
+import random
+import zlib
+from collections import Counter
+from contextlib import suppress
+from dataclasses import replace
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.audit import lost_files
+from kestrel.catalogue.copies import files, replicas, uploads
+from kestrel.catalogue.erasure import erasures, held
+from kestrel.catalogue.grid import draining
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.people import accounts, scopes
+from kestrel.catalogue.policy import rules
+from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
+from kestrel.model.errors import AccessDenied, UnsupportedOperation
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did
+from tests.catalogue.endings import WINDOW, Model, Rule, Thing
+from tests.support.rig import only
+from tests.support.rule_steps import expire, new_account, pass_time, retire, revising, settle
+
+STEPS = 220
+WEIGHTS = {
+    "upload": 10, "create": 6, "attach": 10, "detach": 4, "make_monotonic": 0.5,
+    "add_rule": 7, "remove_rule": 6, "lock": 2,
+    "erase": 8, "give_lifetime": 4, "undo": 3, "erase_held": 1, "undo_held": 1, "lose": 1.5, "write_off": 3,
+    "give_scope": 2, "suspend": 1.5, "demote": 1, "retire": 0.6,
+    "drain": 3, "evaluate": 5, "wait": 12, "expire": 4,
+}  # fmt: skip
+
+
+class NothingToPick(Exception):
+    pass
+
+
+class History:
+    """Does each thing to the catalogue and, once that has acknowledged it, to the model."""
+
+    def __init__(self, rig, seed):
+        self.rig, self.run, self.chance = rig, rig.db.run, random.Random(seed)
+        self.model = Model({"t": "ada", "u": "bob"}, {"ada", "bob", "cho", "dan", "boss"}, {"boss"})
+        self.ids, self.dids, self.uuids, self.retired, self.done = {"ada": 1}, {}, [], set(), Counter()
+
+    async def set_up(self):
+        for name in sorted(self.model.active - {"ada"}):
+            self.ids[name] = await new_account(self.rig, name, {"*": None})
+        await self.run(lambda tx: accounts.change(tx, "boss", admin=True))
+        await self.run(lambda tx: scopes.add(tx, "u", "bob"))
+        await self.rig.set("erasure.window", f"{WINDOW}min")
+        await self.rig.set("upload.keep", "0s")
+
+    def pick(self, among):
+        if not among:
+            raise NothingToPick
+        return self.chance.choice(sorted(among))
+
+    def thing(self, *kinds):
+        return self.pick([name for name, thing in self.model.things.items() if not kinds or thing.kind in kinds])
+
+    def someone(self, owners=()):
+        """Mostly one who has the right."""
+        entitled = (set(owners) | self.model.admins) & self.model.active
+        return self.pick(entitled if owners and self.chance.random() < 0.85 else self.model.active)
+
+    def author(self, account):
+        return Author(self.ids[account], account in self.model.admins, account)
+
+    def new_name(self, kind):
+        scope = self.pick(self.model.scopes)
+        name = f"{kind}{len(self.dids)}x"
+        self.dids[name] = Did(scope, name)
+        return name, Thing(kind, scope, self.someone([self.model.scopes[scope]]))
+
+    def check_right(self, name, account):
+        assert account in self.model.owners(name) | self.model.admins
+
+    async def upload(self):
+        name, thing = self.new_name("file")
+        upload = uploads.Upload(self.dids[name], 1, zlib.adler32(b"x"), "A", self.author(thing.maker))
+        file, replica = only(await self.run(lambda tx: uploads.start(tx, [upload])))
+        self.rig.sites["A"].plant(file.path(replica), b"x")
+        await self.rig.checker.claimed(file, replica, None)
+        self.model.things[name] = thing
+        await self.attach(name)
+
+    async def create(self):
+        name, thing = self.new_name(self.chance.choice(["dataset"] * 3 + ["container"]))
+        await self.run(
+            lambda tx: collections.create(tx, self.dids[name], DidKind(thing.kind), self.author(thing.maker))
+        )
+        self.model.things[name] = thing
+
+    async def attach(self, child=None):
+        child = child or self.thing("file", "dataset")
+        parent = self.thing("dataset" if self.model.things[child].kind == "file" else "container")
+        if parent in self.model.things[child].parents:
+            return
+        author = self.author(self.someone(self.model.owners(parent)))
+        request = collections.Attachment(self.dids[parent], [self.dids[child]], author)
+        only(await self.run(lambda tx: collections.attach(tx, [request])))
+        self.model.things[child].parents.add(parent)
+        if parent in self.model.orders and self.model.things[child].kind == "file":
+            self.model.orders[parent].clear_since = None
+
+    async def detach(self):
+        child = self.thing("file", "dataset")
+        parent = self.pick(self.model.things[child].parents)
+        author = self.author(self.someone(self.model.owners(parent)))
+        await self.run(lambda tx: collections.detach(tx, self.dids[parent], [self.dids[child]], author))
+        self.model.things[child].parents.remove(parent)
+
+    async def make_monotonic(self):
+        name = self.thing("dataset", "container")
+        author = self.author(self.someone(self.model.owners(name)))
+        await self.run(lambda tx: collections.set_status(tx, self.dids[name], author, monotonic=True))
+        self.model.things[name].monotonic = True
+
+    async def add_rule(self):
+        name, chance = self.thing(), self.chance
+        account, left = self.someone(self.model.owners(name)), chance.choice([None, 35, 85, 185])
+        erases = left is not None and chance.random() < 0.5
+        rule = Rule(name, account, left, chance.random() < 0.15, erases, by_upload=chance.random() < 0.3)
+        expression = "A|B" + "|B" * len(self.uuids)  # So that no two are twins.
+        request = replace(
+            self.rig.request(name, expression, lifetime=left and left * 60, locked=rule.locked),
+            did=self.dids[name], account=self.ids[account], erases=erases, by_upload=rule.by_upload,
+        )  # fmt: skip
+        self.uuids.append(only(await self.run(lambda tx: rules.add(tx, [request]))).uuid)
+        rule.erases &= account in self.model.owners(name)
+        self.model.rules[self.uuids[-1]] = rule
+
+    def rule(self):
+        return self.uuids[self.pick([n for n, uuid in enumerate(self.uuids) if uuid in self.model.rules])]
+
+    async def remove_rule(self):
+        uuid = self.rule()
+        author = self.author(self.someone([self.model.rules[uuid].account]))
+        await self.run(lambda tx: rules.remove(tx, uuid, author))
+        assert not self.model.rules.pop(uuid).locked
+
+    async def lock(self):
+        rule = self.model.rules[uuid := self.rule()]
+        await self.run(revising(uuid, locked=not rule.locked))
+        rule.locked = not rule.locked
+
+    async def erase(self):
+        account = self.someone(self.model.owners(name := self.thing()))
+        await self.run(lambda tx: erasures.erase(tx, self.dids[name], self.author(account)))
+        self.check_right(name, account)
+        self.model.order(name, "erase", account)
+        self.model.begin(name)
+
+    async def give_lifetime(self):
+        account = self.someone(self.model.owners(name := self.thing()))
+        minutes = self.chance.choice([35, 135])
+
+        async def work(tx):
+            entry = (await dids.find(tx, [self.dids[name]]))[self.dids[name]]
+            await erasures.set_lifetime(tx, entry, timedelta(minutes=minutes), self.author(account))
+
+        await self.run(work)
+        self.check_right(name, account)
+        self.model.call_off(name)
+        self.model.order(name, "lifetime", account, minutes)
+
+    async def undo(self):
+        account = self.someone(self.model.owners(name := self.pick(self.model.orders)))
+        assert (await self.run(lambda tx: erasures.undo(tx, self.dids[name], self.author(account)))).cancelled
+        self.model.call_off(name)
+
+    async def erase_held(self):
+        owner = self.someone()
+        giver = self.pick({owner} | self.model.admins & self.model.active)
+        found, _ = await self.run(lambda tx: held.erase(tx, held.Selection(self.ids[owner]), 0, self.author(giver)))
+        for name in (file.did.partition(":")[2] for file in found.values()):
+            assert self.model.things[name].maker == owner and not self.model.covering(name)
+            self.model.order_unless_begun(name, "held", owner, giver)
+
+    async def undo_held(self):
+        owner = self.someone()
+        await self.run(lambda tx: held.undo(tx, held.Selection(self.ids[owner]), 0, self.author(owner)))
+        for name, order in list(self.model.orders.items()):
+            if (order.cause, order.owner) == ("held", owner):
+                self.model.call_off(name)
+
+    async def lose(self):
+        name = self.thing("file")
+
+        async def work(tx):
+            id_ = (await dids.find(tx, [self.dids[name]]))[self.dids[name]].id
+            holders = (await files.look(tx, [id_]))[id_].holders
+            await replicas.declare_bad(tx, [(id_, store) for store in holders], "a fire", None)
+
+        await self.run(work)
+        for path in self.rig.on_disk(name).values():
+            path.unlink()
+        self.model.things[name].lost = True
+
+    async def write_off(self):
+        lost = [name for name, thing in self.model.things.items() if thing.lost]
+        name = self.pick(lost) if self.chance.random() < 0.8 else self.thing("file")
+        account = self.someone(self.model.owners(name))
+        [refusal] = await self.run(lambda tx: lost_files.write_off(tx, [self.dids[name]], self.author(account)))
+        assert (refusal is None) == self.model.may_write_off(name, account), refusal
+        if refusal:
+            raise refusal
+        self.model.forget({name})
+
+    async def give_scope(self):
+        scope, account = self.pick(self.model.scopes), self.someone()
+        await self.run(lambda tx: scopes.assign(tx, {scope: account}))
+        self.model.scopes[scope] = account
+
+    async def suspend(self):
+        """Or lets one in again."""
+        account = self.pick(self.ids.keys() - self.retired - self.model.active or self.model.active)
+        status = "suspended" if account in self.model.active else "active"
+        await self.run(lambda tx: accounts.change(tx, account, status=status))
+        self.model.active ^= {account}
+
+    async def demote(self):
+        """Or promotes."""
+        account = self.pick(self.model.admins or self.model.active)
+        await self.run(lambda tx: accounts.change(tx, account, admin=account not in self.model.admins))
+        self.model.admins ^= {account}
+
+    async def retire(self):
+        if len(self.retired) < 2:
+            leaver = self.pick(self.model.active)
+            await retire(self.rig, leaver, heir := self.pick(self.model.active - {leaver}))
+            self.retired.add(leaver)
+            self.model.retire(leaver, heir)
+
+    async def drain(self):
+        """It is cancelled again before long, since uploads need the store. Its rules linger."""
+        await self.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
+        await draining.advance(self.rig.db)
+        await self.expire()
+        await expirer.end_moves(self.rig.db)
+        await self.run(lambda tx: draining.cancel(tx, "A"))
+
+    async def evaluate(self):
+        await settle(self.rig)
+        await expirer.end_moves(self.rig.db)
+
+    async def wait(self):
+        minutes = self.chance.choice([10, 20, 50])
+        await pass_time(self.rig, minutes)
+        self.model.now += minutes
+        for rule in self.model.rules.values():
+            rule.left = None if rule.left is None else rule.left - minutes
+        await self.expire()
+
+    async def expire(self):
+        await expire(self.rig)
+        self.model.expire()
+        gone = self.model.things.keys() - await self.live()
+        self.done.update(f"erased {self.model.things[name].kind}" for name in gone)
+        self.model.follow(gone)
+
+    async def live(self):
+        return {did.name for did in await self.rig.db.read(lambda tx: dids.find(tx, self.dids.values()))}
+
+    async def step(self, action):
+        with suppress(NothingToPick, AccessDenied, UnsupportedOperation):
+            await getattr(self, action)()
+            self.done[action] += 1
+        self.model.watch_windows()
+        assert await self.live() == self.model.things.keys(), action
+        stated = await self.rig.db.read(lambda tx: rules.get(tx, self.uuids))
+        expected = {uuid: self.ids[rule.account] for uuid, rule in self.model.rules.items()}
+        assert {uuid: rule.account for uuid, rule in stated.items()} == expected, action
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("KESTREL_SEEDS", 4))))
+async def test_data_ends_when_the_model_allows_it_and_never_else(rig, seed):
+    history = History(rig, seed)
+    await history.set_up()
+    for number, action in enumerate(history.chance.choices(list(WEIGHTS), list(WEIGHTS.values()), k=STEPS)):
+        print(number, action)
+        await history.step(action)
+        if number % 50 == 49:
+            assert await rig.breaches() == []
+    model = history.model
+    while any(rule.left is not None and not rule.locked for rule in model.rules.values()) or any(
+        not order.begun or not model.held_up(name) for name, order in model.orders.items()
+    ):
+        await history.step("evaluate")
+        await history.step("wait")
+        history.done["last waits"] += 1
+        assert history.done["last waits"] < 60, f"an erasure never happens: {model.orders}"
+    print(history.done)
+    assert history.done["erased file"] + history.done["erased dataset"], "the history tried nothing"
+    await history.step("evaluate")
+    async with rig.running(evaluator, mover, verifier, reaper):
+        for name in history.dids.keys() - model.things.keys():
+            await rig.until_on_disk(name, "")
+    assert all(rig.on_disk(name) for name, thing in model.things.items() if thing.kind == "file" and not thing.lost)
