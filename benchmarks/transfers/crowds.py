@@ -84,9 +84,10 @@ def _dids(names):
 
 
 def _rule(did, number, copies=1):
-    """An account may not state the same rule twice, so each names a store that does not exist as well."""
-    stores = random.Random(number).sample(STORES[1:], copies)
-    return {"did": did, "where": "|".join([*stores, f"copy={number}"]), "copies": copies, "account": "cho"}
+    """An account may not state the same rule twice, so each spells its number in stores that it then leaves out."""
+    wanted = "|".join(random.Random(number).sample(STORES[1:], copies))
+    digits = "|".join(STORES[int(digit)] for digit in str(number))
+    return {"did": did, "where": f"(({digits})\\({digits}))|{wanted}", "copies": copies, "account": "cho"}
 
 
 def _state(cluster, rules):
