@@ -1,0 +1,38 @@
+"""Tokens that the last release gave out."""
+
+import pytest
+
+from tests.support.api import Http
+from tests.support.released import ReleasedCluster
+
+GRID = """
+[accounts.ada]
+password = "secret"
+[accounts.left]
+password = "secret"
+[accounts.robot]
+[accounts.team]
+kind = "group"
+members = ["ada", "left"]
+"""
+
+
+def works(http):
+    return http("GET", "/accounts/whoami").ok
+
+
+@pytest.mark.slow
+def test_they_go_on_working_unless_their_person_was_suspended_and_can_be_revoked(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", grid=GRID) as cluster:
+        anyone = Http(cluster.url, cluster.ca_file)
+        ada, left, left_as_team = (
+            anyone.log_in(name, "secret", account) for name, account in (("ada", "team"), ("left", None), ("left", "team"))
+        )
+        robot = anyone.with_token(cluster.client.post("/v1/tokens", {"accounts": ["robot"]})["tokens"]["robot"])
+        cluster.cli("account", "suspend", "left")
+        cluster.upgrade()
+        cluster.cli("account", "suspend", "left", "--undo")
+        assert [works(one) for one in (ada, robot, left, left_as_team)] == [True, True, False, False]
+        cluster.cli("account", "revoke", "robot")
+        cluster.wait_until(lambda: not works(robot))
+        assert works(ada)
