@@ -38,6 +38,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [What a look-up may cost](api-hot-path.md)
 - [Pauses that start from nothing](spells.md)
 - [Late tries](late-tries.md)
+- [Taking access away](taking-access-away.md)
 - [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
 - [Clients that give up](impatient-clients.md)
 - [Overload: levelling off instead of collapsing](overload.md)

@@ -14,7 +14,7 @@ had minted for others before losing the right, a request whose body is sent long
 a reader may keep open for seven days. The table is `tests/api/test_taking_access_away.py`.
 
 ## Choices
-Nothing here was timed. The choices were made by reasoning.
+The choices were made by reasoning, and only the one that we built was timed.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -25,6 +25,10 @@ Nothing here was timed. The choices were made by reasoning.
 | A minted token | Records its minter, and every account whose right it rests on | A link to the parent token: a robot's token must outlive the sign-in that minted it |
 | An issuer's token | Refused if its `iat` is before the membership's last revocation | A list of revoked tokens: we do not know the ones that we have not seen |
 | A call in progress | Checked again after its body, before each write and before each chunk, at most four times a second | Ending it on expiry too: a download's listing can outlast an issuer's token |
+
+Just after loading 4,000 accounts with 8,000 identities, a suspension at first took 2.1 s, and unlisting 300 members one
+by one took 15 s. With the view written as probes by key and the members removed in one statement, they took 0.14 s
+and 0.3 s. These are single runs through the API on a busy machine, where a call that did nothing took 0.03 s.
 
 The price of the fifth row is that robots lose their tokens when the administrator who minted them leaves or changes
 their password. A password is changed after a theft, and a thief would mint first, so we accept that.
