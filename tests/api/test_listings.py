@@ -38,7 +38,7 @@ def loaded(root, catalogue_url):
     background.load(catalogue_url, "s", LOADED, container="all", jobs=1)
     with psycopg.connect(catalogue_url) as connection:
         connection.execute("UPDATE stores SET sick_reading_since = now() WHERE name = 'SICK'")
-        connection.execute("UPDATE stores SET down_from = now() WHERE name = 'DOWN'")
+        connection.execute("UPDATE stores SET downtimes = ARRAY[[now(), NULL]] WHERE name = 'DOWN'")
 
 
 def test_every_file_beneath_a_container_is_listed_once_though_datasets_share_them(root):

@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import pytest
 import requests
 
+from kestrel.client.profile import read_rucio_config
 from tests.support.rucio import Rucio, RucioError
 
 
@@ -169,7 +170,14 @@ def test_a_claim_at_a_silent_store_is_accepted_and_listed_only_once_checked(clus
     cluster.wait_until(lambda: replicas(mei, file["name"])["rses"] == {"CHICAGO_DISK": [url]})
 
 
-def test_reports_about_replicas(cluster, mei, raj, new_file):
+@pytest.fixture
+def root(cluster, tmp_path):
+    password = read_rucio_config(cluster.directory.client_config).password
+    with Rucio(tmp_path, cluster.url, cluster.ca_file, "root", password=password) as rucio:
+        yield rucio
+
+
+def test_reports_about_replicas(cluster, mei, raj, root, new_file):
     path = new_file()
     mei.upload([item(path)])
     (rule,) = mei.add_replication_rule([did(path)], 1, "LYON_DISK")
@@ -178,10 +186,14 @@ def test_reports_about_replicas(cluster, mei, raj, new_file):
 
     assert raj.declare_suspicious_file_replicas([url], "slow") == {}
     assert path.name in raj.cli("replica", "state", "list", "suspicious", "--rses", "LYON_DISK")
-    mei.cli("replica", "state", "update", "unavailable", url, "--reason", "disk swap", "--duration", 600)
+    with pytest.raises(RucioError, match=r"^AccessDenied"):
+        mei.add_bad_pfns([url], "mine", "TEMPORARY_UNAVAILABLE", (datetime.now() + timedelta(days=1)).isoformat())
+    with pytest.raises(RucioError, match="30 days"):
+        root.add_bad_pfns([url], "for good", "TEMPORARY_UNAVAILABLE", "9000-01-01T00:00:00")
+    root.cli("replica", "state", "update", "unavailable", url, "--reason", "disk swap", "--duration", 600)
     assert list(replicas(mei, path)["rses"]) == ["GENEVA_DISK"]
     assert replicas(mei, path, all_states=True)["states"]["LYON_DISK"] == "TEMPORARY_UNAVAILABLE"
-    mei.add_bad_pfns([url], "back", "TEMPORARY_UNAVAILABLE", (datetime.now() - timedelta(days=1)).isoformat())
+    root.add_bad_pfns([url], "back", "TEMPORARY_UNAVAILABLE", (datetime.now() - timedelta(days=1)).isoformat())
     assert "LYON_DISK" in replicas(mei, path)["rses"]
 
     with pytest.raises(RucioError, match=r"^AccessDenied"):

@@ -18,7 +18,7 @@ async def test_copies_go_on_after_a_downtime_that_began_and_ended_between_two_lo
     intake = Intake(grid.context, backlog)
     upkeep = Upkeep(grid.context, backlog, Scheduler(grid.context, backlog, breakers.suspects), breakers)
     begins = datetime.now(UTC) + timedelta(hours=1)
-    await grid.change("B", down_from=begins, down_until=begins + timedelta(hours=1))
+    await grid.change("B", downtimes=[(begins, begins + timedelta(hours=1))])
     await upkeep.watch()
 
     with monkeypatch.context() as meanwhile:

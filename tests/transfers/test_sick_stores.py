@@ -105,7 +105,8 @@ async def test_copies_wait_out_a_downtime_and_use_a_source_that_they_gained_mean
     rig = await start()
     await rig.fill("set", "A", 5)
     rule = await rig.add_rule("set", "C")
-    await rig.change("C", down_from=datetime.now(UTC), down_until=datetime.now(UTC) + timedelta(days=1))
+    began = datetime.now(UTC)
+    await rig.change("C", downtimes=[(began, began + timedelta(days=1))])
     async with rig.running():
         await rig.place("set", "A")
         await rig.until_state(rule, "STUCK")
@@ -113,7 +114,7 @@ async def test_copies_wait_out_a_downtime_and_use_a_source_that_they_gained_mean
         await rig.place("set", "B")
         await rig.change("A", can_read=False)
         assert rig.events("C", outcome=None) == []
-        await rig.change("C", down_until=datetime.now(UTC) + timedelta(seconds=1))
+        await rig.change("C", downtimes=[(began, datetime.now(UTC) + timedelta(seconds=1))])
         await rig.until_state(rule)
 
 

@@ -74,7 +74,7 @@ WRONG = [
     ("audit_waiting", {"survey": audited(waiting=["Dump 3 was refused."])}),
     ("audit_overdue", {"survey": audited(days_ago=22)}),
     ("store_closed", {"grid": grid(can_read=False)}),
-    ("store_closed", {"grid": grid(down_from=NOW, sick_reading_since=NOW)}),
+    ("store_closed", {"grid": grid(downtimes=[(NOW, None)], sick_reading_since=NOW)}),
     ("dark_files", {"survey": audited(dark={DarkState.SUSPECTED: 1})}),
     ("quota_tight", {"survey": Survey(quotas=[QuotaUse("mei", "*", 5, 0)])}),
 ]

@@ -1,23 +1,27 @@
 """The verifier: checks uploads, confirms arrival on tape, probes suspects, scrubs, and rescues lost files."""
 
 import asyncio
+from collections import Counter
 from datetime import timedelta
 
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.copies import replicas
 from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.decisions.transitions import time_to_write
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
-from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task
+from kestrel.model.settings import PATIENCE, READ_DIRECTLY
+from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task, Urgency
+from kestrel.model.units import format_duration
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
+from kestrel.storage.driver import Facts
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.absences import Absences
-from kestrel.verification.checks import MISSING, fault_of
+from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.tape import Localities
@@ -25,6 +29,8 @@ from kestrel.verification.uploads import UploadChecker
 
 # A copy that was cut short is cleaned up after this, and the time that its bytes may take.
 SCRATCH_TIME = timedelta(seconds=45)
+# Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
+UNHURRIED_READINGS = 8
 
 
 class Verifier:
@@ -35,7 +41,9 @@ class Verifier:
         self._record = batched_writes(context.db, replicas.record, pace=0.02)
         self._times_asked = batched_reads(context.db, probes.times_asked, pace=0.05, eager=True)
         self._dismiss = batched_writes(context.db, probes.dismiss, pace=0.05)
+        self._note_failure = batched_writes(context.db, probes.note_failures, pace=0.05)
         self._absences = Absences(context)
+        self._unhurried: Counter[int] = Counter()
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
         if not (file := await self._look(id_)):
@@ -44,7 +52,7 @@ class Verifier:
             locality = await self._locality(file, replica)
             if locality is Locality.DISK:
                 raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
-            fault = await self._believed_fault(file, replica, locality)
+            fault = await self._fault_on_tape(file, replica, locality)
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
@@ -62,12 +70,15 @@ class Verifier:
         if not store.readable(file.seen_at):
             raise Later(f"{store.name} is not open for reading.", delay=30)
         for replica in file.at(store.id, ReplicaState.AVAILABLE):
-            fault = await self._believed_fault(
-                file, replica, await self._locality(file, replica) if store.tape else None
-            )
-            read = not fault and not store.tape and task.job == Job.PROBE
+            facts = await self._believed_facts(file, replica)
+            fault = fault_in(file, facts)
+            read = not store.tape and worth_reading(file, facts) and (task.job == Job.PROBE or fault is not None)
             if read:
-                fault = await self._fault_in_bytes(file, replica)
+                fault = await self._read_in_turn(task, file, replica)
+            elif store.tape:
+                fault = fault or _fault_at(await self._locality(file, replica))
+            elif not fault and not trust_in(store).asks_its_disks:
+                fault = await self._fault_in_serving(file, replica)
             if fault or read:
                 await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
 
@@ -76,9 +87,12 @@ class Verifier:
             return
         remains = [replica for replica in file.replicas if replica.store == task.store and replica.state in DISCARDED]
         for replica in sorted(remains, key=lambda replica: replica.state is ReplicaState.DELETING):
-            if await fault_of(self._context, file, replica):
+            facts = await facts_of(self._context, file, replica, from_disk=False)
+            if not worth_reading(file, facts):
                 continue
             if self._context.db.grid.stores[task.store].tape:
+                if fault_in(file, facts):  # A tape system holds each recall to its checksum.
+                    continue
                 if replica.state is not ReplicaState.DELETING and (await self._locality(file, replica)).on_tape:
                     await self._record(Observation(id_, replica, Verdict.ON_TAPE, "it was found on tape"))
                     return
@@ -91,11 +105,57 @@ class Verifier:
         if remains:
             raise Later("No good bytes are left here.", delay=_patience(task, file))
 
-    async def _believed_fault(self, file: File, replica: Replica, locality: Locality | None) -> str | None:
+    async def _fault_on_tape(self, file: File, replica: Replica, locality: Locality) -> str | None:
         fault = await fault_of(self._context, file, replica)
         if fault == MISSING:
             fault = await self._absences.second_opinion(file, replica)
-        return fault or ("its tape is lost" if locality is Locality.LOST else None)
+        return fault or _fault_at(locality)
+
+    async def _believed_facts(self, file: File, replica: Replica) -> Facts | None:
+        """None only if the replica is missing beyond doubt."""
+        if facts := await facts_of(self._context, file, replica, from_disk=False):
+            return facts
+        await self._absences.require_mount(file, replica)
+        facts = await facts_of(self._context, file, replica, from_disk=False)
+        store = self._context.db.grid.stores[replica.store]
+        if not facts and not trust_in(store).knows_absence:
+            advice = "" if store.kind else f" To state its kind: kestrel store set {store.name} --kind KIND"
+            await self._outlast(file, replica, f"It is not found, but a data server may be away.{advice}")
+        return facts
+
+    async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
+        """For a trouble that may pass. Returns only once it has lasted for `verify.patience`."""
+        failing = await self._note_failure((file.id, replica.store))
+        if (left := self._context.db.grid[PATIENCE] - failing) > timedelta():
+            delay = min(LONGEST_RETRY, left.total_seconds(), max(1, failing.total_seconds() / 4))
+            raise Later(trouble, delay=delay)
+
+    async def _unserved(self, file: File, replica: Replica, how: str) -> str:
+        await self._outlast(file, replica, f"The store has it and does not serve it: {how}")
+        return f"the store did not serve it for {format_duration(self._context.db.grid[PATIENCE])}: {how}"
+
+    async def _fault_in_serving(self, file: File, replica: Replica) -> str | None:
+        """For a replica that its store has just vouched for."""
+        try:
+            served = await facts_of(self._context, file, replica, from_disk=True)
+        except StorageError as error:
+            return await self._unserved(file, replica, str(error))
+        return None if served else await self._unserved(file, replica, "it is not found")
+
+    async def _read_in_turn(self, task: Task, file: File, replica: Replica) -> str | None:
+        grid = self._context.db.grid
+        large = file.bytes > grid[READ_DIRECTLY]
+        maybe_dead = large and not trust_in(grid.stores[replica.store]).asks_its_disks
+        if maybe_dead and (fault := await self._fault_in_serving(file, replica)):  # Or each try would be a failed copy.
+            return fault
+        unhurried = large and task.urgency == Urgency.BULK
+        if unhurried and self._unhurried[replica.store] >= UNHURRIED_READINGS:
+            raise Later("It waits for its turn to be read.", delay=_patience(task, file))
+        self._unhurried[replica.store] += unhurried
+        try:
+            return await self._fault_in_bytes(file, replica)
+        finally:
+            self._unhurried[replica.store] -= unhurried
 
     async def _recall(self, file: File, replica: Replica) -> None:
         """Returns only if the bytes can be read."""
@@ -116,10 +176,11 @@ class Verifier:
             if sound:
                 return None
         # A bad copy may be the fault of the write, so only the bytes themselves condemn a replica.
-        fault = await fault_of(self._context, file, replica, read=True)
-        if fault == MISSING:
-            raise Later("The store has it and does not serve it.", blamed=replica.store)
-        return fault
+        try:
+            fault = await fault_of(self._context, file, replica, read=True)
+        except StorageError as error:
+            return await self._unserved(file, replica, str(error))
+        return await self._unserved(file, replica, "it is not found") if fault == MISSING else fault
 
     async def _copy_aside(self, file: File, replica: Replica) -> Replica:
         db, store = self._context.db, self._context.db.grid.stores[replica.store]
@@ -138,6 +199,10 @@ class Verifier:
         finally:
             copying.cancel()
         return scratch
+
+
+def _fault_at(locality: Locality) -> str | None:
+    return "its tape is lost" if locality is Locality.LOST else None
 
 
 def _patience(task: Task, file: File) -> float:

@@ -40,7 +40,7 @@ def _why(store: Store, now: datetime, direction: str, switched_on: bool) -> str:
     if not switched_on:
         return f"An operator has switched {direction} off at {store.name}."
     if store.in_downtime(now):
-        until = f" until {store.down_until.astimezone(UTC):%Y-%m-%d %H:%M} UTC" if store.down_until else ""
+        until = f" until {end.astimezone(UTC):%Y-%m-%d %H:%M} UTC" if (end := store.down_until(now)) else ""
         return f"{store.name} is in scheduled downtime{until}."
     if store.draining and direction == "writing":
         return f"{store.name} is being drained."

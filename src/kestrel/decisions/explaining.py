@@ -97,7 +97,7 @@ def _group(grid: Grid, now: datetime, queued: Queued) -> Group:
         group.stuck, group.at_fault, group.error = True, store.name, obstacle
         open_to_us = store.writable(now) if at_destination else store.readable(now)
         group.who_can_act = f"the operators of {store.name}" if open_to_us else OPERATOR
-        group.next_attempt = store.down_until if store.in_downtime(now) else None
+        group.next_attempt = store.down_until(now)
     elif queued.failed:
         culprit = grid.stores.get(queued.blamed or 0)
         group.cause, group.stuck, group.error = "copies fail", queued.stuck, queued.error

@@ -11,7 +11,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.grid import settings
+from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.apply import apply
 from kestrel.launcher.plan import Contents, Founding
 from kestrel.launcher.postgres import OWNER, connect_when_accepting, connected
@@ -47,6 +47,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
             contents = founding.contents
         if contents.grid is not None:
             await apply(tx, contents.grid)
+        await stores.state_kinds(tx, changes.standin_kinds)
         await settings.change(tx, contents.settings)
 
     await migrate(url)

@@ -44,6 +44,7 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
     changes = Contents(settings=settings)
     if request.grid or not previous:
         changes.grid = _place_standins(plan, request.grid or DEFAULT_GRID)
+    changes.standin_kinds = plan.standin_kinds()
     if plan.founding:
         first = plan.founding.contents
         contents = Contents(changes.grid or first.grid, first.settings | settings)

@@ -9,6 +9,7 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.options import Options
 from kestrel.launcher.standins import Standin
 from kestrel.model.grid_file import GridFile, StoreEntry
+from kestrel.model.stores import StoreKind
 
 
 class Contents(msgspec.Struct):
@@ -16,6 +17,7 @@ class Contents(msgspec.Struct):
 
     grid: GridFile | None = None
     settings: dict[str, str] = {}
+    standin_kinds: dict[str, StoreKind] = {}
 
 
 class Founding(msgspec.Struct):
@@ -71,6 +73,11 @@ class Plan(msgspec.Struct, kw_only=True):
         table = msgspec.to_builtins(known.table) if known and entry.standin is None else entry.standin or {}
         self.standins[name] = Standin.declare(name, known.port if known else port, tape, table)
         entry.url, entry.standin = self.standins[name].url(self.host), {}
+        entry.kind = entry.kind or self.standins[name].kind
+
+    def standin_kinds(self) -> dict[str, StoreKind]:
+        """By URL. A catalogue or a backup from before stores had kinds lacks them."""
+        return {standin.url(self.host): standin.kind for standin in self.standins.values()}
 
     def ports(self) -> list[int]:
         api = [self.api_port] if "api" in self.roles else []

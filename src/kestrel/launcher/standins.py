@@ -11,6 +11,7 @@ from kestrel.launcher.options import Options
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import check_store_word
 from kestrel.model.spelling import suggestion
+from kestrel.model.stores import StoreKind
 from kestrel.model.units import parse_duration, parse_size
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import PREFIX, StoreSpec, TapeSpec
@@ -48,6 +49,12 @@ class Standin(msgspec.Struct, frozen=True):
         except (InvalidObject, msgspec.ValidationError, ValueError) as error:
             raise InvalidObject(f"In the standin table of store {name}: {error}") from None
         return standin
+
+    @property
+    def kind(self) -> StoreKind:
+        """That of the system which it imitates."""
+        system = self.table.dialect.partition("-")[0]
+        return StoreKind.STANDIN if system == "plain" else StoreKind(system)
 
     def url(self, host: str) -> str:
         return f"https://{host}:{self.port}{PREFIX}"

@@ -39,7 +39,7 @@ def did_in_path(path: str, size: int, adler32: int) -> Did | None:
 class DumpState(StrEnum):
     RECEIVING = "receiving"
     RECEIVED = "received"  # Whole, and not yet looked at.
-    WAITING = "waiting"  # For its grace period to pass.
+    WAITING = "waiting"  # For its grace period to pass. What it lacks is looked for meanwhile.
     JUDGING = "judging"
     JUDGED = "judged"
     REFUSED = "refused"
@@ -63,6 +63,7 @@ class Dump(Struct, frozen=True):
     differing: int | None
     unlisted: int | None
     note: str | None
+    searched: bool = False
 
 
 class DarkState(StrEnum):

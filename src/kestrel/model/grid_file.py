@@ -16,18 +16,22 @@ from kestrel.model.accounts import Kind
 from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import check_setting
 from kestrel.model.spelling import suggestion
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, StoreKind
 from kestrel.model.units import parse_duration, parse_limit
 
 T = TypeVar("T", bound=msgspec.Struct)
 Scalar = str | bool | int | float
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
-_CHOICES = {"type": "disk or tape", "kind": "user, group or service"}
+_CHOICES = {
+    "StoreEntry": {"type": "disk or tape", "kind": f"one of {', '.join(StoreKind)}"},
+    "AccountEntry": {"kind": "user, group or service"},
+}
 
 
 class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     url: str | None = None  # Without one, the store is a stand-in, and the launcher fills it in.
     type: Literal["disk", "tape"] | None = None
+    kind: StoreKind | None = None
     site: str | None = None  # This and `continent` are attributes with keys of their own. An empty one is removed.
     continent: str | None = None
     attributes: dict[str, Scalar] | None = None  # If given, replaces all the others.
@@ -50,6 +54,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
             "url": self.url,
             "tape": self.type and self.type == "tape",
             "attributes": self._attributes(old.attributes if old else {}),
+            "kind": self.kind,
             "cache": self.cache,
             "settling": None if settling is None else parse_duration(settling),
             "max_inbound": self.max_inbound,
@@ -121,15 +126,16 @@ def parse_grid_file(content: bytes) -> GridFile:
 
 
 def _convert(table: Any, kind: type[T], place: str) -> T:
-    if kind is not _Tables and isinstance(table, dict):
-        table = table | {key: table[key].lower() for key in _CHOICES if isinstance(table.get(key), str)}
+    options = _CHOICES.get(kind.__name__, {})
+    if isinstance(table, dict):
+        table = table | {key: table[key].lower() for key in options if isinstance(table.get(key), str)}
     try:
         return msgspec.convert(table, kind, strict=False)
     except msgspec.ValidationError as error:
         if unknown := re.search(r"unknown field `(.*)`", str(error)):
             hint = suggestion(unknown[1], kind.__struct_fields__)
             raise InvalidObject(f"In the grid file, {place} has the unknown key {unknown[1]!r}.{hint}") from None
-        choices = "".join(f" Use {words}." for key, words in _CHOICES.items() if str(error).endswith(f"`$.{key}`"))
+        choices = "".join(f" Use {words}." for key, words in options.items() if str(error).endswith(f"`$.{key}`"))
         raise InvalidObject(f"In the grid file, {place}: {error}.{choices}") from None
 
 

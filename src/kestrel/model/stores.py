@@ -3,6 +3,31 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
+from enum import StrEnum
+from typing import NamedTuple
+
+
+class StoreKind(StrEnum):
+    """The storage system. `decisions.store_kinds` says how far each is believed."""
+
+    XROOTD = "xrootd"  # One server.
+    XROOTD_CLUSTER = "xrootd-cluster"  # Data servers behind a redirector.
+    DCACHE = "dcache"
+    EOS = "eos"
+    STORM = "storm"
+    STANDIN = "standin"
+    OTHER = "other"
+
+
+class Downtime(NamedTuple):
+    start: datetime
+    end: datetime | None = None  # None until it is cancelled.
+
+    def over(self, now: datetime) -> bool:
+        return self.end is not None and self.end <= now
+
+    def covers(self, now: datetime) -> bool:
+        return self.start <= now and not self.over(now)
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,13 +46,18 @@ class Store:
     can_write: bool = True
     can_delete: bool = True
     draining: bool = False
-    down_from: datetime | None = None  # Scheduled downtime.
-    down_until: datetime | None = None
+    downtimes: tuple[Downtime, ...] = ()  # In order, and none overlaps another.
     sick_reading_since: datetime | None = None  # The breakers.
     sick_writing_since: datetime | None = None
     sickness: str | None = None
     marker: str | None = None  # A folder that Kestrel made under the root. A store that lacks it has lost its mount.
     rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
+    kind: StoreKind | None = None  # None if it was never stated.
+
+    def __post_init__(self) -> None:
+        """The catalogue gives plain lists and text."""
+        object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
+        object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
 
     @property
     def site(self) -> str:
@@ -44,7 +74,11 @@ class Store:
         return self.sick_reading_since is not None and self.sick_writing_since is not None
 
     def in_downtime(self, now: datetime) -> bool:
-        return self.down_from is not None and self.down_from <= now and (not self.down_until or now < self.down_until)
+        return bool(self.downtimes) and any(one.covers(now) for one in self.downtimes)
+
+    def down_until(self, now: datetime) -> datetime | None:
+        """The end of the downtime that it is in, if there is one and that has an end."""
+        return next((one.end for one in self.downtimes if one.covers(now)), None)
 
     def readable(self, now: datetime) -> bool:
         return self.can_read and not self.in_downtime(now)

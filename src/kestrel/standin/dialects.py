@@ -28,6 +28,10 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     delete_status: int = 204
     reports_on_disk: bool = False  # Tape polls give `onDisk` in place of `state`.
     archiveinfo_limit: int = 0  # Silently omits paths beyond this many.
+    token_overrun: float = 0  # Seconds for which an expired token is still honoured.
+    creates_beneath: bool = False  # A token to create a file also opens paths beneath that name, as the profile says.
+    expired_delete_status: int = 403
+    digest_with_range: bool = True  # Gives the checksum with a part of the file too.
 
 
 DIALECTS = {
@@ -41,6 +45,7 @@ DIALECTS = {
         closes_after_404=True,
         stale_digest=True,
         delete_status=200,
+        creates_beneath=True,
     ),
     "xrootd-5.5": Dialect(
         marker_seconds=5,
@@ -53,6 +58,8 @@ DIALECTS = {
         stray_digest=True,
         refuses_chunked=True,
         delete_status=200,
+        creates_beneath=True,
+        digest_with_range=False,
     ),
     "dcache": Dialect(
         copy_status=202,
@@ -64,6 +71,8 @@ DIALECTS = {
         redirects=True,
         strict_mkcol=True,
         archiveinfo_limit=100,
+        token_overrun=600,
+        creates_beneath=True,
     ),
     "storm": Dialect(
         copy_status=202,
@@ -73,6 +82,8 @@ DIALECTS = {
         outlives_hangup=True,
         short_digest=True,
         strict_mkcol=True,
+        token_overrun=60,
+        creates_beneath=True,
     ),
     "eos": Dialect(
         marker_seconds=5,
@@ -82,5 +93,7 @@ DIALECTS = {
         redirects=True,
         refuses_first_copy=True,
         reports_on_disk=True,
+        creates_beneath=True,
+        expired_delete_status=404,
     ),
 }

@@ -8,7 +8,7 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-MODES = ("down", "hang", "slow", "corrupt", "unmounted", "ok")
+MODES = ("down", "hang", "slow", "corrupt", "unmounted", "server-away", "dead-disks", "ok")
 
 
 def set_fault(state_folder: str | Path, mode: str) -> None:

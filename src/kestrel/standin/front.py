@@ -8,7 +8,7 @@ from urllib.parse import parse_qs, unquote
 from kestrel.net.client import Http
 from kestrel.net.server import IDLE_LIFE, Request, Response, text
 from kestrel.net.wire import Wire
-from kestrel.standin.access import Access, Denied, Grant
+from kestrel.standin.access import Access, Denied, Expired, Grant
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import count_unanswered, get_fault, install_switch
 from kestrel.standin.library import Library
@@ -46,12 +46,12 @@ class Front:
 
     async def handle(self, request: Request) -> Response:
         try:
-            await self._arrive(request)
-            return await self._route(request)
+            return await self._route(request, await self._arrive(request))
         except Denied as error:
             if request.method in _CHANGES:
                 self._disk.log.record(request.method.lower(), request.path.removeprefix(PREFIX), "denied")
-            return text(403, str(error))
+            late_delete = request.method == "DELETE" and isinstance(error, Expired)
+            return text(self._spec.dialect.expired_delete_status if late_delete else 403, str(error))
         except IssuerUnreachable as error:
             return text(503, str(error))
         except FileNotFoundError:
@@ -65,7 +65,8 @@ class Front:
         except OSError as error:
             return text(_STATUS_BY_ERRNO.get(error.errno or 0, 500), error.strerror or "")
 
-    async def _arrive(self, request: Request) -> None:
+    async def _arrive(self, request: Request) -> str:
+        """Returns the fault that is in force."""
         if (mode := get_fault(self._spec.state)) in ("down", "hang"):
             count_unanswered(self._spec.state)
         while mode == "hang":
@@ -77,6 +78,7 @@ class Front:
             raise FileNotFoundError
         if delay := self._spec.delay + (SLOW_DELAY if mode == "slow" else 0):
             await asyncio.sleep(delay)
+        return mode
 
     async def _hang(self, wire: Wire) -> None:
         """Until the switch changes or the client gives up. One watcher serves the thousands that may be waiting."""
@@ -95,7 +97,7 @@ class Front:
         for wire in self._hung:
             wire.wake()
 
-    async def _route(self, request: Request) -> Response:
+    async def _route(self, request: Request, mode: str) -> Response:
         url_path = request.path
         if url_path == DISCOVERY:
             return self._tape.discovery() if self._tape else text(404, "this store has no tape")
@@ -109,10 +111,16 @@ class Front:
         if self._spec.dialect.redirects and request.method != "PUT" and "server" not in parse_qs(request.query):
             target = f"{request.raw_path}?{request.query and request.query + '&'}server=1"
             return Response(302 if request.method == "GET" else 307, headers={"Location": target})
-        return await method(request, path, await self._grant(request))
+        grant = await self._grant(request)
+        if mode in ("server-away", "dead-disks") and (found := self._disk.find(path)) and not found.folder:
+            if mode == "server-away":
+                raise FileNotFoundError
+            if request.method == "GET":
+                return text(500, "no pool with this file is online")
+        return await method(request, path, grant)
 
     async def _grant(self, request: Request) -> Grant:
         token = request.header("authorization")
         if in_query := _AUTHZ.search(request.query):
             token = unquote(in_query[1])
-        return await self._access.check(token.removeprefix("Bearer "), self._url)
+        return await self._access.check(token.removeprefix("Bearer "), self._url, self._spec.dialect.token_overrun)

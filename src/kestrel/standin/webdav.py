@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 from collections.abc import AsyncGenerator, Awaitable
 from itertools import islice
 from typing import BinaryIO
@@ -17,6 +18,7 @@ from kestrel.standin.pull import Pull
 from kestrel.standin.writing import Write
 
 _ANY_RIGHT = ("read", "create", "modify", "stage")
+_RANGE = re.compile(r"bytes=(\d{1,18})-(\d{1,18})")
 
 
 class WebDav:
@@ -54,6 +56,8 @@ class WebDav:
         headers = await self._headers(request, path, found)
         if self._dialect.stray_digest:
             headers.setdefault("Digest", "adler32=0badc0de")
+        if wanted := _RANGE.fullmatch(request.header("range")):
+            return await self._part(path, found, headers, int(wanted[1]), min(int(wanted[2]), found.size - 1))
         if not found.size:
             return Response(headers=headers)
         if found.size <= self._outbound.piece:
@@ -63,7 +67,7 @@ class WebDav:
         return Response(200, self._content(self._disk.open(path, found), found.size), headers)
 
     async def put(self, request: Request, path: str, grant: Grant) -> Response:
-        grant.require(path, "create", "modify")
+        self._require_writing(path, grant)
         if self._dialect.refuses_chunked and not request.header("content-length"):
             return text(400, "PUT needs a Content-Length")
         try:
@@ -76,7 +80,7 @@ class WebDav:
         return Response(201)
 
     async def copy(self, request: Request, path: str, grant: Grant) -> Response:
-        grant.require(path, "create", "modify")
+        self._require_writing(path, grant)
         if self._dialect.refuses_first_copy and path not in self._refused_once:
             self._refused_once.add(path)
             raise Denied("no data server has been chosen for this name yet")
@@ -92,7 +96,7 @@ class WebDav:
 
     async def mkcol(self, request: Request, path: str, grant: Grant) -> Response:
         if not any(right in ("create", "modify") and top.startswith(path + "/") for right, top in grant.scopes):
-            grant.require(path, "create", "modify")
+            self._require_writing(path, grant)
         found = self._disk.find(path)
         if found and (self._dialect.strict_mkcol or not found.folder):
             return text(405, "it exists")
@@ -106,6 +110,25 @@ class WebDav:
         grant.require(path, *_ANY_RIGHT)
         listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
         return Response(207, listing.encode(), {"Content-Type": "text/xml; charset=utf-8"})
+
+    def _require_writing(self, path: str, grant: Grant) -> None:
+        grant.require(path, "create", "modify")
+        named = any(top in ("", path) for _, top in grant.scopes)
+        if not (named or self._dialect.creates_beneath or grant.allows(path, "modify")):
+            raise Denied("the token names a file, and opens nothing beneath it")
+
+    async def _part(self, path: str, found: Found, headers: dict[str, str], first: int, last: int) -> Response:
+        if first > last:
+            return Response(416, headers={"Content-Range": f"bytes */{found.size}"})
+        headers |= {"Content-Length": str(last + 1 - first), "Content-Range": f"bytes {first}-{last}/{found.size}"}
+        if not self._dialect.digest_with_range:
+            headers.pop("Digest", None)
+        file = self._disk.open(path, found)
+        file.seek(first)
+        if last - first >= self._outbound.piece:
+            return Response(206, self._content(file, last + 1 - first), headers)
+        with file:
+            return Response(206, await self._next_piece(file, last + 1 - first, first=True), headers)
 
     def _find(self, path: str) -> Found:
         if found := self._disk.find(path):

@@ -4,9 +4,12 @@ import os
 import secrets
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable
+from datetime import timedelta
 from typing import NamedTuple
 
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.stores import Store
+from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 from kestrel.storage.driver import Driver, Facts
 from kestrel.storage.errors import Failure, StorageError
@@ -71,6 +74,7 @@ class _Trial:
 
     async def read(self) -> None:
         self._expect_intact(await self._driver.read_facts(self._store, self._path))
+        self._expect_intact(await self._driver.sample(self._store, self._path, self._facts.bytes))
 
     async def folders(self) -> None:
         if not await self._driver.has_folder(self._store, FOLDER):
@@ -112,9 +116,12 @@ class _Trial:
     async def tokens_expire(self) -> None:
         path = self._new_path(self._store)
         await self._put(path, self._data)
-        expired = self._driver.session.signer().signed_url(self._store, "delete", path, clock.seconds() - 60)
+        ago = timedelta(minutes=1) + trust_in(self._store).token_overrun
+        expires = clock.seconds() - ago.total_seconds()
+        expired = self._driver.session.signer().signed_url(self._store, "delete", path, expires)
         await self._status("DELETE", expired)
-        await self._expect_kept(path, "A token that expired a minute ago deleted a file: check the store's clock.")
+        problem = f"A token that expired {format_duration(ago)} ago deleted a file: check the store's clock and kind."
+        await self._expect_kept(path, problem)
 
     async def delete(self) -> None:
         for store, path in self._written:

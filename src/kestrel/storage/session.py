@@ -112,12 +112,23 @@ class Session:
         return answer.status not in (401, 403)
 
     async def call(
-        self, store: Store, method: str, url: str, headers: Mapping[str, str], body: Body = None, patience: float = 0
+        self,
+        store: Store,
+        method: str,
+        url: str,
+        headers: Mapping[str, str],
+        body: Body = None,
+        *,
+        patience: float = 0,
+        longest: int = _LONGEST_ANSWER,
+        not_after: float | None = None,
     ) -> Answer:
-        """One request and its whole answer."""
+        """One request and its answer, which is cut off once it passes `longest` bytes."""
         async with _lane_to(store, self._calls).turn(store, method, url):
+            if not_after is not None and clock.seconds() >= not_after:
+                raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
             with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
-                return Answer(reply.status, reply.header, await reply.read(_LONGEST_ANSWER))
+                return Answer(reply.status, reply.header, await reply.read(longest))
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
         async with _lane_to(store, self._downloads).turn(store, "GET", url):

@@ -22,14 +22,15 @@ class Absences:
         self._soundness: dict[int, Batcher[int, None]] = {}
 
     async def second_opinion(self, file: File, replica: Replica) -> str | None:
-        """The fault of a replica that was just not found. Raises unless its store looks sound.
+        """The fault of a replica that was just not found. Raises unless its store looks sound."""
+        await self.require_mount(file, replica)
+        return await fault_of(self._context, file, replica)
 
-        The replica is asked for again afterwards, since the mount may only just have come back.
-        """
+    async def require_mount(self, file: File, replica: Replica) -> None:
+        """The replica must be asked for again afterwards, since the mount may only just have come back."""
         if replica.store not in self._soundness:
             self._soundness[replica.store] = Batcher(partial(self._judge, replica.store))
         await self._soundness[replica.store](file.id)
-        return await fault_of(self._context, file, replica)
 
     async def _judge(self, store: int, askers: list[int]) -> list[Exception | None]:
         """One look at the marker serves all who heard "not found" before it began."""
@@ -42,9 +43,7 @@ class Absences:
 
 async def _require_sound(context: Context, store: Store, missing: int) -> None:
     if store.marker:
-        if not await context.driver.has_folder(store, store.marker):
-            raise Later(f"{store.name} lacks its marker folder, so it may have lost its mount.", blamed=store.id)
-        return
+        return await context.driver.require_mount(store)
     paths = await context.db.read(lambda tx: lost_files.neighbours(tx, store, missing, NEIGHBOURS))
     if not any(await asyncio.gather(*(context.driver.describe(store, path) for path in paths))):
         raise Later(f"{store.name} shows none of its other files, so it may have lost its mount.", blamed=store.id)

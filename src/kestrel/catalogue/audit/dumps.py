@@ -100,6 +100,16 @@ async def start_judging(tx: Tx, store: int) -> Dump | None:
     return from_row(row) if row else None
 
 
+async def next_to_search(tx: Tx, store: int) -> Dump | None:
+    """A probe decides a loss, so what a dump lacks need not wait for its grace period."""
+    row = await tx.row(SQL.next_to_search, store)
+    return from_row(row) if row else None
+
+
+async def note_search(tx: Tx, dump: Dump, tally: Tally, notes: list[str]) -> None:
+    await tx.execute(SQL.note_search, dump.id, tally.files, tally.missing, tally.differing, " ".join(notes) or None)
+
+
 async def is_newest(tx: Tx, dump: Dump) -> bool:
     return not await tx.value(SQL.has_newer, dump.store, dump.latest)
 

@@ -38,7 +38,8 @@ UPDATE dumps SET state = 'waiting', earliest = $2, latest = $3, prefix = $4 WHER
 UPDATE dumps SET state = 'refused', note = $2 WHERE id = $1 AND state < 'judged' RETURNING id;
 
 -- name: stores_to_judge
-SELECT store FROM dumps WHERE state IN ('waiting', 'judging') AND (state = 'judging' OR latest + $1::interval <= now())
+SELECT store FROM dumps WHERE state IN ('waiting', 'judging')
+    AND (state = 'judging' OR NOT searched OR latest + $1::interval <= now())
 GROUP BY store ORDER BY min(latest);
 
 -- name: start_judging
@@ -48,6 +49,12 @@ UPDATE dumps SET state = 'judging' WHERE state IN ('waiting', 'judging') AND id 
     ORDER BY state DESC, latest LIMIT 1)
 RETURNING *;
 
+-- name: next_to_search
+SELECT * FROM dumps WHERE state = 'waiting' AND store = $1 AND NOT searched ORDER BY latest LIMIT 1;
+
+-- name: note_search
+UPDATE dumps SET searched = true, files = $2, missing = $3, differing = $4, note = $5 WHERE id = $1 AND state = 'waiting';
+
 -- name: has_newer
 SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judged' AND latest > $2);
 
@@ -55,7 +62,7 @@ SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judged' AND lates
 SELECT * FROM dumps WHERE store = $1 AND state = 'judged' AND digest = $2 ORDER BY id LIMIT 1;
 
 -- name: conclude
-UPDATE dumps SET state = 'judged', judged_at = now(), digest = $2, files = $3, missing = $4, differing = $5,
+UPDATE dumps SET state = 'judged', searched = true, judged_at = now(), digest = $2, files = $3, missing = $4, differing = $5,
     unlisted = $6, note = $7
 WHERE id = $1 AND state = 'judging' RETURNING id;
 

@@ -2,14 +2,19 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
+from datetime import timedelta
 
 from kestrel.catalogue.audit import dumps
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import tasks
-from kestrel.model.tasks import Job, Queue, Urgency
+from kestrel.model.tasks import LONGEST_RETRY, Job, Queue, Urgency
 
 SQL = statements_beside(__file__)
+
+_READ_FAILED = "a read failed"
+_ONE_OF_MANY = "it was reported among many"
+_NOT_TO_BE_READ = "it was reported"
 
 
 async def add(
@@ -25,10 +30,24 @@ async def add(
         await tx.execute(SQL.add, *zip(*ordered, strict=True), reason, dump)
 
 
-async def repeat(tx: Tx, pairs: Collection[tuple[int, int]], reason: str, *, afresh: bool) -> set[tuple[int, int]]:
-    """Returns the pairs that are queued for this reason already. With `afresh`, no look that has begun will do."""
-    rows = await tx.rows(SQL.repeat, *zip(*sorted(pairs), strict=True), reason, afresh) if pairs else []
-    return {(row["file"], row["store"]) for row in rows}
+async def ask(tx: Tx, pairs: Collection[tuple[int, int]], job: Job, urgency: Urgency, *, afresh: bool) -> None:
+    """Queues a look at replicas that someone could not read, unless one that is as good is queued.
+
+    With `afresh`, no look that has begun will do.
+    """
+    reason = _READ_FAILED if urgency is Urgency.REPAIR else _ONE_OF_MANY
+    as_good = None if job is Job.CHECK else [reason, _READ_FAILED]
+    rows = await tx.rows(SQL.repeat, *zip(*sorted(pairs), strict=True), as_good, afresh) if pairs else []
+    new = set(pairs) - {(row["file"], row["store"]) for row in rows}
+    await add(tx, new, job, urgency, _NOT_TO_BE_READ if job is Job.CHECK else reason)
+
+
+async def note_failures(tx: Tx, pairs: list[tuple[int, int]]) -> list[timedelta]:
+    """Returns for how long each replica has been seen failing. A long gap between two looks hardly counts."""
+    longest_gap = timedelta(seconds=2 * LONGEST_RETRY)
+    rows = await tx.rows(SQL.note_failures, *zip(*sorted(set(pairs)), strict=True), longest_gap)
+    failing = {(file, store): length for file, store, length in rows}
+    return [failing[pair] for pair in pairs]
 
 
 async def times_asked(tx: Tx, pairs: list[tuple[int, int]]) -> list[int]:

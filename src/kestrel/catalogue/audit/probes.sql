@@ -5,8 +5,16 @@ ON CONFLICT (store, file) DO UPDATE SET reason = excluded.reason, dump = exclude
 -- name: repeat
 -- The table is mostly empty when these are planned. The arrays keep that plan from reading all of it in a burst.
 UPDATE probes p SET asked = asked + $4::bool::int FROM unnest($1::bigint[], $2::int[]) old (file, store)
-WHERE (p.store, p.file) = (old.store, old.file) AND p.store = ANY($2) AND p.file = ANY($1) AND reason = $3::text
+WHERE (p.store, p.file) = (old.store, old.file) AND p.store = ANY($2) AND p.file = ANY($1)
+    AND coalesce(reason = ANY($3::text[]), true)
 RETURNING p.file, p.store;
+
+-- name: note_failures
+INSERT INTO probes AS p (file, store, reason, failed_at)
+SELECT *, 'it was scrubbed', now() FROM unnest($1::bigint[], $2::int[])
+ON CONFLICT (store, file) DO UPDATE SET failed_at = now(),
+    failing_for = p.failing_for + least(greatest(now() - p.failed_at, '0'), $3::interval)
+RETURNING file, store, failing_for;
 
 -- name: times_asked
 SELECT coalesce((SELECT asked FROM probes p WHERE (p.store, p.file) = (each.store, each.file)), 0)

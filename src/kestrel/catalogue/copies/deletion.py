@@ -73,5 +73,7 @@ def _decide(
         if not vouched or stale or (file.id, replica.incarnation) in witnessing:
             return Later("Its witness must be checked again.", delay=0.2)
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
-    doomed = file.change(replica, state=ReplicaState.DELETING)
+    # From here on, `keep_until` is set only by a DELETE that found nothing.
+    kept = replica.keep_until if replica.state is ReplicaState.DELETING else None
+    doomed = file.change(replica, state=ReplicaState.DELETING, keep_until=kept)
     return Warrant(doomed, file.seen_at + tx.grid[DELETE_TOKEN_LIFE])

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.names import incarnation_of
 from kestrel.model.settings import DELETE_TOKEN_LIFE
@@ -80,7 +81,7 @@ async def writers(tx: Tx, paths: Iterable[str]) -> dict[str, Writer]:
 
 async def just_deleted(tx: Tx, store: int, paths: Iterable[str]) -> list[str]:
     """Those that Kestrel wrote, and on which a late DELETE may yet land. They have no claim to say so."""
-    life = tx.grid[DELETE_TOKEN_LIFE]
+    life = tx.grid[DELETE_TOKEN_LIFE] + trust_in(tx.grid.stores[store]).token_overrun
     rows = [(store, path, suffix[0], life) for path in paths if (suffix := incarnation_of(path))]
     return [row[0] for row in await tx.for_all(SQL.just_deleted, rows)]
 

@@ -12,6 +12,7 @@ from kestrel.catalogue.policy import rules
 from kestrel.decisions import transitions
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import Job, Urgency
 
 
@@ -21,6 +22,7 @@ class Verdict(Enum):
     READ = auto()  # And its bytes were really read.
     FAULTY = auto()  # Missing or wrong, or its attempt failed.
     GONE = auto()  # A discarded replica is no longer at the store.
+    NOT_FOUND = auto()  # Its deletion found nothing, at a store where a data server may be away.
 
 
 class Observation(NamedTuple):
@@ -52,8 +54,14 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
 
 def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None:
     """Returns the kind of event, if it is one."""
-    if verdict is Verdict.GONE:
+    if verdict in (Verdict.GONE, Verdict.NOT_FOUND):
         assert replica.state is ReplicaState.DELETING
+        # Bytes that are known to have been there are looked for once more, much later.
+        if verdict is Verdict.NOT_FOUND and replica.verified_at:
+            again_at = replica.keep_until or file.seen_at + tx.grid[PATIENCE]
+            if again_at > file.seen_at:
+                file.change(replica, keep_until=again_at)
+                return None
         file.forget(replica)
         return "replica.deleted"
     if replica.state is ReplicaState.AVAILABLE:
@@ -97,9 +105,7 @@ async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]], *, afresh: bool = Tr
 
     Each reading of a large file is a copy of it. So all who ask during one get just one more, and only if `afresh`.
     """
-    reason = "a read failed"
-    queued = await probes.repeat(tx, pairs, reason, afresh=afresh)
-    await probes.add(tx, set(pairs) - queued, Job.PROBE, Urgency.REPAIR, reason)
+    await probes.ask(tx, pairs, Job.PROBE, Urgency.REPAIR, afresh=afresh)
     return [None] * len(pairs)
 
 

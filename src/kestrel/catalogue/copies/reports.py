@@ -1,22 +1,35 @@
 """What people say of replicas: that one looks wrong, is out of reach for a while, or is no longer wanted."""
 
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
+from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import files, replicas
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.model.errors import DataIdentifierNotFound, InvalidObject, KestrelError, ReplicaIsLocked, ReplicaNotFound
+from kestrel.decisions.reporting import Allowance, Look
+from kestrel.model.errors import (
+    AccessDenied,
+    DataIdentifierNotFound,
+    InvalidObject,
+    KestrelError,
+    ReplicaIsLocked,
+    ReplicaNotFound,
+)
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, File, Replica, ReplicaState
 from kestrel.model.names import Did
+from kestrel.model.settings import READ_DIRECTLY, REPORTED_BYTES
+from kestrel.model.tasks import Job
 
 SQL = statements_beside(__file__)
 
 REMEMBERED = timedelta(days=30)
+LONGEST_HIDING = timedelta(days=30)
 MOST_SUSPICIONS = 100_000  # In one listing.
 
 
@@ -62,15 +75,25 @@ def _refusals(outcomes: Sequence[Located | KestrelError]) -> list[KestrelError |
 
 
 async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
-    """Anyone may report. The verifier reads the replica, and only its finding counts."""
+    """Anyone may report. The verifier reads the replica, and only its finding counts.
+
+    An account that reports many waits behind the others, and has only so many bytes of large files read.
+    """
     outcomes = await _look(tx, reports, owners_only=False)
-    pairs = []
+    rows = await tx.rows(SQL.hold_allowances, list({report.author.account for report in reports}))
+    allowances = {account: Allowance(*times) for account, *times in rows}
+    looks: dict[Look, set[tuple[int, int]]] = defaultdict(set)
     for report, outcome in zip(reports, outcomes, strict=True):
         if isinstance(outcome, tuple):
-            file, store = outcome[0].id, outcome[1].store
-            pairs.append((file, store))
-            tx.events.append(Event("replica.suspected", file, None, store, report.reason, report.author.person))
-    await replicas.suspect(tx, pairs)
+            file, store = outcome[0], outcome[1].store
+            copied = file.bytes if file.bytes > tx.grid[READ_DIRECTLY] and not tx.grid.stores[store].tape else 0
+            look = allowances[report.author.account].spend(file.seen_at, copied, tx.grid[REPORTED_BYTES])
+            looks[look].add((file.id, store))
+            tx.events.append(Event("replica.suspected", file.id, None, store, report.reason, report.author.person))
+    tx.defer(SQL.save_allowances, [(account, one.urgent_at, one.reading_at) for account, one in allowances.items()])
+    for look in sorted(looks, key=lambda look: (look.job is Job.CHECK, look.urgency)):
+        await probes.ask(tx, looks[look], *look, afresh=look.job is Job.PROBE)
+    pairs = set().union(*looks.values())
     await tx.for_all(SQL.suspect, pairs)
     await tx.execute(SQL.forget_suspicions, REMEMBERED, 2 * len(pairs))
     return _refusals(outcomes)
@@ -102,7 +125,11 @@ async def declare_bad(tx: Tx, reports: list[Report]) -> list[KestrelError | None
 
 
 async def hide(tx: Tx, reports: list[Report], until: datetime) -> list[KestrelError | None]:
-    """Leaves the replicas out of look-ups until then. No data moves."""
+    """Leaves the replicas out of look-ups until then. No data moves and rules stay OK, so it is not for owners."""
+    if not all(report.author.admin for report in reports):
+        raise AccessDenied("Only an administrator may hide a replica. If it is wrong, report it or declare it bad.")
+    if until > await tx.now() + LONGEST_HIDING:
+        raise InvalidObject(f"A replica can be hidden for {LONGEST_HIDING.days} days at most. Or declare it bad.")
     outcomes = await _look(tx, reports, owners_only=True)
     located = [outcome for outcome in outcomes if isinstance(outcome, tuple)]
     await tx.execute(SQL.forget_outages)

@@ -2,6 +2,15 @@
 INSERT INTO suspicions AS s (file, store) SELECT DISTINCT * FROM unnest($1::bigint[], $2::int[]) ORDER BY 1, 2
 ON CONFLICT (file, store) DO UPDATE SET reports = s.reports + 1, last_at = now();
 
+-- name: hold_allowances
+INSERT INTO reporters AS r (account) SELECT unnest($1::int[]) ORDER BY 1
+ON CONFLICT (account) DO UPDATE SET account = r.account RETURNING account, urgent_at, reading_at;
+
+-- name: save_allowances
+UPDATE reporters r SET urgent_at = new.urgent_at, reading_at = new.reading_at
+FROM unnest($1::int[], $2::timestamptz[], $3::timestamptz[]) new (account, urgent_at, reading_at)
+WHERE r.account = new.account;
+
 -- name: forget_suspicions
 DELETE FROM suspicions WHERE (file, store) IN (
     SELECT file, store FROM suspicions WHERE last_at < now() - $1::interval ORDER BY last_at LIMIT $2

@@ -8,6 +8,7 @@ from kestrel.catalogue.db.database import DEADLINE
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
+from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.events import Event
 from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESUME_AFTER
 
@@ -37,7 +38,8 @@ async def pause(tx: Tx, reason: str | None) -> datetime:
     await settings.change(tx, {DELETION_PAUSED.key: "true"})
     tx.events.append(Event("deletion.paused", detail=reason))
     # This transaction may take that long to commit, and one that begins just before may take as long again to decide.
-    return await tx.now() + timedelta(seconds=2 * DEADLINE) + tx.grid[DELETE_TOKEN_LIFE]
+    decided = await tx.now() + timedelta(seconds=2 * DEADLINE)
+    return decided + tx.grid[DELETE_TOKEN_LIFE] + longest_overrun(tx.grid.stores.values())
 
 
 async def resume(tx: Tx) -> None:

@@ -4,6 +4,7 @@ from datetime import timedelta
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
+from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESTORED_AT, RESUME_AFTER
 
 
@@ -19,7 +20,7 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
     Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
     """
     now = await tx.now()
-    safe = now + max(old_token_life, tx.grid[DELETE_TOKEN_LIFE])
+    safe = now + max(old_token_life, tx.grid[DELETE_TOKEN_LIFE]) + longest_overrun(tx.grid.stores.values())
     safe = max(safe, tx.grid[RESUME_AFTER] or safe)
     await settings.change(
         tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat(), RESUME_AFTER.key: safe.isoformat()}

@@ -4,7 +4,7 @@ from dataclasses import fields
 from datetime import timedelta
 
 from kestrel.model.accounts import Account
-from kestrel.model.stores import Store
+from kestrel.model.stores import Downtime, Store
 from kestrel.model.units import format_duration
 
 
@@ -16,6 +16,10 @@ def between(old: Store | Account, new: Store | Account) -> str:
 def _shown(value: object) -> str:
     if isinstance(value, timedelta):
         return format_duration(value)
+    if isinstance(value, Downtime):
+        return f"{value.start} until {value.end or 'further notice'}"
+    if isinstance(value, tuple):
+        return " and ".join(map(_shown, value)) or "none"
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key}={text}" for key, text in sorted(value.items())) + "}"
     return "none" if value is None else str(value)

@@ -4,16 +4,20 @@ import json
 import re
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
+from datetime import UTC, datetime
 from itertools import pairwise
 from typing import Any
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
+from kestrel.decisions import downtimes
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import Store
+from kestrel.model.stores import Downtime, Store, StoreKind
+from kestrel.model.urls import place_of
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -44,6 +48,30 @@ async def change_attributes(tx: Tx, name: str, values: Mapping[str, str | None])
     tx.grid.store_named(name)
     merged = {**(await hold(tx))[name].attributes, **values}
     await change(tx, name, attributes={key: value for key, value in merged.items() if value is not None})
+
+
+async def schedule_downtime(tx: Tx, name: str, start: datetime | None, end: datetime | None) -> Downtime:
+    """With no start, it begins now."""
+    tx.grid.store_named(name)
+    planned, now = (await hold(tx))[name].downtimes, clock.now()
+    new = Downtime((start or now).astimezone(UTC), end and end.astimezone(UTC))
+    if new.over(max(new.start, now)):
+        raise InvalidObject("A downtime must end in the future, and after it starts. Nothing was changed.")
+    await change(tx, name, downtimes=downtimes.schedule(planned, new, now))
+    return new
+
+
+async def cancel_downtimes(tx: Tx, name: str, at: datetime | None) -> None:
+    """The one that covers that time, or else all."""
+    tx.grid.store_named(name)
+    planned = (await hold(tx))[name].downtimes
+    await change(tx, name, downtimes=tuple(one for one in planned if at and not one.covers(at)))
+
+
+async def state_kinds(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
+    """For the stores at these URLs whose kind was never stated."""
+    unstated = [store for store in (await hold(tx)).values() if store.kind is None and store.url in by_url]
+    await save(tx, {store.name: {"kind": by_url[store.url]} for store in unstated})
 
 
 async def contents(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[int, int]]:
@@ -92,8 +120,13 @@ def _columns(store: Store) -> tuple[object, ...]:
     return (
         *(store.id, store.url, store.tape, json.dumps(store.attributes), store.capacity, store.cache, store.settling),
         *(store.max_inbound, store.max_outbound, store.can_read, store.can_write, store.can_delete, store.draining),
-        *(store.down_from, store.down_until),
+        *(_as_array(store.downtimes), store.kind),
     )
+
+
+def _as_array(planned: Iterable[Downtime]) -> str:
+    pairs = (f"{{{start.isoformat()},{end.isoformat() if end else 'NULL'}}}" for start, end in planned)
+    return f"{{{','.join(pairs)}}}"
 
 
 def _checked(store: Store) -> Store:
@@ -110,11 +143,7 @@ def _checked(store: Store) -> Store:
 
 
 def _refuse_overlaps(stores: Iterable[Store]) -> None:
-    roots = sorted(
-        (f"{address[1].lower().rstrip('.')}:{int(address[2] or 443)}{re.sub('/+', '/', address[3])}", store.name)
-        for store in stores
-        if (address := _URL.fullmatch(store.url))
-    )
+    roots = sorted(("".join(place_of(store.url)), store.name) for store in stores if store.url)
     for (outer, first), (inner, second) in pairwise(roots):
         if inner.startswith(outer):
             raise InvalidObject(f"Stores {first} and {second} overlap at {inner}: one copy would count as two.")

@@ -57,7 +57,7 @@ def submit(store: str, file: BinaryIO, taken_at: datetime | None, prefix: str | 
         DumpState.RECEIVED: "saved, but no auditor has looked at it yet",
         DumpState.JUDGED: f"judged: {describe(dump).rstrip('.')}",
     }
-    text = texts.get(dump.state, "accepted, and is judged once it is a grace period old")
+    text = texts.get(dump.state, "accepted. What it lacks is looked for now, and dark files after the grace period")
     output.show(dump, f"Dump {dump.id} is {text}.\nFor the verdicts: kestrel audit show {store}")
 
 

@@ -8,10 +8,16 @@ from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import PAIR
 from kestrel.client import route
 from kestrel.model.errors import Duplicate
+from kestrel.model.stores import StoreKind
 
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
-GRID_KEYS = ("capacity", "cache", "settling", "max_inbound", "max_outbound")
+GRID_KEYS = ("kind", "capacity", "cache", "settling", "max_inbound", "max_outbound")
 SWITCHES = ("read", "write", "delete")
+KIND = click.option(
+    "--kind",
+    type=click.Choice([str(kind) for kind in StoreKind]),
+    help="The storage system, which says how far its word is believed. Without one, it is believed least.",
+)
 
 
 @cli.group()
@@ -46,6 +52,7 @@ def show(name: str) -> None:
         "Store": one["name"],
         "URL": one["url"],
         "Type": one["type"],
+        "Kind": one["kind"] or "not stated, so it is believed least",
         "State": one["state"],
         "Why": one["reason"],
         "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
@@ -60,6 +67,7 @@ def show(name: str) -> None:
 @click.argument("name", metavar="STORE")
 @click.option("--url", required=True, help="The WebDAV folder that Kestrel may use.")
 @click.option("--type", type=click.Choice(["disk", "tape"]), default="disk", show_default=True)
+@KIND
 @click.option("--site")
 @click.option("--continent")
 @click.option("--capacity", metavar="SIZE")
@@ -73,6 +81,7 @@ def add(name: str, **entry: str | None) -> None:
 
 @store.command("set")
 @click.argument("name", metavar="STORE")
+@KIND
 @click.option("--capacity", metavar="SIZE", help="A size, or unlimited.")
 @click.option("--cache/--no-cache", default=None, help="Keep unlocked replicas until their room is needed.")
 @click.option("--settling", metavar="DURATION", help="How long after a write the store may still lose it.")

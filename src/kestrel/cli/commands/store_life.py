@@ -21,23 +21,26 @@ PATIENCE = 10.0  # For how long everything that is left must be blocked before w
 @click.option("--from", "start", type=MOMENT, help="Such as 2027-03-01T08:00Z. The default is now.")
 @click.option("--until", "end", type=MOMENT)
 @click.option("--for", "length", type=DURATION)
-@click.option("--cancel", is_flag=True, help="End it, or call it off.")
+@click.option("--cancel", is_flag=True, help="End the present one, or call off the next, or the one at --from.")
 def downtime(name: str, start: datetime | None, end: datetime | None, length: timedelta | None, cancel: bool) -> None:
-    """Schedule a downtime or, with no options, show it.
+    """Schedule a downtime or, with no options, show them all.
 
     Meanwhile readers are sent elsewhere, copies and deletions there wait, and no data moves.
     """
-    if (end and length is not None) or (cancel and (start or end or length is not None)):
+    if (end and length is not None) or (cancel and (end or length is not None)):
         raise click.UsageError("Give only one of --until, --for and --cancel.")
     path = route("v1", "stores", name, "downtime")
     if length is not None:
         end = (start or datetime.now(UTC)) + length
     if cancel:
-        connect().delete(path)
+        if at := start.isoformat() if start else connect().get(path)["start"]:
+            connect().delete(path, at=at)
     elif start or end:
         connect().put(path, {"start": start, "end": end})
     now = connect().get(path)
-    span = f"from {_utc(now['start'])} until {_utc(now['end']) or 'further notice'}"
+    span = ", and ".join(
+        f"from {_utc(one['start'])} until {_utc(one['end']) or 'further notice'}" for one in (now, *now["later"])
+    )
     output.show(now, f"{name} is down {span}." if now["start"] else f"{name} has no downtime scheduled.")
 
 

@@ -11,6 +11,7 @@ from kestrel.client.importing.ledger import Ledger
 from kestrel.client.importing.source import Rucio
 from kestrel.client.transport import Transport, route
 from kestrel.model.errors import Duplicate, UnsupportedOperation
+from kestrel.model.urls import single_slashes
 
 SWITCHES = ("availability_read", "availability_write", "availability_delete")
 _SECRET = re.compile(r"secret|password|token|access_key", re.IGNORECASE)  # Every user can read attributes.
@@ -45,7 +46,7 @@ class GridImport:
         return name in self._roots
 
     def path_at(self, store: str, url: str) -> str | None:
-        path = re.sub("//+", "/", urlsplit(url).path)
+        path = single_slashes(urlsplit(url).path)
         return next((path.removeprefix(root) for root in self._roots[store] if path.startswith(root)), None)
 
     def _import_store(self, name: str, url: str | None) -> None:
@@ -59,7 +60,7 @@ class GridImport:
             self._kestrel.post(route("rses", name, "protocols", protocol["scheme"]), protocol)
             self._kestrel.put(route("rses", name), {switch: rse[switch] for switch in SWITCHES})
         prefixes = [urlsplit(url or "").path, *(protocol["prefix"] for protocol in rse["protocols"])]
-        roots = [re.sub("//+", "/", f"/{prefix}/") for prefix in prefixes if prefix]
+        roots = [single_slashes(f"/{prefix}/") for prefix in prefixes if prefix]
         self._roots[name] = sorted(roots, key=len, reverse=True)
         for key, value in self._rucio.get(route("rses", name, "attr") + "/").items():
             if key != name and not _SECRET.search(key):

@@ -1,4 +1,6 @@
-"""Turns a dump whose grace period is over into suspicions. Nothing is believed until the store has been asked.
+"""Turns a dump into suspicions. Nothing is believed until the store has been asked.
+
+Lost replicas are looked for at once. For dark files it is compared again when its grace period is over.
 
 The first finding is recorded only when the whole dump has been read and compared. Recording one twice does no harm,
 so another auditor simply starts again.
@@ -35,7 +37,10 @@ MANY_DIFFERING = 100  # With more, and over half of the lines, the column is som
 
 
 async def judge(context: Context, store: Store) -> None:
-    if not (dump := await context.db.run(lambda tx: dumps.start_judging(tx, store.id))):
+    async def choose(tx: Tx) -> Dump | None:
+        return await dumps.start_judging(tx, store.id) or await dumps.next_to_search(tx, store.id)
+
+    if not (dump := await context.db.run(choose)):
         return
     try:
         with scratch_folder() as folder, closing(Comparison(folder)) as comparison:
@@ -48,7 +53,7 @@ class Judgement:
     def __init__(self, context: Context, store: Store, dump: Dump, comparison: Comparison) -> None:
         self._context, self._db = context, context.db
         self._store, self._dump, self._comparison = store, dump, comparison
-        self._notes: list[str] = []
+        self._notes = [dump.note] if dump.note else []
 
     async def make(self, folder: Path) -> None:
         async with asyncio.TaskGroup() as group:
@@ -58,10 +63,14 @@ class Judgement:
         counts = await asyncio.to_thread(self._comparison.compare)
         if first_paths and not counts.files:
             raise InvalidObject(f"No path starts with /{self._dump.prefix}. One of them is {first_paths[-1][:300]!r}.")
-        await self._suspect_missing(counts)
-        differing = await self._suspect_differing(counts)
-        await self._sight_unlisted(counts, digest)
-        tally = Tally(counts.files, counts.missing, differing, counts.unlisted)
+        missing, differing = self._dump.missing or 0, self._dump.differing or 0
+        if not self._dump.searched:
+            await self._suspect_missing(counts)
+            missing, differing = counts.missing, await self._suspect_differing(counts)
+        tally = Tally(counts.files, missing, differing, counts.unlisted)
+        if self._dump.state is DumpState.WAITING:
+            return await self._db.run(lambda tx: dumps.note_search(tx, self._dump, tally, self._notes))
+        await self._sight_unlisted(tally, digest)
         await self._db.run(lambda tx: dumps.conclude(tx, self._dump, digest, tally, self._notes), long=True)
 
     async def _read_dump(self, file: Path) -> tuple[str, list[str]]:
@@ -100,11 +109,11 @@ class Judgement:
 
         return await self._record(pages, add)
 
-    async def _sight_unlisted(self, counts: Counts, digest: str) -> None:
+    async def _sight_unlisted(self, tally: Tally, digest: str) -> None:
         dump = self._dump
         twin = await self._db.read(lambda tx: dumps.twin_of(tx, dump, digest))
         # A quiet store really does give the same list twice. This one has gained replicas that the list does not show.
-        if twin and counts.missing > (twin.missing or 0):
+        if twin and tally.missing > (twin.missing or 0):
             self._notes.append(f"It is dump {twin.id} again, so it says nothing new about dark files.")
             return
         newest = await self._db.read(lambda tx: dumps.is_newest(tx, dump))
@@ -121,6 +130,6 @@ class Judgement:
         return count
 
     async def _while_judging(self, work: Callable[[Tx], Awaitable[None]], tx: Tx) -> None:
-        if not await dumps.is_still(tx, self._dump.id, DumpState.JUDGING):
+        if not await dumps.is_still(tx, self._dump.id, self._dump.state):
             raise NotFound(f"Dump {self._dump.id} has been dealt with by another auditor.")
         await work(tx)

@@ -21,6 +21,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.people import accounts
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError, ServiceUnavailable
 from kestrel.model.files import DidKind
@@ -96,21 +97,27 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
 @route("GET", "/v1/audit/{store}/manifest", Who.ADMIN)
 async def describe_dark_files(call: Call, store: str) -> AsyncIterator[list[Unlisted]]:
     """The dark files that could be registered, with the size and checksum that their store gives now."""
-    where = await call.store(store)
+    where, unfound = await call.store(store), 0
     for state in (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED):
         async for page in findings.pages(call.context.db, findings.dark_page, UUID(int=0), where.id, state):
             try:
-                yield await _still_there(call, where, [file.path for file in page])
+                found = await _still_there(call, where, [file.path for file in page])
             except StorageError as error:
                 raise ServiceUnavailable(str(error)) from None
+            unfound += len(page) - len(found)
+            yield found
+    if unfound and not trust_in(where).knows_absence:
+        raise ServiceUnavailable(
+            f"The list is not whole: {store} does not find {unfound:,} of its dark files, and a data server may be "
+            "away. If they are really gone, a new dump will show that."
+        )
 
 
 async def _still_there(call: Call, store: Store, paths: list[str]) -> list[Unlisted]:
-    """A file is left out only if it is not found before and after the store shows its marker."""
+    """A file is left out only if it is not found before and after the store shows its mount."""
     found = await asyncio.gather(*(_unlisted(call, store, path) for path in paths))
-    if store.marker and (missing := [path for path, one in zip(paths, found, strict=True) if not one]):
-        if not await call.context.driver.has_folder(store, store.marker):
-            raise ServiceUnavailable(f"{store.name} lacks its marker folder, so it may have lost its mount.")
+    if missing := [path for path, one in zip(paths, found, strict=True) if not one]:
+        await call.context.driver.require_mount(store)
         found += await asyncio.gather(*(_unlisted(call, store, path) for path in missing))
     return [one for one in found if one]
 

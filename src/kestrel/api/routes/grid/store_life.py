@@ -8,7 +8,6 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import drain_reports, draining, stores
-from kestrel.model.errors import InvalidObject
 from kestrel.net.clock import clock
 
 Moment = Annotated[datetime, msgspec.Meta(tz=True)]
@@ -19,6 +18,14 @@ class Downtime(Input):
     end: Moment | None = None  # None until it is cancelled.
 
 
+class Downtimes(Downtime):
+    later: list[Downtime] = msgspec.field(default_factory=list)
+
+
+class Cancelling(Input):
+    at: Moment | None = None  # A time within the one to cancel. None for all.
+
+
 class Draining(Input):
     to: str | None = None  # An expression. None for the stores of the same type.
     move_rules: bool = False
@@ -26,27 +33,21 @@ class Draining(Input):
 
 
 @route("GET", "/v1/stores/{name}/downtime", Who.USER)
-async def show_downtime(call: Call, name: str) -> Downtime:
-    """The present or next one. With none, `start` is null."""
-    store = await call.store(name)
-    over = store.down_until and store.down_until <= clock.now()
-    return Downtime() if over else Downtime(store.down_from, store.down_until)
+async def show_downtime(call: Call, name: str) -> Downtimes:
+    """The present or next one, and those after it. With none, `start` is null."""
+    planned = [one for one in (await call.store(name)).downtimes if not one.over(clock.now())]
+    return Downtimes(*planned[0], [Downtime(*one) for one in planned[1:]]) if planned else Downtimes()
 
 
 @route("PUT", "/v1/stores/{name}/downtime", Who.ADMIN)
 async def schedule_downtime(call: Call, name: str, body: Downtime) -> Downtime:
-    """Replaces the one that was scheduled. Meanwhile the store is not read, written or deleted from."""
-    now = clock.now()
-    start, end = body.start or now, body.end
-    if end and end <= max(start, now):
-        raise InvalidObject("A downtime must end in the future, and after it starts. Nothing was changed.")
-    await call.write(lambda tx: stores.change(tx, name, down_from=start, down_until=end))
-    return Downtime(start, end)
+    """Adds one, or corrects one that it overlaps. Meanwhile the store is not read, written or deleted from."""
+    return Downtime(*await call.write(lambda tx: stores.schedule_downtime(tx, name, body.start, body.end)))
 
 
 @route("DELETE", "/v1/stores/{name}/downtime", Who.ADMIN)
-async def cancel_downtime(call: Call, name: str) -> None:
-    await call.write(lambda tx: stores.change(tx, name, down_from=None, down_until=None))
+async def cancel_downtime(call: Call, name: str, query: Cancelling) -> None:
+    await call.write(lambda tx: stores.cancel_downtimes(tx, name, query.at))
 
 
 @route("PUT", "/v1/stores/{name}/drain", Who.ADMIN)

@@ -16,7 +16,7 @@ from kestrel.decisions.problems import Problem, problems
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Contents, Queue, Worker
 from kestrel.model.settings import DELETION_PAUSED
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, StoreKind
 
 MOST_CASES = 50
 
@@ -35,6 +35,7 @@ class StoreInfo(msgspec.Struct):
     used_bytes: int  # With the room of replicas that are on their way in or out.
     state: StoreState
     reason: str | None
+    kind: StoreKind | None
 
 
 class Status(msgspec.Struct):
@@ -49,7 +50,7 @@ class Status(msgspec.Struct):
 
 def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
     if store.in_downtime(time):
-        return "downtime", f"until {store.down_until:%Y-%m-%d %H:%M} UTC" if store.down_until else None
+        return "downtime", f"until {end:%Y-%m-%d %H:%M} UTC" if (end := store.down_until(time)) else None
     if store.sick:
         return "sick", store.sickness
     if store.draining:
@@ -65,6 +66,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> lis
             *(store.name, store.url, "tape" if store.tape else "disk", store.site, store.attributes, store.capacity),
             *contents[store.id],
             *_state(store, time),
+            store.kind,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
     ]
