@@ -26,7 +26,8 @@ def test_they_go_on_working_unless_their_person_was_suspended_and_can_be_revoked
     with ReleasedCluster(tmp_path / "cluster", grid=GRID) as cluster:
         anyone = Http(cluster.url, cluster.ca_file)
         ada, left, left_as_team = (
-            anyone.log_in(name, "secret", account) for name, account in (("ada", "team"), ("left", None), ("left", "team"))
+            anyone.log_in(name, "secret", account)
+            for name, account in (("ada", "team"), ("left", None), ("left", "team"))
         )
         robot = anyone.with_token(cluster.client.post("/v1/tokens", {"accounts": ["robot"]})["tokens"]["robot"])
         cluster.cli("account", "suspend", "left")
