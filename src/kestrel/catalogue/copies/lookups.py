@@ -1,12 +1,13 @@
 """Finds files with their replicas: by name, many calls to a statement, and beneath collections, a page at a time."""
 
 import builtins
+from array import array
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 from uuid import UUID
 
-import asyncpg
 from msgspec import Struct
 
 from kestrel.catalogue.db.database import Database
@@ -20,7 +21,9 @@ SQL = statements_beside(__file__)
 
 PAGE = 1000
 HIDDEN = "hidden"  # Stands for the state of an available replica that an operator has hidden from readers.
-_DATASETS_A_PAGE = 200
+WINDOW = 20_000  # File ids that a listing keeps in memory.
+_WINDOW_A_DATASET = 20  # Each window visits every dataset, so it grows with their number.
+_LAST_ID = 2**63 - 1
 
 # File, store, state, incarnation, and the path if we did not choose it.
 ListedReplica = tuple[int, int, str, int, str | None]
@@ -61,77 +64,69 @@ async def by_name(tx: Tx, calls: list[list[Did]]) -> list[Found]:
 async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIterator[tuple[Grid, list[Listed]]]:
     """The files named and those beneath the collections named, each once.
 
-    Each page is a short read of its own, so a file that is there throughout is listed, whatever else changes.
+    Invariant: a file that is beneath them throughout is listed, even if it moves from one dataset to another. The walk
+    goes by file id, and reads the members of all datasets for a range of ids in one statement.
     """
-    if not found.collections:
+    if found.files and found.collections:
+        named = {file.id: file for file in found.files}
+        for id_, top in await db.read(lambda tx: tx.rows(SQL.tops_of, list(named), list(found.collections))):
+            named[id_].parents = [*named[id_].parents, found.collections[top]]
+    if found.files or not found.collections:
         yield found.grid, found.files
-        return
-    tops = await db.read(lambda tx: _datasets_beneath(tx, found.collections))
-    walk = _Walk(tops, {file.id for file in found.files}, with_replicas)
-    if found.files:
-        homes = defaultdict(list)
-        for file, dataset in await db.read(lambda tx: tx.rows(SQL.datasets_of, [file.id for file in found.files])):
-            homes[file].append(dataset)
-        for one in found.files:
-            one.parents = walk.parents(homes[one.id])
-        yield found.grid, found.files
-    async for page in read_ahead(walk.pages(db)):
-        yield page
+    if found.collections:
+        async for page in read_ahead(_pages_beneath(db, found, with_replicas)):
+            yield page
 
 
-async def _datasets_beneath(tx: Tx, collections: Mapping[int, Did]) -> dict[int, list[Did]]:
-    tops = defaultdict(list)
-    for top, dataset in await tx.rows(SQL.datasets, list(collections)):
-        tops[dataset].append(collections[top])
-    return dict(tops)
+class _Window(NamedTuple):
+    """The files of a range of ids."""
+
+    ids: Sequence[int]
+    parents: Mapping[int, Sequence[Did]]  # Empty if only one collection was asked for.
 
 
-class _Walk:
-    """Goes through datasets in order of id. It remembers only the files that it will meet again."""
+async def _pages_beneath(db: Database, found: Found, with_replicas: bool) -> AsyncIterator[tuple[Grid, list[Listed]]]:
+    named, tops = {file.id for file in found.files}, list(found.collections.values())
+    async for window in _windows(db, found.collections):
+        for start in range(0, len(window.ids) or 1, PAGE):
+            ids = [id_ for id_ in window.ids[start : start + PAGE] if id_ not in named]
+            page = await db.read(partial(_read_page, ids=ids, with_replicas=with_replicas)) if ids else []
+            for file in page:
+                file.parents = window.parents.get(file.id, tops)
+            yield db.grid, page
 
-    def __init__(self, tops: dict[int, list[Did]], listed: set[int], with_replicas: bool) -> None:
-        self.remaining = sorted(tops)
-        self._tops, self._listed, self._with_replicas = tops, listed, with_replicas
-        self._after = 0
 
-    def parents(self, datasets: Sequence[int]) -> Sequence[Did]:
-        return list(dict.fromkeys(top for dataset in datasets for top in self._tops.get(dataset, ())))
+async def _windows(db: Database, tops: Mapping[int, Did]) -> AsyncIterator[_Window]:
+    """How densely the ids lie is not known, so a range that holds too many is halved, and one with few is doubled."""
+    first: int | None = 0
+    span = _LAST_ID
+    while first is not None:
+        last = min(first + span, _LAST_ID)
+        window, fill, following = await db.read(partial(_read_window, tops=tops, first=first, last=last))
+        if fill >= 1:
+            span = (window.ids[-1] - first) // 2
+            continue
+        yield window
+        first, span = following, 2 * span + 1 if fill < 0.5 else span
 
-    async def pages(self, db: Database) -> AsyncIterator[tuple[Grid, list[Listed]]]:
-        yield await self.next_page(db)
-        while self.remaining:
-            yield await self.next_page(db)
 
-    async def next_page(self, db: Database) -> tuple[Grid, list[Listed]]:
-        datasets = self.remaining[:_DATASETS_A_PAGE]
-        rows, page = await db.read(lambda tx: self._read(tx, datasets))
-        if len(self._tops) > 1 or self._listed:  # In most listings no file can be met twice.
-            page = self._first_met(rows, page, datasets)
-        finished, self._after = (rows[-1]["n"] - 1, rows[-1]["id"]) if len(rows) == PAGE else (len(datasets), 0)
-        del self.remaining[:finished]
-        return db.grid, page
+async def _read_window(tx: Tx, tops: Mapping[int, Did], first: int, last: int) -> tuple[_Window, float, int | None]:
+    [(files, homes, room, following)] = await tx.last_rows(
+        SQL.window, list(tops), first, last, WINDOW, _WINDOW_A_DATASET
+    )
+    parents = defaultdict(list)
+    if len(tops) > 1 and len(files) < room:
+        for file, top in dict.fromkeys(zip(files, homes, strict=True)):
+            parents[file].append(tops[top])
+    return _Window(array("q", sorted(set(files))), parents), len(files) / room, following
 
-    async def _read(self, tx: Tx, datasets: list[int]) -> tuple[list[asyncpg.Record], list[Listed]]:
-        rows = await tx.rows(SQL.page, datasets, self._after, PAGE, len(self._tops) > 1)
-        replicas: dict[int, list[Any]] = {row[0]: [] for row in rows}
-        if self._with_replicas and rows:
-            for replica in await tx.last_rows(SQL.replicas_of, list(replicas)):
-                replicas[replica[0]].append(replica)
-        parents = self._tops[datasets[0]] if datasets else ()
-        return rows, [
-            Listed(id_, scope, name, size, adler32, md5, guid, replicas[id_], parents)
-            for id_, scope, name, size, adler32, md5, guid, _, _ in rows
-        ]
 
-    def _first_met(self, rows: list[asyncpg.Record], files: list[Listed], datasets: list[int]) -> list[Listed]:
-        page = []
-        for row, file in zip(rows, files, strict=True):
-            dataset, homes = datasets[row["n"] - 1], row["homes"]
-            if file.id not in self._listed:
-                file.parents = self.parents(homes) if homes and len(homes) > 1 else self._tops[dataset]
-                page.append(file)
-            if homes and any(home > dataset and home in self._tops for home in homes):
-                self._listed.add(file.id)
-            else:
-                self._listed.discard(file.id)
-        return page
+async def _read_page(tx: Tx, ids: list[int], with_replicas: bool) -> list[Listed]:
+    rows = await tx.rows(SQL.page, ids)
+    replicas: dict[int, list[Any]] = {id_: [] for id_ in ids}
+    for replica in await tx.last_rows(SQL.replicas_of, ids) if with_replicas else ():
+        replicas[replica[0]].append(replica)
+    return [
+        Listed(id_, scope, name, size, adler32, md5, guid, replicas[id_])
+        for id_, scope, name, size, adler32, md5, guid in rows
+    ]

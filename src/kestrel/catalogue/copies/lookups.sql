@@ -3,22 +3,29 @@ SELECT wanted.n, d.kind, d.id, d.scope, d.name, d.bytes, d.adler32, d.md5, d.gui
     ARRAY(SELECT (file, store, state, incarnation, path) FROM listed_replicas WHERE file = d.id)
 FROM unnest($1::text[], $2::text[]) WITH ORDINALITY wanted (scope, name, n) JOIN names d USING (scope, name);
 
+-- name: window
+-- The files beneath the collections $1 with ids from $2 to $3, each with the collections that hold it, and the next id
+-- after them. It stops when its `room` is full: at $4 memberships, or at $5 for each dataset if that is more.
+WITH homes AS MATERIALIZED (SELECT top, b.did FROM unnest($1::bigint[]) top, beneath(top) b),
+room AS (SELECT greatest($4::bigint, $5 * count(*)) AS size FROM homes),
+members AS (
+    SELECT top, file FROM homes,
+        LATERAL (SELECT file FROM contents WHERE dataset = did AND file BETWEEN $2 AND $3::bigint OFFSET 0) c
+    LIMIT (SELECT size FROM room))
+SELECT coalesce(array_agg(file), '{}') AS files, coalesce(array_agg(top), '{}') AS tops, (SELECT size FROM room) AS room,
+    (SELECT min(file) FROM homes,
+        LATERAL (SELECT file FROM contents WHERE dataset = did AND file > $3 ORDER BY file LIMIT 1) c
+     WHERE $3 < 9223372036854775807) AS following
+FROM members;
+
 -- name: page
--- The files of the datasets in their order, starting after file $2 of the first.
-SELECT d.id, d.scope, d.name, d.bytes, d.adler32, d.md5, d.guid,
-    c.n, CASE WHEN $4 THEN ARRAY(SELECT dataset FROM contents WHERE file = d.id) END AS homes
-FROM (SELECT n, file FROM unnest($1::bigint[]) WITH ORDINALITY wanted (dataset, n),
-          LATERAL (SELECT file FROM contents WHERE dataset = wanted.dataset
-                       AND file > CASE n WHEN 1 THEN $2::bigint ELSE 0 END ORDER BY file LIMIT $3) members
-      ORDER BY n, file LIMIT $3) c
-JOIN dids d ON d.id = c.file ORDER BY c.n, c.file;
+SELECT id, scope, name, bytes, adler32, md5, guid FROM dids
+WHERE id = ANY($1::bigint[]) AND state::text IN ('provisional', 'registered') ORDER BY id;
 
 -- name: replicas_of
 -- One walk along the index costs half as much as a subquery for each file of a page.
 SELECT file, store, state, incarnation, path FROM listed_replicas WHERE file = ANY($1::bigint[]);
 
--- name: datasets
-SELECT top, b.did FROM unnest($1::bigint[]) top, beneath(top) b JOIN dids d ON d.id = b.did WHERE d.kind = 'dataset';
-
--- name: datasets_of
-SELECT file, dataset FROM contents WHERE file = ANY($1::bigint[]);
+-- name: tops_of
+SELECT DISTINCT file, ancestor FROM contents, above(ARRAY[dataset])
+WHERE file = ANY($1::bigint[]) AND ancestor = ANY($2::bigint[]);

@@ -1,18 +1,23 @@
 """Lists rules, a page at a time, and their locks."""
 
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.listings import keyed_pages
 from kestrel.catalogue.policy import rules
+from kestrel.decisions.closures import closures
+from kestrel.decisions.lock_states import LockView
 from kestrel.model.names import Did
 from kestrel.model.rules import Rule
+from kestrel.model.tasks import STUCK_AFTER
 
 SQL = statements_beside(__file__)
 
 Pages = AsyncIterator[list[Rule]]
+Failing = Mapping[tuple[int, int], Collection[int]]  # By rule and store: the files whose copies fail or cannot start.
 
 
 def matching(db: Database, *, did: int | None = None, account: int | None = None, stuck: bool = False) -> Pages:
@@ -39,9 +44,20 @@ async def subjects(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[Did, str]]:
     return {id_: (Did(scope, name), kind) for id_, scope, name, kind in await tx.rows(SQL.subjects, list(set(ids)))}
 
 
-async def locks(tx: Tx, rule: int, files: Sequence[int]) -> list[tuple[int, int, bool]]:
-    """The file and store of each of the rule's locks on these files, and whether the replica is available."""
-    return [(file, store, met) for file, store, met in await tx.rows(SQL.locks, files, rule)]
+async def failing_copies(tx: Tx, ids: Sequence[int]) -> Failing:
+    unwritable, unreadable = map(list, closures(tx.grid, await tx.now()))
+    found = defaultdict(set)
+    for rule, store, files in await tx.rows(SQL.failing, ids, STUCK_AFTER, unwritable, unreadable):
+        found[rule, store].update(files)
+    return dict(found)
+
+
+async def locks(tx: Tx, ids: Sequence[int], files: Sequence[int], failing: Failing) -> list[LockView]:
+    """The rules' locks on these files, with those for copies that could not be placed."""
+    return [
+        LockView(rule, file, store, met, lost, file in failing.get((rule, store), ()))
+        for rule, file, store, met, lost in await tx.rows(SQL.locks, files, ids)
+    ]
 
 
 async def stores_for(tx: Tx, found: Sequence[Rule], dataset: int) -> dict[int, Sequence[int]]:

@@ -20,8 +20,15 @@ WHERE id > $2 ORDER BY id LIMIT $3;
 SELECT id, scope, name, upper(kind::text) FROM dids WHERE id = ANY($1::bigint[]);
 
 -- name: locks
-SELECT l.file, l.store, EXISTS (SELECT FROM replicas r WHERE r.file = l.file AND r.store = l.store AND state = 'available')
-FROM locks l WHERE l.file = ANY($1::bigint[]) AND l.rule = $2 AND l.store > 0;
+SELECT l.rule, l.file, l.store, coalesce(l.store = ANY(good.stores), false),
+    CASE WHEN good.stores IS NULL THEN (SELECT state::text = 'registered' FROM dids WHERE id = l.file) ELSE false END
+FROM locks l, LATERAL (SELECT array_agg(store) AS stores FROM replicas WHERE file = l.file AND state = 'available') good
+WHERE l.file = ANY($1::bigint[]) AND l.rule + 0 = ANY($2::bigint[]);
+
+-- name: failing
+SELECT t.* FROM unnest($1::bigint[]) r (id), LATERAL (
+    SELECT rule, store, files FROM tasks WHERE rule = r.id AND attempts > 0 AND attempts >= $2
+    UNION ALL SELECT rule, store, files FROM hindered_tasks(r.id, $3, $4)) t;
 
 -- name: placements
 SELECT rule, stores FROM placements WHERE rule = ANY($1::bigint[]) AND dataset = $2;

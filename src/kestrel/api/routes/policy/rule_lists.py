@@ -1,6 +1,7 @@
 """Shows and lists rules and their locks."""
 
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Literal
 from uuid import UUID
 
@@ -17,9 +18,11 @@ from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rule_listings, rules
+from kestrel.decisions import lock_states
+from kestrel.decisions.lock_states import LockView
 from kestrel.model.errors import InvalidObject, KestrelError, RuleNotFound
 from kestrel.model.names import Did
-from kestrel.model.rules import Rule
+from kestrel.model.rules import Rule, RuleState
 
 
 class RuleFilter(Input):
@@ -123,29 +126,35 @@ async def list_dataset_locks(call: Call, scope: str, name: str, query: LockKind)
 
 
 async def _dataset_locks(call: Call, page: list[Rule], dataset: int, did: Did) -> list[LockInfo]:
-    async def work(tx: Tx) -> list[LockInfo]:
-        stores = await rule_listings.stores_for(tx, page, dataset)
-        ids = {rule.uuid.hex: rule.id for rule in page}
-        return [
-            LockInfo(*did, tx.grid.stores[store].name, info.id, info.account, info.state)
-            for info in await describe(tx, page)
-            for store in stores[ids[info.id]]
-        ]
-
-    return await call.read(work)
+    """If a rule is OK, so is each part of it. Otherwise only the dataset's own files tell."""
+    stores = await call.read(lambda tx: rule_listings.stores_for(tx, page, dataset))
+    ids = {rule.uuid.hex: rule.id for rule in page}
+    infos = {ids[info.id]: info for info in await _described(call, page)}
+    states = {(rule, store): RuleState.OK for rule in infos for store in stores[rule]}
+    if unmet := [place for place in states if infos[place[0]].state != RuleState.OK]:
+        async for files, locks in _locks_beneath(call, did, list({rule for rule, _ in unmet})):
+            for place, state in lock_states.of_files(files, locks, unmet).items():
+                states[place] = lock_states.worst([states[place], state])
+    return [
+        LockInfo(*did, call.grid.stores[store].name, infos[rule].id, infos[rule].account, state)
+        for (rule, store), state in states.items()
+    ]
 
 
 @route("GET", "/rules/{rule_id}/locks", Who.USER)
 async def list_locks(call: Call, rule_id: UUID) -> AsyncIterator[list[LockInfo]]:
     rule, info = await _SHOWN.one(call, rule_id)
-    found = await sources.find(call, [Did(info.scope, info.name)])
-    async for _, page in lookups.pages(call.context.db, found, with_replicas=False):
-        yield await _locks(call, rule, info, {file.id: Did(file.scope, file.name) for file in page})
+    async for names, locks in _locks_beneath(call, Did(info.scope, info.name), [rule.id]):
+        yield [
+            LockInfo(*names[lock.file], call.grid.stores[lock.store].name, info.id, info.account, lock.state)
+            for lock in locks
+            if lock.store > 0
+        ]
 
 
-async def _locks(call: Call, rule: Rule, info: RuleInfo, names: dict[int, Did]) -> list[LockInfo]:
-    unmet = "REPLICATING" if info.locks_replicating_cnt or not info.locks_stuck_cnt else "STUCK"
-    return [
-        LockInfo(*names[file], call.grid.stores[store].name, info.id, info.account, "OK" if met else unmet)
-        for file, store, met in await call.read(lambda tx: rule_listings.locks(tx, rule.id, list(names)))
-    ]
+async def _locks_beneath(call: Call, did: Did, ids: list[int]) -> AsyncIterator[tuple[dict[int, Did], list[LockView]]]:
+    """Each page of files, with the rules' locks on them."""
+    failing = await call.read(lambda tx: rule_listings.failing_copies(tx, ids))
+    async for _, page in lookups.pages(call.context.db, await sources.find(call, [did]), with_replicas=False):
+        names = {file.id: Did(file.scope, file.name) for file in page}
+        yield names, await call.read(partial(rule_listings.locks, ids=ids, files=list(names), failing=failing))
