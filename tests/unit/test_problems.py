@@ -24,6 +24,7 @@ from kestrel.model.measures import (
     Server,
     Stuck,
     Survey,
+    Unevaluated,
     Waits,
     Worker,
 )
@@ -58,6 +59,7 @@ WRONG = [
     ("evaluation_stalled", {"waits": Waits(rule_states=31)}),
     ("evaluation_stalled", {"waits": Waits(new_collections=31)}),
     ("evaluation_stalled", {"waits": Waits(subscribed_rules=601)}),
+    ("evaluation_stalled", {"unevaluated": [Unevaluated("demo:run7", "It took too long.")]}),
     ("standby_missing", {"server": Server(standbys=1, synchronous=True)}),
     ("vacuum_held_back", {"server": Server(oldest_transaction=8000)}),
     ("vacuum_held_back", {"server": Server(xid_age=1_100_000_000)}),

@@ -16,7 +16,7 @@ def exit_if_any(failures: Mapping[str, str], *advice: str, noun: str = "file", p
         return
     output.warn(f"{output.plural(len(failures), noun)} failed:")
     for name, reason in sorted(failures.items())[:SHOWN]:
-        output.warn(f"  {name}: {reason}")
+        output.warn(output.inline(f"  {name}: {reason}"))
     if len(failures) > SHOWN:
         output.warn(f"  ... and {len(failures) - SHOWN:,} more, which --json lists.")
     for line in advice:

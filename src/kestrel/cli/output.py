@@ -17,7 +17,8 @@ from kestrel.model.units import format_duration, format_size
 T = TypeVar("T")
 
 _JSON = "kestrel.json"
-_CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\ud800-\udfff]")
+# Control codes, line separators, the marks that reorder text, and bytes that were not UTF-8.
+_CONTROL = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u061c\u200e\u200f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
 _FIGURE = re.compile(r"-|-?[\d,.]+( ?[A-Za-z%/]+)?")
 _COLOURS = {
     word: colour
@@ -42,7 +43,7 @@ def wants_json() -> bool:
 def show(result: T, text: str | Callable[[T], object]) -> None:
     """Prints the result as JSON if that was asked for. Otherwise prints the text, or lets the function print."""
     if wants_json():
-        click.echo(msgspec.json.format(msgspec.json.encode(result, enc_hook=str)))
+        click.echo(msgspec.json.format(as_json(result)))
     elif isinstance(text, str):
         say(text)
     else:
@@ -58,7 +59,7 @@ def listing(
         return
     opening = "["
     for item in items:
-        sys.stdout.write(f"{opening}\n  {msgspec.json.encode(item, enc_hook=str).decode()}")
+        sys.stdout.write(f"{opening}\n  {as_json(item)}")
         opening = ","
     click.echo("[]" if opening == "[" else "\n]")
 
@@ -83,7 +84,7 @@ def fields(values: Mapping[str, object]) -> None:
     width = max(map(len, values))
     for label, value in values.items():
         if value is not None:
-            click.echo(f"{click.style(plain(label).ljust(width), dim=True)}  {_coloured(_cell(value))}")
+            click.echo(f"{click.style(inline(label).ljust(width), dim=True)}  {_coloured(_cell(value))}")
 
 
 def say(text: str = "") -> None:
@@ -91,7 +92,7 @@ def say(text: str = "") -> None:
 
 
 def heading(text: str) -> None:
-    click.secho(f"\n{plain(text)}", bold=True)
+    click.secho(f"\n{inline(text)}", bold=True)
 
 
 def warn(text: str) -> None:
@@ -107,6 +108,17 @@ def report_error(kind: str, message: str, details: Mapping[str, object]) -> None
 def plain(text: str) -> str:
     """Escapes what a terminal would obey, since comments and stores' errors are written by others."""
     return _CONTROL.sub(lambda match: ascii(match[0])[1:-1], text)
+
+
+def inline(text: object) -> str:
+    """For others' text within a message. A line break in it could pass for a line of Kestrel's own."""
+    return plain(str(text)).replace("\n", "\\n")
+
+
+def as_json(value: object) -> str:
+    """JSON lets some of what a terminal obeys stand unescaped. The escapes mean the same to a program."""
+    text = msgspec.json.encode(value, enc_hook=str).decode()
+    return text if text.isprintable() else _CONTROL.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
 
 
 def size(count: float | None) -> str:

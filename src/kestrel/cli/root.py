@@ -12,7 +12,7 @@ import click
 from kestrel import __version__
 from kestrel.cli import output
 from kestrel.client import Client
-from kestrel.model.errors import KestrelError, ScopeNotFound, ServiceUnavailable, TooManyRequests
+from kestrel.model.errors import InvalidObject, KestrelError, ScopeNotFound, ServiceUnavailable, TooManyRequests
 
 DAILY = ("login", "upload", "download", "dataset", "rule", "replica", "search", "quota", "erase", "status", "dashboard")
 
@@ -107,6 +107,10 @@ class Root(Suggesting):
             if isinstance(error, ScopeNotFound):
                 output.warn("Names are written SCOPE:NAME. To see the scopes: kestrel scope list")
             ctx.exit(Exit.TRY_AGAIN if isinstance(error, ServiceUnavailable | TooManyRequests) else Exit.FAILED)
+        except UnicodeEncodeError as error:  # Python keeps the stray bytes of arguments as lone surrogates.
+            text = error.object[max(0, error.start - 40) : error.end + 40]
+            output.report_error(InvalidObject.__name__, f"{text!r} is not {error.encoding.upper()} text.", {})
+            ctx.exit(Exit.USAGE)
         except BrokenPipeError:
             raise  # Click ends quietly when `head` has seen enough.
         except OSError as error:

@@ -30,6 +30,8 @@ _DECODER = msgspec.json.Decoder()
 
 def route(*parts: object) -> str:
     """A path with each part escaped: route("dids", "demo", "a/b") is /dids/demo/a%2Fb."""
+    if "" in parts:  # The path would be another route's.
+        raise InvalidObject("A name cannot be empty.")
     return "".join(f"/{quote_plus(str(part))}" for part in parts)
 
 

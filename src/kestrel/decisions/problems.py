@@ -123,6 +123,8 @@ def evaluation_stalled(now: Measures) -> Iterator[Case]:
     ):
         if waited > patience:
             yield Case(subject, f"They have waited {_span(waited)} for the evaluator.")
+    for one in now.unevaluated:
+        yield Case(one.did, f"Its evaluation failed, and is being tried again. {one.error}")
 
 
 @_kind("urgent", "The catalogue has no spare standby", "kestrel ps", "nothing-answers")

@@ -96,6 +96,13 @@ class Failing(NamedTuple):
     error: str | None
 
 
+class Unevaluated(NamedTuple):
+    """Evaluation that has failed, and has not succeeded since."""
+
+    did: str
+    error: str
+
+
 class Refused(NamedTuple):
     """A subscription whose rules could not be made."""
 
@@ -138,6 +145,7 @@ class Measures:
     queues: Sequence[Queue] = ()
     waits: Waits = field(default_factory=Waits)
     failing: Sequence[Failing] = ()
+    unevaluated: Sequence[Unevaluated] = ()
     stuck_rules: int = 0
     refused: Sequence[Refused] = ()
     lost: Sequence[Lost] = ()

@@ -22,6 +22,7 @@ from kestrel.model.measures import (
     Refused,
     Server,
     Survey,
+    Unevaluated,
     Waits,
     Worker,
 )
@@ -38,6 +39,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         queues=[Queue(*row) for row in await tx.rows(SQL.queues)],
         waits=Waits(*(seconds or 0 for seconds in (await tx.rows(SQL.waits))[0])),
         failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER)],
+        unevaluated=[Unevaluated(*row) for row in await tx.rows(SQL.unevaluated)],
         stuck_rules=await tx.value(SQL.stuck_rules),
         refused=[Refused(*row) for row in await tx.rows(SQL.refused)],
         lost=await overview.lost(tx),

@@ -15,7 +15,7 @@ SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK'
 
 -- name: waits
 SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
-    extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk))::float8,
+    extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk AND not_before IS NULL))::float8,
     extract(epoch FROM now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8,
     extract(epoch FROM now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
     extract(epoch FROM now() - (SELECT min(due) FROM matches WHERE due IS NOT NULL))::float8,
@@ -26,6 +26,10 @@ SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk)
 -- Failing copies show as stuck rules, and fruitless rescues as lost files.
 SELECT job::text, store, blamed, sum(cardinality(files)), min(error) FROM tasks
 WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue') GROUP BY 1, 2, 3;
+
+-- name: unevaluated
+SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error) FROM pending
+WHERE bulk AND failures > 0 GROUP BY did;
 
 -- name: refused
 SELECT (SELECT name FROM accounts WHERE id = s.account), s.name, m.matches, m.error

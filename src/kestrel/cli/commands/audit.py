@@ -74,7 +74,7 @@ def _print_audits(audits: list[StoreAudit]) -> None:
     output.table(headings, map(_audit_row, audits), empty="No stores.")
     if waiting := [f"{audit.store}: {line}" for audit in audits for line in audit.waiting]:
         output.heading("Waiting for an operator")
-        output.say("\n".join(waiting))
+        output.say("\n".join(map(output.inline, waiting)))
 
 
 def _audit_row(audit: StoreAudit) -> list[object]:

@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any
 
 import click
-import msgspec
 
 from kestrel.cli import cli, connect, output
 from kestrel.cli.commands.history import EVENT_HEADINGS, event_row
@@ -67,9 +66,9 @@ def _follow(reader: _Reader) -> None:
             page, reader.more = [], False
         for one in page:
             if output.wants_json():
-                click.echo(msgspec.json.encode(one))
+                click.echo(output.as_json(one))
             else:
-                output.say("  ".join(str(cell) for cell in event_row(one) if cell))
+                output.say("  ".join(output.inline(cell) for cell in event_row(one) if cell))
         reader.save()
         if not reader.more:
             time.sleep(POLL)

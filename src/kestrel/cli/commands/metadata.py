@@ -17,7 +17,8 @@ def metadata() -> None:
 def show(did: Did) -> None:
     """Show a DID's metadata."""
     found = connect().get(route("dids", *did, "meta"), plugin="JSON")
-    output.show(found, "\n".join(f"{key} = {as_text(value)}" for key, value in found.items()) or "No metadata.")
+    lines = [output.inline(f"{key} = {as_text(value)}") for key, value in found.items()]
+    output.show(found, "\n".join(lines) or "No metadata.")
 
 
 @metadata.command("set")

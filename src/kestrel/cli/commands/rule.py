@@ -116,7 +116,8 @@ def wait_and_show(rule_id: str, timeout: timedelta | None, result: dict[str, obj
         f"Rule {rule_id[:SHORT_ID]} is {last.state} after {waited}: {last.ok:,} of "
         f"{output.plural(last.ok + last.replicating + last.stuck, 'file copy', 'file copies')} verified."
     )
-    output.show(msgspec.structs.asdict(last) | result | {"id": rule_id}, f"{text} {last.error or ''}".rstrip())
+    text = output.inline(f"{text} {last.error or ''}".rstrip())
+    output.show(msgspec.structs.asdict(last) | result | {"id": rule_id}, text)
     if last.state != "OK":
         output.warn(f"Kestrel carries on. To see what it waits for: kestrel rule explain {rule_id[:SHORT_ID]}")
         click.get_current_context().exit(Exit.TRY_AGAIN)

@@ -1,9 +1,12 @@
 import re
+from collections.abc import Iterator
+from typing import Any
 
 import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.client import route
+from kestrel.model.errors import ScopeNotFound
 
 _CONDITION = re.compile(r"([^<>=!]+)(<=|>=|!=|[<>=])(.*)")
 _SUFFIXES = {"=": "", "!=": ".ne", "<": ".lt", "<=": ".lte", ">": ".gt", ">=": ".gte"}
@@ -37,14 +40,23 @@ def search(pattern: str, conditions: tuple[str, ...], kind: str) -> None:
 
 
 def list_matches(scopes: list[str], kind: str, wanted: dict[str, str], *, empty: str) -> None:
-    query = {"type": kind, "long": True, "filters": repr([wanted])}
     output.listing(
         (
             {"did": f"{scope}:{one['name']}", "type": one["did_type"], "files": one["length"], "bytes": one["bytes"]}
             for scope in scopes
-            for one in connect().stream("GET", route("dids", scope, "dids", "search"), query=query)
+            for one in _matches(scope, kind, wanted)
         ),
         ["did", "type", "files", "size"],
         lambda one: [one["did"], one["type"].lower(), one["files"], output.size(one["bytes"])],
         empty=empty,
     )
+
+
+def _matches(scope: str, kind: str, wanted: dict[str, str]) -> Iterator[dict[str, Any]]:
+    query = {"type": kind, "long": True, "filters": repr([wanted])}
+    found = connect().stream("GET", route("dids", scope, "dids", "search"), query=query)
+    if first := next(found, None):
+        yield first
+        yield from found
+    elif scope not in connect().get("/scopes"):
+        raise ScopeNotFound(f"There is no scope {scope!r}.")

@@ -50,6 +50,6 @@ def _describe_problem(problem: dict[str, Any]) -> None:
     see = "" if problem["command"] == "kestrel status" else f" See: {problem['command']}"
     output.heading(f"{problem['severity'].capitalize()}: {problem['summary']}.{see}")
     for case in problem["cases"][:CASES_SHOWN]:
-        output.say(f"  {case['subject']}: {case['detail']}" if case["detail"] else f"  {case['subject']}")
+        output.say(output.inline(f"  {case['subject']}: {case['detail']}".removesuffix(": ")))
     if len(problem["cases"]) > CASES_SHOWN:
         output.say("  ... and more.")

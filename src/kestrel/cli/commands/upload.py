@@ -98,7 +98,8 @@ def _note_names(done: Uploaded) -> None:
             f"{done.left_out[0]}. --hidden takes those too."
         )
     if done.excluded:
-        output.warn(f"Excluded {output.plural(len(done.excluded), 'name')}, such as {done.excluded[0]}.")
+        output.warn(f"Excluded {output.plural(len(done.excluded), 'name')}, such as {output.inline(done.excluded[0])}.")
     if done.renamed:
         did, path = next(iter(done.renamed.items()))
-        output.warn(f"Renamed {output.plural(len(done.renamed), 'file')}: {path} is {did}. --json lists them.")
+        example = output.inline(f"{path} is {did}")
+        output.warn(f"Renamed {output.plural(len(done.renamed), 'file')}: {example}. --json lists them.")

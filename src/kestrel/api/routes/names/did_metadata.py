@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
-from kestrel.api.merging import Merged
+from kestrel.api.merging import Merged, without_refusals
 from kestrel.api.rucio_forms import Names, rucio_adler32, rucio_date
 from kestrel.api.subjects import DESCRIPTIONS
 from kestrel.api.table import Input, Who, route
@@ -16,9 +16,11 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.names import dids, listings, metadata
 from kestrel.catalogue.names.dids import Author
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import DataIdentifierNotFound, InvalidObject
 from kestrel.model.names import Did
 from kestrel.model.units import lifetime_of
+
+PAGE = 100  # One DID may have a great deal of metadata.
 
 Plugin = Literal["DID_COLUMN", "JSON", "ALL"]
 Metadata = dict[str, Any]
@@ -83,9 +85,8 @@ async def _own(tx: Tx, ids: list[int]) -> list[tuple[Metadata, datetime | None]]
 _OWN: Merged[int, tuple[Metadata, datetime | None]] = Merged(_own, writes=False)
 
 
-async def _shown(call: Call, names: list[Did], plugin: Plugin) -> list[Metadata]:
+async def _shown(call: Call, described: list[listings.Description], plugin: Plugin) -> list[Metadata]:
     """Rucio keeps some free keys, such as `project`, in columns, so only the plugin JSON leaves anything out."""
-    described = await DESCRIPTIONS.together(call, names)
     own = await _OWN.together(call, [one.id for one in described])
     return [
         values if plugin == "JSON" else values | _columns(one) | {"expired_at": rucio_date(expiry)}
@@ -95,14 +96,20 @@ async def _shown(call: Call, names: list[Did], plugin: Plugin) -> list[Metadata]
 
 @route("GET", "/dids/{scope}/{name}/meta", Who.USER)
 async def show_metadata(call: Call, scope: str, name: str, query: PluginChoice) -> Metadata:
-    return (await _shown(call, [Did(scope, name)], query.plugin))[0]
+    return (await _shown(call, [await DESCRIPTIONS.one(call, Did(scope, name))], query.plugin))[0]
 
 
 @route("POST", "/dids/bulkmeta", Who.USER)
 async def show_metadata_of_many(call: Call, body: ManyNames) -> AsyncIterator[list[Metadata]]:
+    """As in Rucio, unknown names are passed over. It is an error only if no name is known."""
     refuse_options(body, "inherit")
-    shown = await _shown(call, [one.did for one in body.dids], body.plugin)
-    yield [values | one.did._asdict() for one, values in zip(body.dids, shown, strict=True)]
+    outcomes = await DESCRIPTIONS.each(call, dict.fromkeys(one.did for one in body.dids))
+    known = [one for one in outcomes if not isinstance(one, DataIdentifierNotFound)]
+    described = without_refusals(known or outcomes)
+    for start in range(0, len(described), PAGE):
+        page = described[start : start + PAGE]
+        shown = await _shown(call, page, body.plugin)
+        yield [values | {"scope": one.scope, "name": one.name} for one, values in zip(page, shown, strict=True)]
 
 
 async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) -> None:

@@ -8,7 +8,6 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.names import search
-from kestrel.catalogue.people import scopes
 from kestrel.model.errors import InvalidObject
 from kestrel.model.metadata import Condition, condition
 
@@ -22,9 +21,11 @@ class SearchQuery(Input):
 
 @route("GET", "/dids/{scope}/dids/search", Who.USER)
 async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterator[list[search.Hit] | list[str]]:
-    """The items of `filters` are alternatives. Without `long`, only names are sent."""
+    """The items of `filters` are alternatives. Without `long`, only names are sent.
+
+    An unknown scope has no matches: Rucio's client searches for each name of a download, and stops at any error.
+    """
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
-    await call.read(lambda tx: scopes.owner(tx, scope))
     if query.long:
         async for page in search.pages(call.context.db, wanted):
             yield page
