@@ -174,6 +174,7 @@ def test_a_dataset_that_is_being_erased_and_its_files_say_so(page, cluster, tmp_
     (tmp_path / "draft").write_text("a draft")
     cluster.client.upload([tmp_path / "draft"], to="LYON_DISK", dataset="root:drafts")
     page.goto("/ui/#/dataset?did=root:draft")
+    heading(page).to_have_text("root:draft")
     expect(page.get_by_role("row", name="LYON_DISK")).to_contain_text("available")
     expect(page.locator("main .banner")).to_have_count(0)
     cluster.client.post("/v1/erasures/root/drafts")

@@ -145,14 +145,27 @@ class Client(Transport):
         workers: int = WORKERS,
         watcher: Watcher | None = None,
     ) -> Downloaded:
-        """Fetches every file beneath the DIDs, only from the stores `where`, and from those near `site` first."""
+        """Fetches every file beneath the DIDs, only from the stores `where`, and from those near `site` first.
+
+        An unknown name is among the failed. It is an error only if no name is known.
+        """
         from kestrel.client.crew import Crew
         from kestrel.client.download import Download
 
-        files = {_did(file.did): file for did in dids for file in self.files(did)}
+        files: dict[Did, File] = {}
+        unknown: dict[Did, str] = {}
+        for did in (wanted := dict.fromkeys(map(_did, dids))):
+            try:
+                files |= {_did(file.did): file for file in self.files(did)}
+            except DataIdentifierNotFound as refusal:
+                unknown[did] = refusal.message
+                if len(unknown) == len(wanted):
+                    raise
         Path(to).mkdir(parents=True, exist_ok=True)
         crew = Crew(workers, watcher)
-        return Download(self, crew, files, Path(to), where=where, site=site, overwrite=overwrite).run()
+        done = Download(self, crew, files, Path(to), where=where, site=site, overwrite=overwrite).run()
+        done.failed |= unknown
+        return done
 
     def create_dataset(self, did: Name) -> None:
         self.post(route("dids", *_did(did)), {"type": "DATASET"})
