@@ -37,6 +37,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 
 - [What a look-up may cost](api-hot-path.md)
 - [Pauses that start from nothing](spells.md)
+- [Listing a container by file id](listing-by-id.md)
 - [Late tries](late-tries.md)
 - [Taking access away](taking-access-away.md)
 - [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
@@ -54,6 +55,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [One launcher for a laptop and for a thousand machines](launcher.md)
 - [Failing over in seconds without losing a write](failover.md)
 - [Restoring under a running cluster](backup.md)
+- [One list of problems](one-list-of-problems.md)
 - [How a running process notices a migration](noticing-a-migration.md)
 
 ## Looking for faults

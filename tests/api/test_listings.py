@@ -106,10 +106,10 @@ def test_rules_are_listed_in_full_and_filtered(root):
 
 
 def test_a_listing_that_fails_part_way_is_not_mistaken_for_a_whole_one(catalogue_url, tmp_path):
-    failing = f"""
+    failing = """
 from kestrel.catalogue.copies import lookups
-read = lookups._Walk.next_page
-lookups._Walk.next_page = lambda self, db: read(self, None if len(self.remaining) < {len(LOADED) - 1} else db)
+read, pages = lookups._read_page, iter([True, True, False])
+lookups._read_page = lambda tx, **page: read(tx if next(pages) else None, **page)
 """
     with running_api(catalogue_url, tmp_path, failing) as root, pytest.raises(requests.RequestException):
         root("GET", "/dids/s/all/files")

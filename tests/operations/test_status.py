@@ -47,6 +47,7 @@ def test_copies_that_never_arrived_are_not_counted_as_held(site, upload):
         rule = site.client.add_rule(data.did, where="OLD").id
         site.wait_until(lambda: site.client.store("OLD")["used_bytes"])
         assert [(one["files"], one["bytes"]) for one in site.json("store", "list", "--where", "OLD")] == [(0, 0)]
+        assert site.client.get("/rses/OLD/usage")[0]["files"] == 0
     assert site.client.wait(rule, timeout=90).state == "OK"
     assert (site.client.store("OLD")["files"], site.client.store("OLD")["bytes"]) == (3, 3000)
     expect_only(site)

@@ -1,6 +1,7 @@
 """Reads the cluster's measures. They come from running totals and queues, never from a table of files."""
 
 import math
+from collections.abc import Collection
 
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.db.statements import statements_beside
@@ -45,15 +46,15 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         lost=await overview.lost(tx),
         held=Amount(*(await tx.rows(SQL.held))[0]),
         server=Server(*(await tx.rows(SQL.server))[0]),
-        stored=await stored(tx),
+        stored=await stored(tx, tx.grid.stores),
         inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
         survey=survey,
     )
 
 
-async def stored(tx: Tx) -> dict[int, Contents]:
-    rows = await tx.rows(SQL.stored, Occupancy.AVAILABLE)
-    return dict.fromkeys(tx.grid.stores, Contents()) | {store: Contents(*figures) for store, *figures in rows}
+async def stored(tx: Tx, stores: Collection[int]) -> dict[int, Contents]:
+    rows = await tx.rows(SQL.stored, Occupancy.AVAILABLE, Occupancy.UNPAID, list(stores))
+    return dict.fromkeys(stores, Contents()) | {store: Contents(*figures) for store, *figures in rows}
 
 
 async def survey(tx: Tx) -> Survey:

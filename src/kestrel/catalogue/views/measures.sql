@@ -45,8 +45,8 @@ SELECT name FROM drains JOIN stores ON id = store WHERE NOT emptied;
 
 -- name: stored
 SELECT subject, coalesce(sum(files) FILTER (WHERE part = $1), 0)::bigint,
-    coalesce(sum(bytes) FILTER (WHERE part = $1), 0)::bigint, sum(bytes)::bigint
-FROM counters WHERE kind = 'stored' GROUP BY subject;
+    coalesce(sum(bytes) FILTER (WHERE part = $1), 0)::bigint, coalesce(sum(bytes) FILTER (WHERE part <> $2), 0)::bigint
+FROM counters WHERE kind = 'stored' AND subject = ANY($3::bigint[]) GROUP BY subject;
 
 -- name: held
 SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'charged' AND part = 1;

@@ -12,6 +12,7 @@ from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import store_removal, stores
+from kestrel.catalogue.views import measures
 from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
@@ -210,7 +211,7 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
 @route("GET", "/rses/{rse}/usage", Who.USER)
 async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncIterator[list[RseUsage]]:
     store = await call.store(rse)
-    files, used = (await call.read(lambda tx: stores.contents(tx, [store.id])))[store.id]
+    files, _, used = (await call.read(lambda tx: measures.stored(tx, [store.id])))[store.id]
     free = None if store.capacity is None else store.capacity - used
     usage = RseUsage(rse, "rucio", files, used, free, store.capacity or used, rucio_date(clock.now()))
     yield [usage] if query.source == usage.source else []

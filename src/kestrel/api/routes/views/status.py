@@ -75,7 +75,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> lis
 @route("GET", "/v1/stores", Who.USER)
 async def list_stores(call: Call) -> list[StoreInfo]:
     async def work(tx: Tx) -> list[StoreInfo]:
-        return _stores(tx.grid, await measures.stored(tx), await tx.now())
+        return _stores(tx.grid, await measures.stored(tx, tx.grid.stores), await tx.now())
 
     return await call.read(work)
 
