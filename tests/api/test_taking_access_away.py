@@ -224,6 +224,13 @@ def test_leaving_a_suspended_account_is_no_way_back_into_a_group(root, issuer):
     assert person.sign_ins() == set() and status_of(root.with_token(bearer(issuer, person.name))) == 401
 
 
+def test_a_member_of_a_deleted_group_can_be_retired(root, issuer):
+    person = Person(root, issuer)
+    TAKINGS["delete the group"][0](person)
+    TAKINGS["retire"][0](person)
+    assert person.sign_ins() == set()
+
+
 def test_root_is_not_shut_out_with_an_account_that_it_belongs_to(root):
     root.ok("POST", "/v1/apply", {"grid": '[accounts.guest]\nmembers = ["root"]'})
     root.ok("PUT", "/accounts/guest", {"status": "SUSPENDED"})

@@ -15,15 +15,18 @@ ALTER TABLE memberships ADD revoked_at timestamptz;
 
 -- The people whose own account is not active, and who therefore may not act as their groups either. The account that
 -- has a person's name is theirs. So is any user account that they belong to, unless they have another that is active.
+-- OFFSET 0 keeps each look-up a probe by key, even while the statistics say that the tables are empty.
 CREATE VIEW shut_out_people AS
 SELECT i.id AS identity FROM identities i
-WHERE EXISTS (SELECT FROM accounts a WHERE a.name = i.name AND a.status = 'suspended')
-    OR (SELECT bool_and(a.status <> 'active') FROM memberships m JOIN accounts a ON a.id = m.account
+WHERE (SELECT status FROM accounts WHERE name = i.name) = 'suspended'
+    OR (SELECT bool_and(a.status <> 'active')
+        FROM memberships m, LATERAL (SELECT * FROM accounts WHERE id = m.account OFFSET 0) a
         WHERE m.identity = i.id AND (a.kind = 'user' OR a.name = i.name));
 
 CREATE VIEW usable_memberships AS
-SELECT m.* FROM memberships m JOIN accounts a ON a.id = m.account
-WHERE a.status = 'active' AND NOT EXISTS (SELECT FROM shut_out_people s WHERE s.identity = m.identity);
+SELECT m.* FROM memberships m
+WHERE (SELECT status FROM accounts WHERE id = m.account) = 'active'
+    AND NOT EXISTS (SELECT FROM shut_out_people s WHERE s.identity = m.identity OFFSET 0);
 
 -- Tokens are deleted, and not merely refused, so that giving a right back revives none of them.
 CREATE FUNCTION revoke_lapsed_tokens() RETURNS void LANGUAGE plpgsql AS $$
@@ -41,8 +44,8 @@ BEGIN
     DELETE FROM tokens WHERE identity = ANY(people);
     DELETE FROM tokens WHERE minter = ANY(people);
     DELETE FROM tokens WHERE admins IS NOT NULL AND NOT admins <@ administrators;
-    UPDATE memberships m SET revoked_at = clock_timestamp() FROM identities i
-    WHERE i.id = m.identity AND i.name LIKE 'SUB=%' AND (m.account = ANY(closed) OR m.identity = ANY(people));
+    UPDATE memberships m SET revoked_at = clock_timestamp() WHERE (account = ANY(closed) OR identity = ANY(people))
+        AND (SELECT name LIKE 'SUB=%' FROM identities WHERE id = m.identity);
 END $$;
 
 CREATE FUNCTION after_loss_of_rights() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -165,8 +165,7 @@ async def remove_members(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:
         return
     await accounts.hold(tx)
     shut_out = await tx.column(SQL.shut_out, [identity for identity, _ in leaving])
-    for identity, account in leaving:
-        await remove_member(tx, identity, account)
+    await _remove(tx, leaving)
     if back := await tx.row(SQL.with_a_way_in, shut_out):
         raise UnsupportedOperation(
             f"{back[0]} is shut out with their suspended account, and without it could act as {back[1]} again. "
@@ -175,11 +174,22 @@ async def remove_members(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:
 
 
 async def remove_member(tx: Tx, identity: str, account: str) -> None:
+    """For someone who is leaving all their accounts."""
+    await _remove(tx, [(identity, account)])
+
+
+async def _remove(tx: Tx, leaving: Sequence[tuple[str, str]]) -> None:
+    names = {account for _, account in leaving}
+    known = await accounts.find(tx, names)  # A deleted account can be left too.
+    await accounts.require(tx, names - known.keys())
     await tx.execute(SQL.begin_revoking)
-    if not await tx.value(SQL.remove_membership, identity, (await accounts.named(tx, account)).id):
-        raise NotFound(f"{identity!r} is not a member of {account}.")
-    await tx.execute(SQL.forget_unused, identity)
-    tx.events.append(Event("member.removed", detail=f"{identity} from {account}"))
+    rows = [(identity, known[account].id) for identity, account in leaving]
+    removed = set(map(tuple, await tx.for_all(SQL.remove_memberships, rows)))
+    for identity, account in leaving:
+        if (identity, known[account].id) not in removed:
+            raise NotFound(f"{identity!r} is not a member of {account}.")
+        tx.events.append(Event("member.removed", detail=f"{identity} from {account}"))
+    await tx.execute(SQL.forget_unused, [identity for identity, _ in leaving])
 
 
 async def members(tx: Tx, account: int) -> list[str]:

@@ -104,11 +104,13 @@ WITH added AS (
     ON CONFLICT DO NOTHING RETURNING identity, account)
 SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN accounts a ON a.id = added.account;
 
--- name: remove_membership
-DELETE FROM memberships WHERE account = $2 AND identity = (SELECT id FROM identities WHERE name = $1) RETURNING true;
+-- name: remove_memberships
+DELETE FROM memberships m USING (
+    SELECT n.*, (SELECT id FROM identities WHERE name = n.name) AS id FROM unnest($1::text[], $2::int[]) n (name, account)
+) gone WHERE (m.identity, m.account) = (gone.id, gone.account) RETURNING gone.name, m.account;
 
 -- name: forget_unused
-DELETE FROM identities i WHERE name = $1 AND NOT EXISTS (SELECT FROM memberships WHERE identity = i.id);
+DELETE FROM identities i WHERE name = ANY($1::text[]) AND NOT EXISTS (SELECT FROM memberships WHERE identity = i.id OFFSET 0);
 
 -- name: members
 SELECT i.name FROM memberships m JOIN identities i ON i.id = m.identity WHERE m.account = $1 ORDER BY 1;
