@@ -11,6 +11,7 @@ F = "(SELECT id FROM dids WHERE name = 'f')"
 LOOSE = "(SELECT id FROM dids WHERE name = 'loose')"
 RULE_ON = "(SELECT r.id FROM rules r JOIN dids d ON d.id = r.did WHERE name = '{}')"
 NEW_REPLICA = "INSERT INTO replicas (file, incarnation, store, state, verified_at) VALUES ({}, 1, {}, '{}', now())"
+NEW_ORDER = "INSERT INTO erasures (did, account, giver, cause, stage, due) SELECT {}, {}, {}, 'erase', 'window', now()"
 COUNTERS = "every counter equals a recount"
 DAMAGE = [
     *(
@@ -42,8 +43,13 @@ DAMAGE = [
     ("every spare replica is queued", NEW_REPLICA.format(F, 1, "bad")),
     ("every spare replica is queued", NEW_REPLICA.format(LOOSE, 3, "available")),
     ("every reservation awaits pending work", "INSERT INTO reservations VALUES (1, 1, 1, 1)"),
+    ("nothing was erased under a rule", "UPDATE dids SET state = 'erased' WHERE name = 'top'"),
+    *(
+        ("every order to erase has its right or is to be reviewed", NEW_ORDER.format(LOOSE, account, giver))
+        for account, giver in ((1, 2), (2, 1))
+    ),
 ]
-TABLES = ("dids", "contents", "links", "replicas", "locks", "rules", "counters", "tasks", "reservations")
+TABLES = ("dids", "contents", "links", "replicas", "locks", "rules", "counters", "tasks", "reservations", "erasures")
 
 
 @pytest.fixture

@@ -71,7 +71,7 @@ class Remains(IntEnum):
     """What the stores have of a file that is listed as lost."""
 
     NONE_SOUND = auto()  # As far as they can be asked.
-    UNREAD = auto()  # Size and checksum are right, but the bytes could not be read at once.
+    UNREAD = auto()  # A store shows bytes of the right size, which could not be read at once.
     SOUND = auto()
 
 

@@ -11,7 +11,7 @@ from kestrel.model.settings import READ_DIRECTLY
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.checks import fault_of
+from kestrel.verification.checks import facts_of, fault_of, worth_reading
 from kestrel.verification.tape import Localities
 
 AT_ONCE = 50  # For each store.
@@ -24,7 +24,7 @@ async def remains_of(context: Context, lost: Collection[File]) -> dict[int, Rema
     seen: dict[tuple[int, int], Remains] = {}  # By file and incarnation.
 
     async def look(file: File, replica: Replica) -> None:
-        if await fault_of(context, file, replica):
+        if not worth_reading(file, await facts_of(context, file, replica, from_disk=False)):
             return
         key, tape = (file.id, replica.incarnation), context.db.grid.stores[replica.store].tape
         seen[key] = Remains.UNREAD

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.policy import pending
 from kestrel.decisions.sparing import is_needed_source, needs_witness, spare, waiting_rules
 from kestrel.model.files import File, Replica, ReplicaState
@@ -37,6 +38,7 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
         awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
         waiting = {file.id: waiting_rules(file) for file in held.values()}
         sources = dict(map(tuple, await tx.for_all(SOURCES, [(rule,) for rule in set().union(*waiting.values())])))
+        await _keep_for_undo(tx, held, intents)
         witnessing: set[tuple[int, int]] = set()
         outcomes = []
         for intent in intents:
@@ -44,6 +46,15 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
             owed = {sources.get(rule) for rule in waiting.get(id_, ())}
             outcomes.append(_decide(tx, held.get(id_), intent, id_ in awaited, owed, witnessing))
         return outcomes
+
+
+async def _keep_for_undo(tx: Tx, held: files.Held, intents: list[Intent]) -> None:
+    """The mark goes by itself when the file gains a lock there, or ends."""
+    asked = {(intent.file.id, intent.replica.store) for intent in intents if intent.file.id in held}
+    for (id_, store), until in (await orders.kept_for_undo(tx, ((held[id_], store) for id_, store in asked))).items():
+        for replica in spare(held[id_]):
+            if replica.store == store and replica.state is ReplicaState.AVAILABLE:
+                held[id_].change(replica, keep_until=max(until, replica.keep_until or until))
 
 
 def _decide(

@@ -6,10 +6,10 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import losses, probes
-from kestrel.catalogue.copies import files, uploads
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import transitions
+from kestrel.decisions import ending, transitions
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
@@ -46,7 +46,7 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
                 if kind == "replica.bad":
                     condemned.append((file, replica.store, observation.detail or "it failed its check"))
             applied.append(replica is not None)
-        abandoned = [file.id for file in held.values() if uploads.abandon_if_hopeless(file)]
+        abandoned = [file.id for file in held.values() if ending.abandon_if_hopeless(file)]
     await losses.note(tx, condemned)
     await rules.end_on(tx, abandoned, "rule.abandoned")
     return applied

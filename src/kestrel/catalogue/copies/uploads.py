@@ -14,7 +14,7 @@ from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.names.dids import Author, Entries
 from kestrel.catalogue.policy import pending, planning, quotas, rules
-from kestrel.decisions import transitions
+from kestrel.decisions import ending, transitions
 from kestrel.decisions.payers import Room, is_paid_for
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
@@ -222,18 +222,10 @@ async def conclude(tx: Tx, findings: list[Finding]) -> list[File | None]:
                 continue
             transitions.discard(file, replica)
             tx.events.append(Event("upload.failed", id_, store=replica.store, detail=fault, actor=person))
-            if abandon_if_hopeless(file):
+            if ending.abandon_if_hopeless(file):
                 abandoned.append(id_)
     await rules.end_on(tx, abandoned, "rule.abandoned")
     return [held.get(finding.file) for finding in findings]
-
-
-def abandon_if_hopeless(file: File) -> bool:
-    hopeful = any(replica.state in (ReplicaState.UPLOADING, ReplicaState.ARCHIVING) for replica in file.replicas)
-    if file.state is not DidState.PROVISIONAL or hopeful:
-        return False
-    transitions.unregister(file, DidState.ABANDONED)
-    return True
 
 
 def deadline(file: File, replica: Replica) -> datetime:

@@ -1,0 +1,225 @@
+"""An order to erase has force only while whoever gave it has the right, and every other end of a file asks as much."""
+
+import zlib
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.audit import lost_files
+from kestrel.catalogue.copies import reports, uploads
+from kestrel.catalogue.erasure import erasing, erasures, held
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.people import accounts, scopes
+from kestrel.catalogue.policy import rules
+from kestrel.daemons import reaper
+from kestrel.model.errors import AccessDenied, UnsupportedOperation
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did
+from kestrel.model.rules import Grouping
+from tests.support.rig import did, only
+from tests.support.rule_steps import add_as, expire, new_account, pass_time, retire, revising, sql
+
+DAY = 24 * 60
+
+
+@pytest.fixture(autouse=True)
+async def bob(rig):
+    """Another account, with a scope of that name. The undo window is the default, three days."""
+    await rig.set("upload.keep", "0s")
+    author = Author(await new_account(rig, "bob", {"*": None}))
+    await rig.db.run(lambda tx: scopes.add(tx, "bob", "bob"))
+    return author
+
+
+async def wait_months(rig):
+    for _ in range(4):
+        await pass_time(rig, 40 * DAY)
+        await expire(rig)
+        await rig.evaluate()
+    async with rig.running(reaper):
+        await rig.until_idle()
+
+
+async def give_lifetime(rig, name, author):
+    async def work(tx):
+        await erasures.set_lifetime(tx, (await dids.find(tx, [did(name)]))[did(name)], timedelta(days=30), author)
+
+    await rig.db.run(work)
+
+
+async def erase(rig, name, author):
+    return await rig.db.run(lambda tx: erasures.erase(tx, did(name), author))
+
+
+async def under_way(rig):
+    async def read(tx):
+        return await erasures.describe(tx, await erasures.page(tx, did=None, account=None, after=0, size=100))
+
+    return await rig.db.read(read)
+
+
+async def upload_as(rig, author, name):
+    upload = uploads.Upload(name, 7, zlib.adler32(b"results"), "A", author)
+    file, replica = only(await rig.db.run(lambda tx: uploads.start(tx, [upload])))
+    rig.sites["A"].plant(file.path(replica), b"results")
+    await rig.checker.claimed(file, replica, None)
+
+
+async def attach_as(rig, author, parent, child):
+    only(await rig.db.run(lambda tx: collections.attach(tx, [collections.Attachment(parent, [child], author)])))
+
+
+async def test_a_leavers_lifetime_does_not_end_the_heirs_own_rule(rig, bob):
+    await rig.create("set")
+    await rig.upload("f", "A", dataset="set")
+    await give_lifetime(rig, "set", rig.author)
+    rule = await add_as(rig, bob.account, "set", "A")
+    await retire(rig, "ada", "bob")
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ["A"] and (await rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("stage", ["scheduled", "final"])
+async def test_a_leavers_erasure_does_not_take_the_heirs_own_files(rig, bob, stage):
+    await upload_as(rig, bob, Did("bob", "thesis"))
+    await rig.create("scratch")
+    await attach_as(rig, rig.author, did("scratch"), Did("bob", "thesis"))
+    await give_lifetime(rig, "scratch", rig.author)
+    for step in (erasing.begin_due, erasing.make_final) if stage == "final" else ():
+        await pass_time(rig, 40 * DAY)
+        await rig.db.run(step)
+    assert [one.stage for one in await under_way(rig)] == [stage]
+    await retire(rig, "ada", "bob")
+    await wait_months(rig)
+    assert list(rig.on_disk("thesis")) == ["A"]
+
+
+async def test_the_heir_gets_the_rules_that_the_leavers_erasure_had_ended(rig, bob):
+    await rig.upload("f", "A")
+    rule = await rig.add_rule("f", "A")
+    await erase(rig, "f", rig.author)
+    await retire(rig, "ada", "bob")
+    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].account == bob.account
+
+
+@pytest.mark.parametrize("loss", ["scope", "suspension", "administration"])
+@pytest.mark.parametrize("noticed", ["at once", "when it is due"])
+async def test_an_order_lapses_with_the_right_to_give_it(rig, bob, loss, noticed):
+    await upload_as(rig, bob._replace(admin=True), did("f"))  # Ada owns it only through her scope.
+    giver = rig.author
+    if loss == "administration":
+        giver = Author(await new_account(rig, "boss", {}), admin=True)
+        await rig.db.run(lambda tx: accounts.change(tx, "boss", admin=True))
+    await give_lifetime(rig, "f", giver)
+    await expire(rig)
+    assert len(await under_way(rig)) == 1
+    await rig.db.run(
+        {
+            "scope": lambda tx: scopes.assign(tx, {"t": "bob"}),
+            "suspension": lambda tx: accounts.change(tx, "ada", status="suspended"),
+            "administration": lambda tx: accounts.change(tx, "boss", admin=False),
+        }[loss]
+    )
+    if noticed == "at once":
+        await expire(rig)
+    else:
+        await pass_time(rig, 40 * DAY)
+        await rig.db.run(erasing.begin_due)
+    assert await under_way(rig) == []
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ["A"]
+
+
+async def test_all_of_an_accounts_orders_lapse_however_many_they_are(rig, monkeypatch):
+    monkeypatch.setattr(erasing, "BATCH", 2)
+    for name in "abcde":
+        await rig.create(name)
+        await give_lifetime(rig, name, rig.author)
+    await rig.db.run(lambda tx: accounts.change(tx, "ada", status="suspended"))
+    await expire(rig)
+    assert await under_way(rig) == []
+
+
+async def test_an_order_in_another_owners_name_gets_a_whole_window(rig, bob):
+    await rig.db.run(lambda tx: collections.create(tx, did("set"), DidKind.DATASET, bob._replace(admin=True)))
+    await rig.upload("f", "A", dataset="set")
+    await erase(rig, "set", bob)  # It would leave Ada's file.
+    await pass_time(rig, 3 * DAY - 1)
+    await erase(rig, "set", rig.author)
+    await pass_time(rig, 2 * DAY)
+    await expire(rig)
+    assert (await rig.file("f")).available
+
+
+@pytest.mark.parametrize("store", [None, "A"])
+async def test_undoing_a_held_erasure_works_after_a_rule_has_moved_the_file(rig, store):
+    await rig.upload("f", "A")
+    mine = held.Selection(1, store and rig.store(store).id)
+    await rig.db.run(lambda tx: held.erase(tx, mine, 0, rig.author))
+    await expire(rig)
+    rule = await rig.add_rule("f", "B")
+    async with rig.running():
+        await rig.until_on_disk("f", "B")
+    undone, _ = await rig.db.run(lambda tx: held.undo(tx, mine, 0, rig.author))
+    assert [file.did for file in undone.values()] == ["t:f"]
+    await rig.remove_rule(rule)
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ["B"]
+
+
+async def test_a_file_whose_rule_has_no_lock_yet_is_not_erased_as_held(rig):
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "A")
+    await rig.db.run(lambda tx: held.erase(tx, held.Selection(1), 0, rig.author))
+    assert await under_way(rig) == []
+
+
+@pytest.mark.parametrize("keeper", ["another account's dataset", "monotonic dataset", "locked rule"])
+async def test_declaring_bad_and_writing_off_does_not_do_what_an_erasure_may_not(rig, bob, keeper):
+    await rig.upload("f", "A")
+    if keeper == "locked rule":
+        await rig.add_rule("f", "A", locked=True)
+    else:
+        monotonic = keeper == "monotonic dataset"
+        maker, paper = (rig.author, did("paper")) if monotonic else (bob, Did("bob", "paper"))
+        await rig.db.run(lambda tx: collections.create(tx, paper, DidKind.DATASET, maker, monotonic=monotonic))
+        await attach_as(rig, maker, paper, did("f"))
+    await rig.db.run(lambda tx: reports.declare_bad(tx, [reports.Report(did("f"), "A", rig.author)]))
+    with pytest.raises(AccessDenied, match="Only an administrator"):
+        only(await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f")], rig.author)))
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ["A"]
+
+
+@pytest.mark.parametrize("change", [{"weight": "speed"}, {"grouping": Grouping.NONE}, {"where": "B"}])
+async def test_nothing_that_places_a_locked_rule_can_be_changed(rig, change):
+    await rig.create("set")
+    rule = await rig.add_rule("set", "A|B", locked=True)
+    with pytest.raises(UnsupportedOperation, match="is locked"):
+        await rig.db.run(revising(rule, **change))
+    await rig.db.run(revising(rule, comment="Only words.", priority=5))
+
+
+class TestAnUploadThatNeverArrives:
+    @pytest.fixture
+    async def attempt(self, rig):
+        await rig.create("set")
+        await rig.upload("whole", "A", dataset="set")
+        return await rig.start_upload("killed", "A", b"physics", "set")
+
+    async def close(self, rig):
+        await rig.db.run(lambda tx: collections.set_status(tx, did("set"), rig.author, open=False))
+
+    @pytest.mark.parametrize("remedy", ["upload", "detach"])
+    async def test_keeps_its_dataset_from_being_closed(self, rig, attempt, remedy):
+        with pytest.raises(UnsupportedOperation, match="1 of its files have not arrived, such as t:killed"):
+            await self.close(rig)
+        await (rig.upload("killed", "A", dataset="set") if remedy == "upload" else rig.detach("set", "killed"))
+        await self.close(rig)
+
+    async def test_is_named_in_its_datasets_history(self, rig, attempt):
+        await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(attempt.file.id, attempt.replica, "gone")]))
+        named = "SELECT detail FROM events e JOIN dids d ON d.id = did WHERE (name, e.kind) = ('set', 'file.abandoned')"
+        assert await sql(rig, named) == [("t:killed never arrived",)]
+        await self.close(rig)
