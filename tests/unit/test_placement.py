@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import replace
 from datetime import UTC, datetime
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -71,7 +72,7 @@ def test_a_placement_is_found_whenever_one_exists(wishes, given_limits, current,
 
 def draws(copies=1, unit=None, grid=GRID, free=None, **terms):
     placer = Placer(Terms((Clause(copies, "*"),), **terms), grid, random.Random(1), NOW, free)
-    return [placer.place(unit or Unit(1, 1, 10), UNLIMITED) for _ in range(1500)]
+    return [placer.place(replace(unit or Unit(1, 1, 10), id=id_), UNLIMITED) for id_ in range(1, 1501)]
 
 
 def test_copies_go_to_different_sites_when_they_can():
@@ -101,3 +102,41 @@ def test_the_shortlist_among_many_stores_keeps_the_weights_and_the_preferences()
     assert 1300 < sum(store < 45 for (store,) in draws(grid=grid, weight="w")) < 1400
     for stores in draws(3, Unit(1, 2, 10, {88: 1}), grid, free=dict.fromkeys(range(20), 0)):
         assert 88 in stores and {n % 3 for n in stores} == {0, 1, 2} and all(n >= 20 and n % 2 == 0 for n in stores)
+
+
+def test_rules_that_ask_the_same_of_a_dataset_choose_the_same_stores():
+    for grid in (GRID, Grid(Store(n, f"S{n}", "") for n in range(90))):
+        one, other = (Placer(Terms((Clause(2, "*"),)), grid, random.Random(seed), NOW) for seed in (1, 2))
+        chosen = [one.place(Unit(id_, 0, 0), UNLIMITED) for id_ in range(1, 50)]
+        assert chosen == [other.place(Unit(id_, 3, 30), UNLIMITED) for id_ in range(1, 50)]
+        assert len(set(chosen)) > 5
+
+
+def test_a_dataset_goes_where_another_rule_is_sending_it():
+    assert set(draws(unit=Unit(1, 2, 10, {2: 3}, awaited={4}))) == {(4,)}
+
+
+def test_an_empty_dataset_keeps_off_a_nearly_full_store():
+    grid = Grid(replace(store, capacity=1000) for store in STORES)
+    assert set(draws(unit=Unit(1, 0, 0), grid=grid, free={1: 20, 2: 20, 3: 20, 4: 500, 5: 900})) == {(4,), (5,)}
+
+
+def test_a_dataset_leaves_an_avoided_store_only_for_one_with_room():
+    def placed(room):
+        placer = Placer(Terms((Clause(1, "S1|S2"),)), GRID, random.Random(1), NOW, {1: 0, 2: room}, avoid={1})
+        return placer.place(Unit(1, 2, 10, {1: 4}, current={1}), UNLIMITED)
+
+    assert (placed(9), placed(10)) == ((1,), (2,))
+
+
+def test_copies_on_different_continents_use_only_stores_that_have_one():
+    continents = [{"continent": "europe"}, {"continent": "europe"}, {"continent": "asia"}, {}]
+    grid = Grid(Store(n, f"S{n}", "", attributes=one) for n, one in enumerate(continents, start=1))
+
+    def placed(copies, id_):
+        placer = Placer(Terms((Clause(copies, "*", True, "continent"),)), grid, random.Random(1), NOW)
+        return frozenset(placer.place(Unit(id_, 1, 10), UNLIMITED))
+
+    assert {placed(2, id_) for id_ in range(1, 30)} == {frozenset({1, 3}), frozenset({2, 3})}
+    with pytest.raises(InsufficientTargetRSEs, match="2 writable continents"):
+        placed(3, 1)

@@ -87,6 +87,7 @@ def from_groups(grouping: Grouping, units: list[Unit], groups: list[Group], budg
             try:
                 made = _packed(units, groups, budget, placer)
             except InsufficientAccountLimit:
+                placer.draw_again()
                 continue
             made.files, made.bytes = whole.files, whole.bytes
             return made
@@ -128,7 +129,8 @@ def merged(units: list[Unit]) -> Unit:
         present.update(unit.present)
         paid.update(unit.paid)
     current = set.intersection(*(set(unit.current) for unit in units)) if units else ()
-    return Unit(0, sum(unit.files for unit in units), sum(unit.bytes for unit in units), present, current, paid)
+    first = min((unit.id for unit in units), default=0)
+    return Unit(first, sum(unit.files for unit in units), sum(unit.bytes for unit in units), present, current, paid)
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:

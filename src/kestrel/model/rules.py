@@ -3,11 +3,13 @@
 from dataclasses import dataclass, field, fields
 from datetime import datetime, timedelta
 from enum import StrEnum
+from itertools import repeat
 from uuid import UUID, uuid4
 
 from msgspec import Struct
 
 from kestrel.model.names import Did
+from kestrel.model.stores import Store
 
 DEFAULT_ACTIVITY = "User Subscriptions"
 DEFAULT_PRIORITY = 3
@@ -34,6 +36,27 @@ class Clause:
     copies: int
     expression: str
     distinct_sites: bool = False  # Binding if set; otherwise only preferred.
+    apart_by: str = "site"  # The attribute that must then differ, such as "continent".
+
+    @property
+    def apartness(self) -> str:
+        if not self.distinct_sites:
+            return ""
+        return "at different sites" if self.apart_by == "site" else f"each with a different {self.apart_by}"
+
+    @property
+    def wish(self) -> str:
+        return f"{self.copies} of {self.expression} {self.apartness}".rstrip()
+
+    def place_of(self, store: Store) -> object:
+        """No two of the clause's copies may have the same. None if the store cannot be told apart, and so is no use."""
+        if not self.distinct_sites:
+            return store.id
+        return store.site if self.apart_by == "site" else store.attributes.get(self.apart_by)
+
+
+# For each clause, if some end before their rule does. None for one that lasts as long as the rule.
+ClauseLifetimes = tuple[timedelta | None, ...] | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,9 +79,7 @@ class Terms:
 
     @property
     def wish(self) -> str:
-        return ", ".join(
-            f"{one.copies} of {one.expression}{' at different sites' * one.distinct_sites}" for one in self.clauses
-        )
+        return ", ".join(clause.wish for clause in self.clauses)
 
     @property
     def expressions(self) -> list[str]:
@@ -87,6 +108,8 @@ class RuleRequest:
     actor: str | None = None
     erases: bool = False  # Its expiry erases the DID, if the account owns that.
     by_upload: bool = False  # Such an erasure ends this rule too.
+    clause_lifetimes: ClauseLifetimes = None
+    sentence: str | None = None  # If one was given. Its "until" gives another lifetime each time that it is read.
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,6 +128,12 @@ class Rule:
     stuck_since: datetime | None
     avoid: tuple[int, ...] = ()  # Stores that get new copies only if nothing else fits.
     erases: bool = False
+    clause_ends: tuple[datetime | None, ...] | None = None  # When the clause lifetimes are over.
+
+    @property
+    def wish(self) -> str:
+        ends = (f" until {end:%F %R} UTC" if end else "" for end in self.clause_ends or repeat(None))
+        return ", ".join(clause.wish + end for clause, end in zip(self.terms.clauses, ends, strict=False))
 
     @property
     def each_file_alone(self) -> bool:

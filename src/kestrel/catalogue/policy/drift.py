@@ -38,7 +38,7 @@ class Drift:
             now.draining
             or now.id not in self._grid.index.matching(clause.expression)
             or weight_of(now, weight) is None
-            or (clause.distinct_sites and now.site != self._before.site)
+            or clause.place_of(now) != clause.place_of(self._before)
         )
 
 

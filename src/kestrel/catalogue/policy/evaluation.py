@@ -112,8 +112,11 @@ class _Coverage:
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
         left = {account: self._purse.budgets[account].copy() for account in {rule.account for rule, _ in unplaced}}
+        awaited = {dataset: set[int]().union(*filter(None, self._above[dataset].values())) for dataset in units}
         for rule, dataset in sorted(unplaced, key=lambda pair: -units[pair[1]][0].bytes):
+            units[dataset][0].awaited = awaited[dataset]
             if stores := self._choose_beside_others(rule, units[dataset][0], left[rule.account]):
+                awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
 

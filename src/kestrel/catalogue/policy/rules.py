@@ -58,8 +58,12 @@ def from_row(row: asyncpg.Record) -> Rule:
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
     """The values of the columns from `clauses` to `comment`."""
+    clauses = msgspec.to_builtins(terms.clauses)
+    for clause in clauses:
+        if clause["apart_by"] == "site":  # Duplicates are told by this text, and older rules do not have the key.
+            del clause["apart_by"]
     return (
-        msgspec.json.encode(terms.clauses).decode(), terms.grouping, terms.weight, terms.source_expression,
+        msgspec.json.encode(clauses).decode(), terms.grouping, terms.weight, terms.source_expression,
         terms.activity, terms.priority, terms.locked, terms.purge, terms.comment,
     )  # fmt: skip
 
