@@ -16,10 +16,10 @@ class _Node:
     children: dict[str, "_Node"] = field(default_factory=dict)
 
     def find(self, segments: list[str]) -> Route | None:
-        """A fixed word wins over a parameter."""
+        """A fixed word wins over a parameter, and no parameter is empty."""
         if not segments:
             return self.route
-        for key in (segments[0], _ANY):
+        for key in (segments[0], _ANY) if segments[0] else ("",):
             if key in self.children and (route := self.children[key].find(segments[1:])):
                 return route
         return None

@@ -1,6 +1,7 @@
 """Metadata keys, and the conditions that a search puts on them."""
 
 import re
+import sys
 from typing import NamedTuple
 
 import msgspec
@@ -35,11 +36,15 @@ class Condition(NamedTuple):
     value: str
 
 
-def encoded(key: str, value: object) -> str:
-    """The JSON of a value that may be stored under this key."""
+def check_settable(key: str) -> None:
     _check_key(key)
     if key in _RESERVED:
         raise UnsupportedOperation(f"Kestrel does not support setting the metadata key {key!r}.")
+
+
+def encoded(key: str, value: object) -> str:
+    """The JSON of a value that may be stored under this key."""
+    check_settable(key)
     text = msgspec.json.encode(value)
     if len(text) > LARGEST_VALUE or b"\\u0000" in text:
         raise InvalidObject(f"The value of {key} may have {LARGEST_VALUE:,} bytes, and no NUL.")
@@ -56,8 +61,12 @@ def condition(key: str, value: object) -> Condition:
     _check_key(name)
     if suffix not in _RELATIONS:
         raise InvalidObject(f"{key!r} is not a filter: a key may end in .gt, .gte, .lt, .lte or .ne.")
+    if isinstance(value, int | float) and not abs(value) <= sys.float_info.max:
+        raise InvalidObject(f"The number in the filter on {name} is too large.")
     if not isinstance(value, str | int | float) or not (text := as_text(value)).isprintable():
         raise InvalidObject(f"The filter on {name} needs printable text, a number, true or false.")
+    if len(text) > LARGEST_VALUE:
+        raise InvalidObject(f"The filter on {name} may have {LARGEST_VALUE:,} characters, as a value may.")
     if name in _RESERVED and name not in BUILT_IN:
         raise UnsupportedOperation(f"Kestrel does not support searching by {name!r}.")
     return Condition(name, _RELATIONS[suffix], text)

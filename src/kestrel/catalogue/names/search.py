@@ -1,5 +1,6 @@
 """Finds DIDs by name and metadata. Users' text reaches the statement only as parameters."""
 
+import re
 from collections.abc import AsyncIterator, Callable, Sequence
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -24,6 +25,7 @@ from kestrel.model.units import parse_flag
 PAGE = 2000
 PATIENCE = 20  # Seconds for one page.
 
+_NUMBER = re.compile(r"[-+]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][-+]?[0-9]{1,3})?")
 _KINDS = {
     "all": "true",
     "collection": "d.kind <> 'file'",
@@ -41,9 +43,9 @@ _BENEATH = """d.id IN (
 
 
 def _number(text: str) -> Decimal:
-    if not (number := Decimal(text)).is_finite() or abs(number.adjusted()) > 1000:
+    if not _NUMBER.fullmatch(text):
         raise ValueError(text)
-    return number
+    return Decimal(text)
 
 
 def _moment(text: str) -> datetime:
@@ -123,17 +125,19 @@ class _Statement:
                 return f"{column} {one.relation} {self._given(parse(one.value))}"
             except (ValueError, ArithmeticError):
                 raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
-        try:
-            test = f"m.number {one.relation} {self._given(_number(one.value))}"
-            test += " IS NOT FALSE" * (one.relation == "<>")  # Text differs from every number.
-        except (ValueError, ArithmeticError):
-            flag = one.value in ("True", "False")  # A command line may have set it in either spelling.
-            test = (
-                self._text("lower(m.text)", one._replace(value=one.value.lower()))
-                if flag
-                else self._text("m.text", one)
-            )
-        return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {test})"
+        return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
+
+    def _value(self, one: Condition) -> str:
+        """Order is by number wherever both sides read as one. But text equals only itself: version 1.1 is not 1.10."""
+        if one.value in ("True", "False"):  # A command line may have set it in either spelling.
+            return self._text("lower(m.text)", one._replace(value=one.value.lower()))
+        if not _NUMBER.fullmatch(one.value):
+            return self._text("m.text", one)
+        number = self._given(_number(one.value))
+        if one.relation not in ("=", "<>"):
+            return f"m.number {one.relation} {number}"
+        same = f"(m.text = {self._given(one.value)} OR m.number = {number} AND jsonb_typeof(m.value) = 'number')"
+        return same if one.relation == "=" else f"{same} IS NOT TRUE"
 
     def _text(self, column: str, one: Condition) -> str:
         if "*" not in one.value or one.relation not in ("=", "<>"):
