@@ -2,14 +2,18 @@
 
 from functools import partial
 
+import pytest
+
 from kestrel.catalogue.erasure import held
 from kestrel.catalogue.names import dids, metadata, search
-from kestrel.catalogue.policy import subscriptions
+from kestrel.catalogue.policy import matching, subscriptions
 from kestrel.daemons.evaluator import apply_subscriptions
+from kestrel.model.errors import InvalidObject
+from kestrel.model.files import DidKind
 from kestrel.model.metadata import condition
 from kestrel.model.subscriptions import Template
 from tests.support.rig import did
-from tests.support.rule_steps import sql
+from tests.support.rule_steps import locked_at, sql
 
 
 async def subscribe(rig, **options):
@@ -56,7 +60,7 @@ async def test_a_removed_rule_is_made_again_only_on_request(rig):
 
 
 async def test_existing_data_search_results_and_held_copies_come_in_pages_with_none_missed(rig, monkeypatch):
-    for module, name in ((subscriptions, "MATCHED_AT_ONCE"), (search, "PAGE"), (held, "PAGE")):
+    for module, name in ((matching, "MATCHED_AT_ONCE"), (search, "PAGE"), (held, "PAGE")):
         monkeypatch.setattr(module, name, 2)
     names = [f"raw{n}" for n in range(7)]
     for name in names:
@@ -74,3 +78,110 @@ async def test_existing_data_search_results_and_held_copies_come_in_pages_with_n
         found, after = await rig.db.read(partial(held.page, selection=held.Selection(1), after=after))
         listed += [file.did for file in found.values()]
     assert listed == [f"t:loose-{name}" for name in names]
+
+
+async def describe(rig, name, **values):
+    async def put(tx):
+        await metadata.put(tx, (await dids.find(tx, [did(name)]))[did(name)], values, rig.author)
+
+    await rig.db.run(put)
+
+
+async def test_a_removed_rule_stays_removed_while_another_of_its_subscription_is_refused(rig):
+    await rig.set_quota("C", 1)
+    await subscribe(rig, rules=[Template("one copy at B"), Template("one copy at C")])
+    await rig.create("raw1")
+    await rig.upload("f", "A", dataset="raw1")
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await sql(rig, "UPDATE matches SET due = now()")
+    assert await ruled(rig) == {}
+    await rig.set_quota("C", 7)
+    await sql(rig, "UPDATE matches SET due = now()")
+    await ruled(rig)
+    await rig.evaluate()
+    assert await locked_at(rig, "f") == "C"
+
+
+@pytest.mark.parametrize("uploaded_to", ["A", "C"])
+async def test_a_container_and_its_datasets_that_all_match_share_their_copies(rig, uploaded_to):
+    await subscribe(rig, rules=[Template("two copies")])
+    await rig.create("raw", DidKind.CONTAINER)
+    names = [f"raw{n}" for n in range(12)]
+    for name in names:
+        await rig.create(name)
+    await rig.attach("raw", *names[:6])
+    assert len(await ruled(rig)) == 13
+    for name in names:
+        await rig.upload(f"{name}-file", uploaded_to, dataset=name)
+    await rig.evaluate()
+    await rig.attach("raw", *names[6:])
+    await rig.evaluate()
+    assert [len(set(await locked_at(rig, f"{name}-file"))) for name in names] == [2] * 12
+
+
+async def test_a_pattern_that_would_backtrack_holds_up_nobody(rig):
+    await subscribe(rig, filter={"pattern": r"(\w+\.?)+\.RAW$"})
+    for name in ("a" * 200, "data.run7.RAW"):
+        await rig.create(name)
+    assert list(await ruled(rig)) == ["data.run7.RAW"]
+
+
+async def test_a_stored_pattern_that_cannot_be_run_is_reported_and_catches_up_once_mended(rig):
+    await rig.create("raw0")
+    await subscribe(rig)
+    await sql(rig, """UPDATE subscriptions SET filter = '{"pattern": "raw(?!2)"}'""")  # As Kestrel 0.1 allowed.
+    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "other", filter={"pattern": "x"}, rules=[Template("1 at C")]))
+    for name in ("raw1", "raw2", "x"):
+        await rig.create(name)
+    assert list(await ruled(rig)) == ["x"]
+    [refused] = await rig.db.read(subscriptions.unable_to_match)
+    [standing] = await rig.db.read(partial(subscriptions.listed, name="raw"))
+    assert refused.name == "raw" and "look-around" in refused.error and standing.error == refused.error
+
+    async def mend(tx):
+        old = await subscriptions.take(tx, 1, "raw")
+        await subscriptions.change(tx, old, filter={"pattern": "raw", "excluded_pattern": "raw2"})
+
+    await rig.db.run(mend)
+    assert sorted(await ruled(rig)) == ["raw1", "x"]
+    assert await rig.db.read(subscriptions.unable_to_match) == []
+
+
+async def test_a_mistyped_key_is_refused_and_a_new_one_is_pointed_out(rig):
+    await rig.create("old")
+    await describe(rig, "old", detector="muon")
+    for key, meant in (("patern", "pattern"), ("Scope", "scope"), ("detectr", "detector"), ("data_type", "datatype")):
+        with pytest.raises(InvalidObject, match=f"Did you mean {meant}"):
+            await subscribe(rig, filter={key: "x"})
+    await subscribe(rig, filter={"detector": "muon", "colour": "red"})
+    assert [one.unused_keys for one in await rig.db.read(subscriptions.listed)] == [["colour"]]
+
+
+async def test_many_matches_are_noted_over_several_transactions_with_none_missed(rig, monkeypatch):
+    monkeypatch.setattr(matching, "MOST_MATCHES", 2)
+    await subscribe(rig)
+    for n in range(7):
+        await rig.create(f"raw{n}")
+    assert len(await ruled(rig)) == 7
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "found"),
+    [
+        *(("v", text, [text]) for text in ("2024_06", "202406", "+5", ".5", "1.10")),
+        ("v", "7.", ["7.", 7]),
+        ("v", "007", ["007", 7]),
+        ("v", "1.1", ["1.1"]),
+        ("v", "7.0", [7]),
+        ("v.gt", "6.5", ["202406", "007", 7]),
+        ("v.ne", "1.1", ["2024_06", "202406", "+5", ".5", "7.", "1.10", "007", 7]),
+    ],
+)
+async def test_text_equals_only_itself_in_a_search_and_numbers_are_ordered(rig, key, value, found):
+    values = ["2024_06", "202406", "+5", ".5", "7.", "1.1", "1.10", "007", 7]
+    for position, one in enumerate(values):
+        await rig.create(str(position))
+        await describe(rig, str(position), v=one)
+    wanted = search.Search("t", "collection", [[condition(key, value)]])
+    hits = [values[int(name)] async for page in search.names(rig.db, wanted) for name in page]
+    assert hits == found

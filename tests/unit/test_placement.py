@@ -96,7 +96,7 @@ def test_stores_are_drawn_in_proportion_to_their_weight():
 def test_the_shortlist_among_many_stores_keeps_the_weights_and_the_preferences():
     def store(n):
         attributes = {"site": f"site{n % 3}", "w": "9" if n < 45 else "1"}
-        return Store(n, f"S{n}", "", attributes=attributes, down_from=NOW if n % 2 else None)
+        return Store(n, f"S{n}", "", attributes=attributes, downtimes=[(NOW, None)] if n % 2 else [])
 
     grid = Grid(map(store, range(90)))
     assert 1300 < sum(store < 45 for (store,) in draws(grid=grid, weight="w")) < 1400

@@ -19,7 +19,7 @@ STORES = [
     Store(5, "SAOPAULO_DISK", "", False, {"site": "saopaulo", "continent": "south-america"}),
 ]
 INDEX = StoreIndex(STORES)
-PLACES = {"on disk": {1, 4, 5}, "on TAPE": {2, 3}, "in North America": {3}, "at geneva or in Asia": {1, 2, 4}}
+PLACES = {"on disk": {1, 4, 5}, "on TAPE": {2, 3}, "in North America": {3}, "in Europe or in Asia": {1, 2, 4}}
 PLACES |= {"outside Europe": {3, 4, 5}, "but not at São Paulo": {1, 2, 3, 4}, "with tier<1": {1, 2}}
 
 
@@ -50,7 +50,8 @@ def test_other_wordings_never_erase(text, clauses, days):
         ("two copys on tape", "'copys'.*Did you mean copy"),
         ("one on tape, delte after 3 days", "Did you mean delete"),
         ("two copies on tape quickly", "'quickly'"),
-        ("two on disk at different continents", "give each a clause"),
+        ("two on disk in different countries", "'countries': expected .sites., or another attribute"),
+        ("one in America", "Did you mean north-america or south-america"),
         ("one in the US", "'US': expected a store"),
         ("two on disk and tape", "'tape': expected a number"),
         ("one on tape, one on disk, at different sites", "'at': expected a number"),
@@ -63,6 +64,8 @@ def test_other_wordings_never_erase(text, clauses, days):
         ("one on tape, delete after 6m", "minutes or months: write 6min or 6months"),
         ("one on tape, for 1 day, delete after 2 days", "only once"),
         ("delete after 2 days", "no copies"),
+        ("one on tape until 2020-01-01", "has passed"),
+        ("one on tape until 2999-02-30", "not a date"),
         ("one on", "ends where"),
         ("", "ends where"),
         ("one " * 1000, "2,000 characters"),
@@ -79,7 +82,12 @@ clauses = st.lists(
 
 
 def spelt(wishes):
-    return ", ".join(f"{copies} copies {' '.join(places[:5])}" for copies, places in wishes)
+    """In the wording that makes each clause stand alone."""
+
+    def exclusions_last(places):
+        return " ".join(sorted(places[:5], key=lambda place: "not" in place))
+
+    return ", plus ".join(f"{copies} copies anywhere {exclusions_last(places)}" for copies, places in wishes)
 
 
 @given(clauses)

@@ -91,7 +91,7 @@ def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> R
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),
         updated_at=rucio_date(rule.updated_at),
-        wish=terms.wish,
+        wish=rule.wish,
         erases=rule.erases,
         stuck_at=rucio_date(rule.stuck_since),
     )

@@ -1,5 +1,6 @@
 """Says back what a rule means, including what it will erase and when."""
 
+from itertools import repeat
 from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
@@ -13,11 +14,11 @@ from kestrel.net.clock import clock
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
-    lines = [
-        f"{one.copies} {'copy' if one.copies == 1 else 'copies'} at {one.expression}"
-        f"{', at different sites' * one.distinct_sites}."
-        for one in request.terms.clauses
-    ]
+    lines = []
+    for one, lifetime in zip(request.terms.clauses, request.clause_lifetimes or repeat(None), strict=False):
+        copies = f"{one.copies} {'copy' if one.copies == 1 else 'copies'} at {one.expression}"
+        ends = "" if lifetime is None else f"for {format_duration(lifetime)}, until {clock.now() + lifetime:%F %R} UTC"
+        lines.append(", ".join(filter(None, (copies, one.apartness, ends))) + ".")
     if len(lines) > 1:
         lines.append(f"That is {request.terms.copies} copies in all, each at a store of its own.")
     if request.lifetime is None:

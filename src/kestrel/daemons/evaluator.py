@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+import time
+from collections.abc import Collection, Iterable, Mapping
 from functools import partial
 
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
-from kestrel.catalogue.policy import drift, evaluation, pending, progress, revision, shortfalls, subscriptions
+from kestrel.catalogue.policy import crowding, drift, evaluation, matching, pending, progress, revision, shortfalls
 from kestrel.decisions.throttle import EVERYONE
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
@@ -20,16 +21,17 @@ BULK_OVERRUN = 22.0  # Just over the catalogue's own limit for a transaction.
 STIRRED_AT_ONCE = 200
 REPLACED_AT_ONCE = 4
 MOST_SMALL_LANES = 4
+FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule off a full store.
 BULK_GIVES_WAY = 1.0  # Seconds between its transactions while small work is in arrears.
 
 
-async def replace_all(db: Database, rules: Iterable[int]) -> None:
+async def replace_all(db: Database, rules: Iterable[int], avoid: Mapping[int, Collection[int]] = {}) -> None:
     """Each in a transaction of its own, since each ends by locking its account."""
     left = iter(rules)
 
     async def lane() -> None:
         for rule in left:
-            await db.run(partial(revision.replace, id_=rule))
+            await db.run(partial(revision.replace, id_=rule, avoid=avoid.get(rule, ())))
 
     await asyncio.gather(*(lane() for _ in range(REPLACED_AT_ONCE)))
 
@@ -42,10 +44,27 @@ async def follow_stores(db: Database) -> bool:
     return bool(pages)
 
 
+class FullStores:
+    """Moves rules off the stores that have no room for them."""
+
+    def __init__(self, db: Database) -> None:
+        self._db = db
+        self._rests: dict[int, tuple[float, float]] = {}  # By rule: when its rest ends, and how long that was.
+
+    async def leave(self) -> None:
+        stranded, now = await self._db.peek(crowding.stranded), time.monotonic()
+        self._rests = {rule: rest for rule, rest in self._rests.items() if now < rest[0] + LONGEST_REST}
+        due = [rule for rule in stranded if rule not in self._rests or self._rests[rule][0] <= now]
+        for rule in due:
+            rest = min(2 * self._rests[rule][1], LONGEST_REST) if rule in self._rests else FIRST_REST
+            self._rests[rule] = now + rest, rest
+        await replace_all(self._db, due, stranded)
+
+
 async def apply_subscriptions(db: Database) -> bool:
-    if not await db.peek(subscriptions.has_work):
+    if not await db.peek(matching.has_work):
         return False
-    steps = (subscriptions.match_new, subscriptions.match_existing, subscriptions.make_rules)
+    steps = (matching.match_new, matching.match_existing, matching.make_rules)
     return any([await db.run(step) for step in steps])
 
 
@@ -104,6 +123,7 @@ async def main(context: Context) -> None:
         poll(bulk, every=1, woken_by=listen(pending.QUEUE), pace=0.1),
         poll(announce, every=1, woken_by=listen(progress.QUEUE), pace=0.1),
         poll(retry_shortfalls, every=2),
+        poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),
         poll(partial(apply_subscriptions, db), every=0.5),
     )

@@ -13,7 +13,7 @@ from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import draining
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import revision, rules
 from kestrel.catalogue.queues import setbacks
 from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
@@ -29,6 +29,7 @@ async def expire_rules(tx: Tx) -> bool:
 
 STEPS = (
     expire_rules,
+    revision.end_clauses,
     erasing.review_orders,
     erasing.begin_due,
     erasing.look_at_waiting,

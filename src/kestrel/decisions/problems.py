@@ -178,7 +178,7 @@ def rules_stuck(now: Measures) -> Iterator[Case]:
 @_kind("warning", "{n} subscription{s} with refused rules", "kestrel subscription list", "a-subscription-is-refused")
 def subscription_refused(now: Measures) -> Iterator[Case]:
     for one in now.refused:
-        detail = f"{one.matches:,} of its matches lack their rules. {one.error}"
+        detail = f"{one.matches:,} of its matches lack their rules. {one.error}" if one.matches else one.error
         yield Case(f"{one.name} of {one.account}", detail, account=one.account)
 
 

@@ -19,6 +19,7 @@ class EndedRule(msgspec.Struct):
     expires_at: datetime | None
     subscription: int | None
     by_upload: bool
+    clause_ends: tuple[datetime | None, ...] | None = None
 
 
 class Undoable(NamedTuple):

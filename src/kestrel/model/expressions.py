@@ -11,10 +11,11 @@ from kestrel.model.stores import Store
 
 MAX_LENGTH = 20_000
 MAX_NESTING = 32
-_TOKEN = re.compile(r"[A-Za-z0-9._-]+(?:[=<>][A-Za-z0-9._-]+)?|\S")
-_TERM = re.compile(r"([A-Za-z0-9._-]+)(?:([=<>])(.+))?")
+_TOKEN = re.compile(r"[A-Za-z0-9._-]+(?:(?:[<>]=?|=)[A-Za-z0-9._-]+)?|\S")
+_TERM = re.compile(r"([A-Za-z0-9._-]+)(?:([<>]=?|=)(.+))?")
 _NUMBER = re.compile(r"-?\d+(\.\d+)?")
 _OPERATORS = {"|": operator.or_, "&": operator.and_, "\\": operator.sub}
+_COMPARISONS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 _CASELESS_KEYS = ("type", "rse_type")
 
 StoreIds = frozenset[int]
@@ -119,7 +120,7 @@ class _Evaluation:
             return frozenset(values.get(_folded(key, wanted), ()))
         if not _NUMBER.fullmatch(wanted):
             raise self._error(f"{relation} compares numbers, and {wanted!r} is not one")
-        compare = operator.lt if relation == "<" else operator.gt
+        compare = _COMPARISONS[relation]
         return frozenset().union(
             *(ids for value, ids in values.items() if _NUMBER.fullmatch(value) and compare(float(value), float(wanted)))
         )

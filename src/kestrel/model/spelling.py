@@ -1,12 +1,16 @@
 """Help with a misspelt word."""
 
 import difflib
+import re
 from collections.abc import Iterable
 
 
 def suggestion(word: str, known: Iterable[str]) -> str:
     """A sentence to follow an error about an unknown word, or nothing."""
     spellings = {name.lower(): name for name in known}
+    whole = sorted(name for lower, name in spellings.items() if word.lower() in re.split(r"[ ._-]", lower))
+    if whole and word.lower() not in spellings:  # "America" is nearer to north-america than to africa.
+        return f" Did you mean {' or '.join(whole[:3])}?"
     close = difflib.get_close_matches(word.lower(), spellings, n=3)
     likeness = {name: difflib.SequenceMatcher(a=name, b=word.lower()).ratio() for name in close}
     best = sorted(spellings[name] for name in close if likeness[name] == likeness[close[0]])

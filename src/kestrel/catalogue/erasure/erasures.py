@@ -105,7 +105,13 @@ async def begin(tx: Tx, taken: Mapping[int, Case]) -> None:
             if cover.id in rows:
                 rule = rules.from_row(rows[cover.id])
                 kept = EndedRule(
-                    rule.uuid, rule.account, rule.terms, rule.expires_at, rule.subscription, cover.by_upload
+                    rule.uuid,
+                    rule.account,
+                    rule.terms,
+                    rule.expires_at,
+                    rule.subscription,
+                    cover.by_upload,
+                    rule.clause_ends,
                 )
                 ended[rule.did].append(kept)
                 ids.append(rule.id)
@@ -189,6 +195,7 @@ async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
                 one.subscription,
                 person,
                 by_upload=one.by_upload,
+                clause_lifetimes=tuple(end - now if end else None for end in one.clause_ends or ()) or None,
             ),
         )
         for id_, ended, now, name in rows

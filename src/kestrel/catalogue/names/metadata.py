@@ -21,6 +21,15 @@ async def of(tx: Tx, ids: Collection[int]) -> dict[int, dict[str, Any]]:
     return found
 
 
+async def keys_in_use(tx: Tx, keys: Collection[str]) -> set[str]:
+    """Those of `keys` that some DID has."""
+    return set(await tx.column(SQL.in_use, list(keys)) if keys else ())
+
+
+async def some_keys(tx: Tx, most: int) -> list[str]:
+    return await tx.column(SQL.some_keys, most)
+
+
 async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author) -> None:
     """None removes a key. Subscriptions then look at the collection again."""
     entry.check_author(author)

@@ -14,3 +14,13 @@ SELECT count(*) FROM metadata WHERE did = $1;
 
 -- name: offer
 INSERT INTO unmatched (did, anew) SELECT id, $2 FROM collections WHERE id = $1 AND EXISTS (SELECT FROM subscriptions);
+
+-- name: in_use
+SELECT wanted FROM unnest($1::text[]) wanted, LATERAL (SELECT FROM metadata WHERE key = wanted ORDER BY text LIMIT 1) m;
+
+-- name: some_keys
+-- Steps through the index from one key to the next.
+WITH RECURSIVE keys (key) AS (
+    SELECT min(key) FROM metadata
+    UNION ALL SELECT (SELECT min(key) FROM metadata WHERE key > keys.key) FROM keys WHERE key IS NOT NULL)
+SELECT key FROM keys WHERE key IS NOT NULL LIMIT $1;

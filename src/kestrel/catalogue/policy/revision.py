@@ -48,14 +48,36 @@ async def revise(
     rules.check_terms(new.terms, tx.grid, rule.terms)
     if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
+    await _set_terms(tx, rule, new, actor)
+    if _decisive(new) == _decisive(rule):
+        return None
+    return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False)
+
+
+async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
     try:
         await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms))
     except asyncpg.UniqueViolationError:
         raise Retry("its twin was stated meanwhile") from None
     tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
-    if _decisive(new) == _decisive(rule):
-        return None
-    return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False)
+
+
+async def end_clauses(tx: Tx) -> bool:
+    """Takes from one rule the clauses whose lifetimes are over. Their copies go once the other clauses are met."""
+    if not (row := await tx.row(SQL.take_with_clause_due)):
+        return False
+    rule = rules.from_row(row)
+    pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
+    left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
+    terms = changed(rule.terms, clauses=tuple(clause for clause, _ in left))
+    while await tx.value(SQL.twin, rule.id, rule.did, rule.account, rules.columns_of(terms)[0]):
+        # Both rules must live on, since they may end at different times. Twins are told by their text.
+        first, *others = terms.clauses
+        terms = changed(terms, clauses=(changed(first, expression=f"{first.expression}&*"), *others))
+    await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
+    await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
+    await _place_again(tx, rule, new, best_effort=True)
+    return True
 
 
 async def replace(tx: Tx, id_: int, avoid: Collection[int] = ()) -> bool:

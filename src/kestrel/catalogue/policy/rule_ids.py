@@ -23,7 +23,7 @@ class Stated(NamedTuple):
 
 
 def digest(request: RuleRequest) -> int:
-    asked = msgspec.json.encode((request.account, request.terms, request.lifetime, request.erases))
+    asked = msgspec.json.encode((request.account, request.terms, request.sentence or request.lifetime, request.erases))
     return int.from_bytes(blake2b(asked, digest_size=8).digest(), signed=True)
 
 

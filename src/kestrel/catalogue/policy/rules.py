@@ -32,7 +32,7 @@ from kestrel.model.errors import (
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.rules import OPTIONS, Clause, ClauseLifetimes, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
 
 SQL = statements_beside(__file__)
@@ -53,6 +53,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     stores = None if row["stores"] is None else tuple(row["stores"])
     same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
     columns = {name: row[name] for name in (*same, "stuck_since", "erases")}
+    columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
     return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
 
 
@@ -194,6 +195,9 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     ids = {row["uuid"]: row["id"] for row in await tx.for_all(SQL.add, rows)}
     if len(ids) < len(rows):
         raise Retry("the same rule was stated meanwhile")
+    for request, _, _ in accepted:
+        if request.clause_lifetimes:
+            await set_clause_lifetimes(tx, ids[request.uuid], request.clause_lifetimes)
     await put_placements(
         tx, ((ids[request.uuid], *placed) for request, _, plan in accepted for placed in plan.placements.items())
     )
@@ -246,6 +250,11 @@ async def set_lifetime(
     expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
     detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
+
+
+async def set_clause_lifetimes(tx: Tx, id_: int, lifetimes: ClauseLifetimes) -> None:
+    """For a taken rule. They are counted from now."""
+    await tx.execute(SQL.set_clause_ends, id_, lifetimes)
 
 
 async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = None) -> None:

@@ -48,6 +48,11 @@ UPDATE rules SET expires_at = now() + $2::interval, updated_at = now(),
     erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases)
 WHERE id = $1 RETURNING expires_at;
 
+-- name: set_clause_ends
+UPDATE rules SET clause_ends = (
+    SELECT array_agg(now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
+WHERE id = $1;
+
 -- name: due
 SELECT id FROM rules WHERE expires_at <= now() AND NOT locked AND NOT ended
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;

@@ -1,13 +1,8 @@
-"""Keeps subscriptions, and applies them.
-
-A collection is queued in the transaction that makes it or changes its metadata. The evaluator turns that into a
-match, and the match into rules, so no crash loses one. A match whose rules are refused is tried again.
-"""
+"""Keeps subscriptions. `matching` applies them."""
 
 import re
-from collections.abc import Sequence
 from dataclasses import replace
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Any, NamedTuple
 
 import asyncpg
@@ -17,24 +12,17 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import rules
-from kestrel.model.errors import (
-    DataIdentifierNotFound,
-    DuplicateRule,
-    InvalidObject,
-    KestrelError,
-    SubscriptionDuplicate,
-    SubscriptionNotFound,
-)
+from kestrel.model.errors import InvalidObject, KestrelError, SubscriptionDuplicate, SubscriptionNotFound
 from kestrel.model.events import Event
-from kestrel.model.names import Did
-from kestrel.model.rules import RuleRequest
-from kestrel.model.subscriptions import Candidate, Filter, Subscription, Template
+from kestrel.model.filters import OWN_KEYS, Filter, check_spelling, fault_of
+from kestrel.model.grid import Grid
+from kestrel.model.measures import Refused
+from kestrel.model.subscriptions import Subscription, Template
 
 SQL = statements_beside(__file__)
 
-MATCHED_AT_ONCE = 1000
-APPLIED_AT_ONCE = 50
 MOST_RULES = 20
+KEYS_COMPARED = 2000  # With one that may be misspelt.
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_. -]{0,63}")
 
 
@@ -43,9 +31,10 @@ class Standing(NamedTuple):
     owner: str
     waiting: int  # Matches whose rules are not all made.
     error: str | None
+    unused_keys: list[str]  # Of its filter. No data has them yet.
 
 
-def _from_row(row: asyncpg.Record) -> Subscription:
+def from_row(row: asyncpg.Record) -> Subscription:
     columns = {name: row[name] for name in Subscription.__slots__}
     columns["rules"] = msgspec.convert(row["rules"], list[Template])
     return Subscription(**columns)
@@ -53,13 +42,36 @@ def _from_row(row: asyncpg.Record) -> Subscription:
 
 async def listed(tx: Tx, account: int | None = None, name: str | None = None) -> list[Standing]:
     rows = await tx.rows(SQL.listed, account, name)
-    return [Standing(_from_row(row), row["owner"], row["waiting"], row["error"]) for row in rows]
+    used = {*OWN_KEYS, *await metadata.keys_in_use(tx, {key for row in rows for key in row["filter"]})}
+    now, found = await tx.now(), []
+    for row in rows:
+        one = from_row(row)
+        error = fault_of(one.filter) or row["error"] or _unreadable(one, tx.grid, now)
+        unused = [key for key, value in one.filter.items() if key not in used and value is not False]
+        found.append(Standing(one, row["owner"], row["waiting"], error, unused))
+    return found
+
+
+def _unreadable(subscription: Subscription, grid: Grid, now: datetime) -> str | None:
+    """Its rules were sound when they were given, but stores come and go, and dates pass."""
+    try:
+        for template in subscription.rules:
+            template.meaning(grid, now)
+    except KestrelError as refusal:
+        return refusal.message
+    return None
+
+
+async def unable_to_match(tx: Tx) -> list[Refused]:
+    """The live subscriptions whose filters, which an earlier release accepted, cannot be run."""
+    faults = ((owner, name, fault_of(wanted)) for owner, name, wanted in await tx.rows(SQL.filters))
+    return [Refused(owner, name, 0, fault) for owner, name, fault in faults if fault]
 
 
 async def take(tx: Tx, account: int, name: str) -> Subscription:
     if not (row := await tx.row(SQL.take, account, name)):
         raise SubscriptionNotFound(f"The account has no subscription {name[:100]!r}.")
-    return _from_row(row)
+    return from_row(row)
 
 
 async def add(tx: Tx, account: int, name: str, **fields: Any) -> int:
@@ -78,15 +90,21 @@ async def change(
 ) -> int:
     """Sets fields of a taken subscription. The rules that it has made stay as they are."""
     new = replace(old, **fields)
-    Filter(new.filter)
+    if "filter" in fields or retroactive:
+        keys = Filter(new.filter).metadata_keys
+        if unused := set(keys) - old.filter.keys() - await metadata.keys_in_use(tx, keys):
+            check_spelling(unused, await metadata.some_keys(tx, KEYS_COMPARED))
+    # While its filter could not be run, it saw none of the new collections.
+    mended = "filter" in fields and bool(fault_of(old.filter))
+    start = 0 if retroactive else old.first_did if mended else None
     if not 1 <= len(new.rules) <= MOST_RULES or not 1 <= new.priority <= 5:
         raise InvalidObject(f"A subscription has 1 to {MOST_RULES} rules, and a priority from 1 to 5.")
     for template in new.rules if "rules" in fields else ():
-        rules.check_terms(template.meaning(tx.grid)[0], tx.grid)
+        rules.check_terms(template.meaning(tx.grid, await tx.now())[0], tx.grid)
     texts = [msgspec.json.encode(value).decode() for value in (new.filter, new.rules, new.comment)]
     if any("\\u0000" in text for text in texts):
         raise InvalidObject("A subscription's text may not hold a NUL.")
-    await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, retroactive)
+    await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, start)
     tx.events.append(Event("subscription.changed", detail=f"{new.name}: {texts[0]} -> {texts[1]}"[:1000]))
     return new.id
 
@@ -94,62 +112,3 @@ async def change(
 async def remove(tx: Tx, subscription: Subscription) -> None:
     await tx.execute(SQL.remove, subscription.id)
     tx.events.append(Event("subscription.removed", detail=subscription.name))
-
-
-async def has_work(tx: Tx) -> bool:
-    return bool(await tx.value(SQL.has_work))
-
-
-async def match_new(tx: Tx) -> bool:
-    offered = await tx.rows(SQL.take_offered, MATCHED_AT_ONCE)
-    anew = {did for did, again in offered if again}
-    candidates = await _candidates(tx, [did for did, _ in offered])
-    matches = []
-    for subscription in map(_from_row, await tx.rows(SQL.live) if offered else ()):
-        wanted = Filter(subscription.filter)
-        recent = (one for one in candidates if one.id >= subscription.first_did or one.id in anew)
-        matches += [(subscription.id, one.id, one.id in anew) for one in recent if wanted.matches(one)]
-    await tx.for_all(SQL.match, sorted(matches))
-    return len(offered) == MATCHED_AT_ONCE
-
-
-async def match_existing(tx: Tx) -> bool:
-    if not (row := await tx.row(SQL.take_retroactive)):
-        return False
-    subscription, wanted = _from_row(row), Filter(row["filter"])
-    ids = await tx.column(SQL.collections_from, subscription.next_did, MATCHED_AT_ONCE)
-    matches = [(subscription.id, one.id, False) for one in await _candidates(tx, ids) if wanted.matches(one)]
-    await tx.for_all(SQL.match, matches)
-    await tx.execute(SQL.advance, subscription.id, ids[-1] + 1 if len(ids) == MATCHED_AT_ONCE else None)
-    return True
-
-
-async def _candidates(tx: Tx, ids: Sequence[int]) -> list[Candidate]:
-    if not ids:
-        return []
-    values = await metadata.of(tx, ids)
-    return [Candidate._make((*row, values[row["id"]])) for row in await tx.rows(SQL.candidates, ids)]
-
-
-async def make_rules(tx: Tx) -> bool:
-    due = await tx.rows(SQL.take_due, APPLIED_AT_ONCE)
-    live = {row["id"]: _from_row(row) for row in await tx.rows(SQL.live)} if due else {}
-    errors: dict[tuple[int, int], str] = {}
-    requests: list[tuple[tuple[int, int], RuleRequest]] = []
-    for id_, did, scope, name in sorted((row for row in due if row[0] in live), key=lambda row: live[row[0]].priority):
-        actor = f"subscription {live[id_].name}"
-        for template in live[id_].rules:
-            try:
-                terms, lifetime = template.meaning(tx.grid)
-            except KestrelError as refusal:
-                errors[id_, did] = refusal.message
-                continue
-            request = RuleRequest(Did(scope, name), live[id_].account, terms, lifetime, subscription=id_, actor=actor)
-            requests.append(((id_, did), request))
-    outcomes = await rules.add(tx, [request for _, request in requests]) if requests else []
-    for (match, request), outcome in zip(requests, outcomes, strict=True):
-        if isinstance(outcome, KestrelError) and not isinstance(outcome, DuplicateRule | DataIdentifierNotFound):
-            errors[match] = f"{request.did}: {outcome.message}"
-    await tx.for_all(SQL.conclude, ((id_, did, errors.get((id_, did))) for id_, did, _, _ in due if id_ in live))
-    await tx.for_all(SQL.forget, ((id_, did) for id_, did, _, _ in due if id_ not in live))
-    return len(due) == APPLIED_AT_ONCE

@@ -37,6 +37,12 @@ def fits(file: File, store: Store, room: int) -> bool:
     return room >= -OVERDRAFT * (store.capacity or 0) and bool(file.at(store.id, ReplicaState.BAD))
 
 
+async def outlook(tx: Tx, store: int) -> tuple[int, int]:
+    """For a store that has a capacity: its free bytes, and those that are queued for deletion."""
+    [(used, going)] = await tx.rows(SQL.outlook, store)
+    return (tx.grid.stores[store].capacity or 0) - used, going
+
+
 async def make_room(tx: Tx, store: int, wanted: int) -> bool:
     """Gives up a cache's least recently used replicas until `wanted` bytes are free or about to be.
 
@@ -45,9 +51,8 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
     capacity = tx.grid.stores[store].capacity
     if capacity is None or not await tx.try_lock(Gate.EVICTION, store):
         return True
-    row = await tx.row(SQL.outlook, store)
-    assert row
-    short = wanted - (capacity - row["used"] + row["going"])
+    free, going = await outlook(tx, store)
+    short = wanted - free - going
     if short <= 0:
         return True
     oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE, short)
@@ -56,7 +61,7 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
             for replica in file.at(store, ReplicaState.AVAILABLE):
                 if replica.cached_at and file.change(replica, cached_at=None) in spare(file):
                     tx.events.append(Event("replica.evicted", file.id, store=store))
-    return bool(oldest or row["going"])
+    return bool(oldest or going)
 
 
 async def release_from_former_caches(tx: Tx) -> bool:

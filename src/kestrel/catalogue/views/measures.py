@@ -7,7 +7,7 @@ from kestrel.catalogue.audit import findings
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import drain_reports
-from kestrel.catalogue.policy import quotas
+from kestrel.catalogue.policy import quotas, subscriptions
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.views import overview
 from kestrel.model.counts import Occupancy
@@ -42,7 +42,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER)],
         unevaluated=[Unevaluated(*row) for row in await tx.rows(SQL.unevaluated)],
         stuck_rules=await tx.value(SQL.stuck_rules),
-        refused=[Refused(*row) for row in await tx.rows(SQL.refused)],
+        refused=[Refused(*row) for row in await tx.rows(SQL.refused)] + await subscriptions.unable_to_match(tx),
         lost=await overview.lost(tx),
         held=Amount(*(await tx.rows(SQL.held))[0]),
         server=Server(*(await tx.rows(SQL.server))[0]),

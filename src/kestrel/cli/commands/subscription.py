@@ -1,5 +1,7 @@
 import json
 from collections import defaultdict
+from functools import partial
+from typing import Any
 
 import click
 
@@ -8,6 +10,32 @@ from kestrel.cli.arguments import PAIR
 from kestrel.client import route
 
 account_option = click.option("--account", help="Whose subscription, if not yours. That account pays for its rules.")
+match_option = partial(
+    click.option,
+    "--match",
+    "matches",
+    type=PAIR,
+    multiple=True,
+    help="pattern, excluded_pattern, scope, account, did_type or a metadata key, and a regular expression.",
+)
+
+
+def _filter(matches: tuple[tuple[str, str], ...]) -> dict[str, list[str]]:
+    wanted = defaultdict(list)
+    for key, value in matches:
+        wanted[key].append(value)
+    return wanted
+
+
+def _unused(one: dict[str, Any]) -> str | None:
+    return f"No data has the key {' or '.join(one['unused_keys'])} yet." if one["unused_keys"] else None
+
+
+def _confirm(path: str, done: str) -> None:
+    one = next(connect().stream("GET", path))
+    output.show(one, done)
+    if note := one["error"] or _unused(one):
+        output.warn(note)
 
 
 def _path(account: str | None, name: str) -> str:
@@ -22,14 +50,7 @@ def subscription() -> None:
 @subscription.command()
 @click.argument("name")
 @click.argument("sentence")
-@click.option(
-    "--match",
-    "matches",
-    type=PAIR,
-    multiple=True,
-    required=True,
-    help="pattern, excluded_pattern, scope, account, did_type or a metadata key, and a regular expression.",
-)
+@match_option(required=True)
 @click.option("--existing", is_flag=True, help="Apply it to the data that exists too.")
 @click.option("--comment")
 @account_option
@@ -45,13 +66,23 @@ def add(
 
     For example: kestrel subscription add raw "one copy on tape" --match scope=demo --match 'pattern=raw\\.'
     """
-    wanted = defaultdict(list)
-    for key, value in matches:
-        wanted[key].append(value)
-    options = {"filter": wanted, "replication_rules": [{"sentence": sentence}], "comments": comment}
-    client, path = connect(), _path(account, name)
-    client.post(path, {"options": options | {"retroactive": existing}})
-    output.show(next(client.stream("GET", path)), f"Added {name}. It applies to {'all' if existing else 'new'} data.")
+    options = {"filter": _filter(matches), "replication_rules": [{"sentence": sentence}], "comments": comment}
+    connect().post(path := _path(account, name), {"options": options | {"retroactive": existing}})
+    _confirm(path, f"Added {name}. It applies to {'all' if existing else 'new'} data.")
+
+
+@subscription.command()
+@click.argument("name")
+@click.argument("sentence", required=False)
+@match_option()
+@account_option
+def update(name: str, sentence: str | None, matches: tuple[tuple[str, str], ...], account: str | None) -> None:
+    """Give a subscription a new sentence, or a whole new filter. The rules that it made stay."""
+    if not (sentence or matches):
+        raise click.UsageError("Give a sentence, or --match.")
+    options = {"filter": _filter(matches) or None, "replication_rules": [{"sentence": sentence}] if sentence else None}
+    connect().put(path := _path(account, name), {"options": options})
+    _confirm(path, f"Changed {name}.")
 
 
 @subscription.command("list")
@@ -66,7 +97,7 @@ def list_subscriptions() -> None:
                 rule.get("sentence") or f"{rule['copies']} of {rule['rse_expression']}"
                 for rule in json.loads(one["replication_rules"])
             ),
-            *(one["waiting"], one["error"]),
+            *(one["waiting"], one["error"] or _unused(one)),
         ],
         empty="No subscriptions.",
     )

@@ -70,6 +70,7 @@ class SubscriptionInfo(msgspec.Struct, kw_only=True):
     catching_up: bool  # It is still being applied to existing data.
     waiting: int  # Collections whose rules are not all made.
     error: str | None
+    unused_keys: list[str]  # Metadata keys of the filter that no data has yet.
 
 
 @route("POST", "/subscriptions/{account}/{name}", Who.ADMIN, status=201, reply=str)
@@ -131,8 +132,9 @@ async def _listed(call: Call, account: str | None = None, name: str | None = Non
             catching_up=one.next_did is not None,
             waiting=waiting,
             error=error,
+            unused_keys=unused_keys,
         )
-        for one, owner, waiting, error in await _find(call, account, name)
+        for one, owner, waiting, error, unused_keys in await _find(call, account, name)
     ]
 
 

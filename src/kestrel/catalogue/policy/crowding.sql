@@ -1,0 +1,8 @@
+-- name: waiting
+SELECT rule, store, sum(bytes)::bigint, min(since) < now() - $2::interval FROM tasks
+WHERE attempts > 0 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND blamed = ANY($1::int[]) GROUP BY 1, 2;
+
+-- name: live
+-- A rule whose locks are being moved may have left the store already.
+SELECT * FROM rules r WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE
+    AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.id);

@@ -1,0 +1,130 @@
+"""Applies subscriptions.
+
+A collection is queued in the transaction that makes it or changes its metadata. The evaluator turns that into a
+match, and the match into rules, so no crash loses one. The rules of a match that are refused are tried again.
+"""
+
+import asyncio
+import json
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import cache, lru_cache
+
+from kestrel.catalogue.db.statements import array_text, statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import metadata
+from kestrel.catalogue.policy import rules, subscriptions
+from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError
+from kestrel.model.filters import Candidate, Filter, Matcher
+from kestrel.model.names import Did
+from kestrel.model.rules import RuleRequest, Terms
+from kestrel.model.sentences import Sentence
+
+SQL = statements_beside(__file__)
+
+MATCHED_AT_ONCE = 1000
+MOST_MATCHES = 10_000  # After so many, a transaction takes no further collection.
+APPLIED_AT_ONCE = 50
+
+Match = tuple[int, int]  # A subscription and a collection.
+
+
+async def has_work(tx: Tx) -> bool:
+    return bool(await tx.value(SQL.has_work))
+
+
+def _matcher(filters: Iterable[tuple[int, str]]) -> Matcher:
+    """A filter that cannot be run is reported by `subscriptions`, and catches up when it is mended."""
+    sound = {}
+    for id_, text in filters:
+        with suppress(KestrelError):
+            sound[id_] = Filter(json.loads(text))
+    return Matcher(sound)
+
+
+_matcher_of_all = lru_cache(maxsize=1)(_matcher)
+
+
+async def match_new(tx: Tx) -> bool:
+    if not (offered := await tx.rows(SQL.take_offered, MATCHED_AT_ONCE)):
+        return False
+    live = await tx.rows(SQL.filters)
+    first_did = {id_: first for id_, first, _ in live}
+    matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, text) for id_, _, text in live))
+    candidates = await _candidates(tx, [row["did"] for row in offered])
+    matches: dict[Match, bool] = {}
+    passed = []
+    for offer, did, anew in offered:
+        for id_ in matcher.matching(candidates[did]) if did in candidates else ():
+            if anew or did >= first_did[id_]:
+                matches[id_, did] = anew or matches.get((id_, did), False)
+        passed.append(offer)
+        if len(matches) >= MOST_MATCHES:
+            break
+    await tx.for_all(SQL.match, sorted((*match, anew) for match, anew in matches.items()))
+    await tx.execute(SQL.pass_offered, passed)
+    return len(passed) < len(offered) or len(offered) == MATCHED_AT_ONCE
+
+
+async def match_existing(tx: Tx) -> bool:
+    if not (row := await tx.row(SQL.take_retroactive)):
+        return False
+    matcher = _matcher([(row["id"], json.dumps(row["filter"]))])
+    ids = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
+    candidates = await _candidates(tx, ids)
+    await tx.for_all(SQL.match, [(row["id"], did, False) for did, one in candidates.items() if matcher.matching(one)])
+    await tx.execute(SQL.advance, row["id"], ids[-1] + 1 if len(ids) == MATCHED_AT_ONCE else None)
+    return True
+
+
+async def _candidates(tx: Tx, ids: Sequence[int]) -> dict[int, Candidate]:
+    if not ids:
+        return {}
+    values = await metadata.of(tx, ids)
+    return {row["id"]: Candidate._make((*row, values[row["id"]])) for row in await tx.rows(SQL.candidates, ids)}
+
+
+async def make_rules(tx: Tx) -> bool:
+    if not (due := await tx.rows(SQL.take_due, APPLIED_AT_ONCE)):
+        return False
+    live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
+    now = await tx.now()
+
+    @cache
+    def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
+        return live[id_].rules[position].meaning(tx.grid, now)
+
+    errors: dict[Match, str] = {}
+    made: dict[Match, set[int]] = {(row[0], row[1]): set(row["made"]) for row in due if row[0] in live}
+    requests: list[tuple[Match, int, RuleRequest]] = []
+    for id_, did, scope, name, _ in sorted((r for r in due if r[0] in live), key=lambda row: live[row[0]].priority):
+        for position, template in enumerate(live[id_].rules):
+            if template.digest in made[id_, did]:  # Its rule may have been removed since, and must not come back.
+                continue
+            try:
+                terms, wish = meaning(id_, position)
+            except KestrelError as refusal:
+                errors[id_, did] = refusal.message
+                continue
+            request = RuleRequest(
+                Did(scope, name),
+                live[id_].account,
+                terms,
+                wish.lifetime,
+                subscription=id_,
+                actor=f"subscription {live[id_].name}",
+                clause_lifetimes=wish.clause_lifetimes,
+            )
+            requests.append(((id_, did), template.digest, request))
+    outcomes = await rules.add(tx, [request for _, _, request in requests]) if requests else []
+    for (match, digest, request), outcome in zip(requests, outcomes, strict=True):
+        if isinstance(outcome, KestrelError) and not isinstance(outcome, DuplicateRule | DataIdentifierNotFound):
+            errors[match] = f"{request.did}: {outcome.message}"
+        else:
+            made[match].add(digest)
+    await tx.for_all(
+        SQL.conclude,
+        ((*match, errors.get(match), array_text(made[match] if match in errors else ())) for match in made),
+    )
+    await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if row[0] not in live))
+    return len(due) == APPLIED_AT_ONCE

@@ -1,0 +1,48 @@
+-- name: has_work
+SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <= now())
+    OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
+
+-- name: filters
+SELECT id, first_did, filter::text FROM live_subscriptions ORDER BY id;
+
+-- name: live
+SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
+
+-- name: take_offered
+SELECT id, did, anew FROM unmatched ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
+
+-- name: pass_offered
+DELETE FROM unmatched WHERE id = ANY($1::bigint[]);
+
+-- name: candidates
+SELECT d.id, d.scope, d.name, d.kind::text, a.name FROM names d JOIN accounts a ON a.id = d.owner
+WHERE d.id = ANY($1::bigint[]);
+
+-- name: match
+WITH new AS (SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[]) new (subscription, did, anew))
+INSERT INTO matches AS m (subscription, did) SELECT subscription, did FROM new
+ON CONFLICT (subscription, did) DO UPDATE SET due = now(), made = '{}'
+WHERE (m.subscription, m.did, true) IN (SELECT * FROM new);
+
+-- name: take_retroactive
+SELECT * FROM subscriptions WHERE id IN (SELECT id FROM live_subscriptions) AND next_did IS NOT NULL
+ORDER BY next_did LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
+
+-- name: collections_from
+SELECT id FROM collections WHERE id >= $1 ORDER BY id LIMIT $2;
+
+-- name: advance
+UPDATE subscriptions SET next_did = $2 WHERE id = $1;
+
+-- name: take_due
+SELECT m.subscription, m.did, d.scope, d.name, m.made
+FROM (SELECT * FROM matches WHERE due <= now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED) m JOIN dids d ON d.id = m.did;
+
+-- name: conclude
+UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[],
+    due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END
+FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[]) new (subscription, did, error, made)
+WHERE (m.subscription, m.did) = (new.subscription, new.did);
+
+-- name: forget
+DELETE FROM matches WHERE (subscription, did) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));

@@ -1,0 +1,92 @@
+"""The sentence form of a rule: "two copies on tape at different sites, one on disk in Asia, delete after 180 days".
+
+docs/sentences.md has the grammar. A sentence gets its plain meaning or is refused.
+"""
+
+from datetime import UTC, datetime, timedelta
+from itertools import pairwise
+from typing import NamedTuple
+
+from kestrel.model.errors import InvalidObject
+from kestrel.model.expressions import StoreIndex
+from kestrel.model.rules import Clause, ClauseLifetimes
+from kestrel.model.sentences.clauses import ClauseReader, Wish
+from kestrel.model.sentences.lifetimes import DATA, FOREVER, Span, read_erasure, read_span
+from kestrel.model.sentences.neighbours import resolved
+from kestrel.model.sentences.places import places_of
+from kestrel.model.sentences.words import Words, ambiguous
+
+LONGEST = 2000
+
+_JOINTS = (", and", "; and", ", plus", "; plus", "and", "plus", ",", ";", ":")
+
+
+class Sentence(NamedTuple):
+    clauses: tuple[Clause, ...]
+    lifetime: timedelta | None = None
+    erases: bool = False  # It said "delete after", not "for".
+    clause_lifetimes: ClauseLifetimes = None
+
+
+def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) -> Sentence:
+    if len(text) > LONGEST:
+        raise InvalidObject(f"A sentence may have {LONGEST:,} characters; this has {len(text):,}.")
+    wishes, overall = _read(Words(text), index, now or datetime.now(UTC))
+    if not wishes:
+        raise InvalidObject('The sentence asks for no copies. Start it like "two copies on disk".')
+    for before, wish in pairwise(wishes):
+        if wish.span and not before.span and not wish.joint.startswith(";") and not wish.joint.endswith("keep"):
+            raise ambiguous(
+                f"{before.said} ... {wish.said}",
+                'If the lifetime is for all, put it last, after a comma. If not, say "forever" for the other copies.',
+            )
+    wishes = resolved(wishes, index)
+    if overall and all(wish.span for wish in wishes):
+        raise InvalidObject('A clause may be given its end only once: by "for", "until", "forever" or "delete after".')
+    overall = overall or Span(FOREVER)
+    lengths = [(wish.span or overall).length for wish in wishes]
+    if (longest := max(lengths)) > overall.length:
+        raise InvalidObject("A clause cannot last longer than the whole sentence. Give each clause its own lifetime.")
+    own = tuple(length if length < longest else None for length in lengths)
+    return Sentence(
+        tuple(wish.clause for wish in wishes),
+        None if longest == FOREVER else longest,
+        overall.erases,
+        own if own.count(None) < len(own) else None,
+    )
+
+
+def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], Span | None]:
+    """The clauses, and the end that is given for them all, first or last."""
+    places = places_of(index)
+    reader, wishes = ClauseReader(words, places, now), list[Wish]()
+    overall, leading, joint = None, False, ""
+    while True:
+        start = words.position
+        keep = words.take("keep")
+        if keep:
+            words.take(*DATA)
+        if span := read_erasure(words) or read_span(words, now):
+            if overall:
+                raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
+            overall, leading = span, not wishes
+            parted = any(wish.joint.startswith(";") for wish in wishes) and not joint.startswith(";") and not keep
+            if wishes and (words or parted or (not joint and len(wishes) > 1)):
+                raise ambiguous(
+                    words.since(start),
+                    'For all the copies, say it only once, last, after a comma or "and". For one clause, say '
+                    '"for 30 days" with no comma before it.',
+                )
+        else:
+            if keep:
+                words.position = start + 1
+            wishes.append(reader.read(f"{joint} keep" if keep and joint else joint, first=not wishes))
+            if leading and wishes[-1].span:
+                raise ambiguous(wishes[-1].said, "Put each lifetime after its own clause.")
+        if not words:
+            return wishes, overall
+        joint = words.take(*_JOINTS) or ""
+        if not joint and not words.at("delete", "then delete", "for"):
+            raise words.unexpected('a comma, or a place such as "on disk"', places.names)
+        if joint == ":" and len(wishes) > 1:
+            raise InvalidObject("A colon may follow only the first clause, to say where its copies go.")

@@ -1,0 +1,65 @@
+"""Reads how long copies are kept: "for thirty days", "until 2027-12-31", "forever", "delete after 180 days"."""
+
+import re
+from datetime import UTC, date, datetime, time, timedelta
+from typing import NamedTuple
+
+from kestrel.model.errors import InvalidObject
+from kestrel.model.sentences.words import Words
+from kestrel.model.units import lifetime_of, parse_duration, parse_moment
+
+DATA = (  # Not "it" or "them", which may be a copy, and only the data's end erases.
+    *(f"{article} {noun}" for article in ("this", "the") for noun in ("dataset", "container", "file", "data")),
+    *("these files", "the files", "its files", "each file", "every file", "all files", "everything"),
+)
+_FOREVER = ("forever", "for ever", "permanently", "indefinitely")
+_DATE = re.compile(r"\d{4}-\d\d-\d\d")
+
+
+class Span(NamedTuple):
+    length: timedelta  # FOREVER if it has no end.
+    erases: bool = False
+
+
+FOREVER = timedelta.max
+
+
+def read_span(words: Words, now: datetime) -> Span | None:
+    if words.take(*_FOREVER):
+        return Span(FOREVER)
+    if words.take("for"):
+        return Span(_duration(words))
+    if words.take("until"):
+        return Span(_time_until(words.take_any("a date such as 2027-12-31"), now))
+    return None
+
+
+def read_erasure(words: Words) -> Span | None:
+    if not words.take("delete", "then delete"):
+        return None
+    words.take(*DATA)
+    if not words.take("after"):
+        raise words.unexpected('"after"')
+    return Span(_duration(words), erases=True)
+
+
+def _duration(words: Words) -> timedelta:
+    wanted = "a duration such as 180 days"
+    amount = words.take_any(wanted) if (number := words.number()) is None else str(number)
+    unit = words.take_any(wanted) if words and not amount[-1].isalpha() else ""
+    return parse_duration(f"{amount} {unit}".strip())
+
+
+def _time_until(text: str, now: datetime) -> timedelta:
+    """A day counts whole, since keeping copies a day too long does less harm than the opposite."""
+    try:
+        last = datetime.combine(date.fromisoformat(text), time(23, 59, 59), UTC) if _DATE.fullmatch(text) else None
+        last = last or parse_moment(text)
+    except (ValueError, InvalidObject):
+        last = None
+    if last is None:
+        raise InvalidObject(f"{text[:100]!r} is not a date: write it as 2027-12-31, or 2027-12-31T12:00:00Z.")
+    if last <= now:
+        raise InvalidObject(f"{text} has passed.")
+    lifetime_of((last - now).total_seconds())
+    return last - now
