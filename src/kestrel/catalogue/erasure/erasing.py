@@ -83,6 +83,7 @@ async def make_final(tx: Tx) -> bool:
         for id_, still_open in await tx.rows(SQL.restart_windows, list(clear), tx.grid[ERASURE_WINDOW]):
             if still_open:
                 clear.remove(id_)
+                tx.events.append(Event("erasure.postponed", id_, detail="it changed, so its window started anew"))
         for row in due:
             subject, order = cases[row["did"]]
             if row["did"] in clear and row["did"] in held:

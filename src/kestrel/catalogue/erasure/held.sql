@@ -11,7 +11,8 @@ SELECT f.id, f.scope || ':' || f.name, copies.store, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
     EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= now()))
 FROM dids f,
-    LATERAL (SELECT min(store) AS store FROM replicas WHERE file = f.id AND state = 'available' HAVING count(*) = 1) copies
+    LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
+             ORDER BY keep_until IS NULL, store LIMIT 1) copies
 WHERE f.id = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
 
 -- name: erase

@@ -1,0 +1,75 @@
+# One decision before every end of a file
+
+**Status:** in use. `decisions/ending.py` decides, `catalogue/erasure/subjects.py` gathers the facts, and
+`tests/catalogue/test_endings_against_model.py` tests the two together.
+
+## The problem
+In 0.1.0 seven places answered "may this go?", each with its own conditions and its own idea of the owner. Each was
+tested alone. A review that crossed them lost last copies in four ways:
+
+| Crossing | What happened |
+|---|---|
+| Lifetime, then retirement | The order was put in the heir's name. It then ended the heir's own rule, and took the heir's own files |
+| Lifetime, then a new owner of the scope | The right was tested only when the order was given |
+| Held erasure, a rule, an undo | The undo looked for held files, and this one no longer was. The order waited and struck months later |
+| Declared bad, then written off | It went at once, with good bytes, past a locked rule and another account's dataset |
+
+Now `ending.end` is the only code that unregisters a file, and it asks `judge(subject, order)` itself. The verdict is
+*void* (refuse it, or let it lapse), *held up* (wait) or *clear*. Drains and restores ask the same function what an
+erasure will take. It does no I/O, so it does not care which database the facts come from.
+
+## Who gave the order
+| Option | Verdict |
+|---|---|
+| Let the heir inherit orders, judged as if the leaver had given them | After the handover nothing tells the leaver's files from the heir's. It needs a former owner on every file. Not built |
+| Let an order wait while its giver lacks the right | It would strike unannounced when a suspension is lifted, and a stolen account's orders are those one most wants gone. Not built |
+| **It lapses, and the rules that it ended come back** | The cost of being wrong is some held copies and one more command |
+
+So an administrator who erases a leaver's data and then retires the account must ask again. The command says so. The giver
+is an account, not a person: a group's order outlives the membership of whoever typed it.
+
+Every step judges the right afresh, and safety rests on that alone. But a lifetime is looked at only when it is due, so it
+would be listed for a year after it had lost its force. Triggers on accounts and scopes therefore queue a review. We did
+not lapse orders in the transaction that takes the right away, because a suspension would then be as slow as the account
+has orders. The review is queued twice, a minute apart, which spares those who give orders a lock on the account.
+
+## Undo windows without the history
+A window starts anew when a rule above comes and goes, or files join. That was read from the table of events, which also
+had to be kept for as long as a window. The plan was one column, `window_from`, that those changes would update. It does not
+survive the details: a rule that ends on a container would have to find the erasures among millions of files, and an
+upload would lock the erasure's row while it shares the dataset's gate, the reverse of the expirer's order. So writers
+append to `window_restarts`, within statements that they send anyway, and an erasure takes the latest above it into
+`window_from` when its time seems to be up. We did not time the alternatives.
+
+## Writing off
+An administrator must be able to write off past locked rules, or a burnt store keeps them stuck for ever. So rights alone
+cannot protect a good file that was wrongly declared bad; only its bytes can.
+
+| Option | Verdict |
+|---|---|
+| Give a write-off an undo window | Rules stay stuck for three more days, and a dead store cannot be removed. Not built |
+| Refuse until the verifier has looked | "Declare, then write off" fails in every script, and a dead store is never looked at. Not built |
+| **Look at the stores during the call** | Small files are read. A large one, or one on tape, that its store still shows is refused for an hour and its reading time, in which the verifier lists it again if it is good |
+
+A store that does not answer shows nothing. That is the gap: an administrator can still write off good bytes during an outage.
+
+## Tape copies
+They stay until the erasure is final, by the mark that keeps fresh uploads, so the reaper does not check their witnesses
+over and over. An erasure can wait for years, and anyone can start one on a dataset of other people's files. So a waiting one
+keeps only the copies that its ended rules could want, and none holds up a drain.
+
+## Moving a rule off a draining store
+Placement prefers stores that have the data, so a widened rule settled for another rule's copy. Merely preferring other stores
+would fall back to that silently. The rule's new expression leaves out the stores that other rules use, and the drain is blocked
+if none is left. They are found from five files of each dataset, so a rule on one other file can be missed.
+
+## A closed dataset and an upload that never arrives
+Keeping the file in the dataset as a permanent gap would need a new state for files in every counter. Refusing to close needs none,
+and tells the user while they can still upload it. A file that is verified in a tape buffer does not block closing, since that can
+take a day. If it then fails, the dataset does shrink, and its history names the file.
+
+## The model test
+A seeded history of 220 calls is compared, after each, with a model that was written from the manual and shares no code.
+
+**What would reopen it:** sites that want an administrator's orders to survive a retirement, or a need to give a file its own
+window when it becomes its owner's, or loses its last other dataset, late in its dataset's window.
