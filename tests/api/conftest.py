@@ -2,6 +2,7 @@ import pytest
 
 from tests.support.api import running_api
 from tests.support.database import fresh_database
+from tests.support.standins import Issuer
 
 
 @pytest.fixture(scope="module")
@@ -19,3 +20,11 @@ def catalogue_url(postgres_server):
 def root(catalogue_url, folder):
     with running_api(catalogue_url, folder) as http:
         yield http
+
+
+@pytest.fixture(scope="module")
+def issuer(root, folder):
+    with Issuer(folder) as issuer:
+        root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
+        root.ok("GET", "/ready")
+        yield issuer

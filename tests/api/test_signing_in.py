@@ -12,7 +12,6 @@ from kestrel.storage.tokens import new_signing_key
 from tests.support.bearers import bearer
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
-from tests.support.standins import Issuer
 
 
 @pytest.fixture
@@ -21,14 +20,6 @@ def person(root, request):
     name = f"u{abs(hash(request.node.name)) % 10**9}"
     root.ok("POST", "/v1/apply", {"grid": f'[accounts.{name}]\npassword = "secret"\nscopes = ["{name}"]'})
     return name
-
-
-@pytest.fixture(scope="module")
-def issuer(root, folder):
-    with Issuer(folder) as issuer:
-        root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
-        root.ok("GET", "/ready")
-        yield issuer
 
 
 def works(http):

@@ -41,14 +41,6 @@ def root(catalogue_url, folder):
 
 
 @pytest.fixture(scope="module")
-def issuer(root, folder):
-    with Issuer(folder) as issuer:
-        root.ok("PUT", "/v1/settings", {"oidc.issuer": issuer.url})
-        root.ok("GET", "/ready")
-        yield issuer
-
-
-@pytest.fixture(scope="module")
 def idle(root, issuer, catalogue_url, folder, tmp_path_factory):
     """A second API process, which gets no call between learning the tokens and being asked about them again."""
     other = tmp_path_factory.mktemp("idle")
