@@ -31,7 +31,7 @@ async def accepted(rig, *arguments, **options):
 
 
 async def usage(rig, account):
-    statement = "SELECT name, bytes FROM totals JOIN stores ON id = part WHERE kind = 'usage' AND subject = $1"
+    statement = "SELECT name, bytes FROM totals JOIN stores ON id = part WHERE totals.kind = 'usage' AND subject = $1"
     return dict(await sql(rig, statement, account))
 
 

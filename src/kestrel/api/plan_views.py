@@ -24,7 +24,7 @@ class Placed(msgspec.Struct):
 def placed(grid: Grid, id_: UUID, plan: Plan | None) -> Placed:
     if not plan:
         return Placed(id_.hex)
-    stores = {*(plan.stores or ()), *plan.to_move}
+    stores = {*(plan.stores or ()), *plan.to_move, *plan.open_to}
     limits = (limit for store in stores for limit in plan.budget.covering(store))
     left = {limit.expression: None if limit.left == math.inf else max(0, int(limit.left)) for limit in limits}
     names = sorted(grid.stores[store].name for store in stores)

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from itertools import chain
 
 from kestrel.decisions.budget import Budget
+from kestrel.decisions.reservations import Joinings
 from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
 
@@ -12,23 +13,27 @@ LOTS = 10_000  # So many draws spread a rule over its stores to within a few per
 
 
 class Purse:
-    """Pays for new locks: first from the rule's reservation at that store, then from what the account has left."""
+    """Pays for new locks: first from the rule's reservation at that store, then from what the account has left.
 
-    def __init__(self, budgets: Mapping[int, Budget], reserved: dict[int, dict[int, int]]) -> None:
-        self.budgets = budgets
+    The reservation pays only at the stores `promised`, where it was made for the files in question.
+    """
+
+    def __init__(self, budgets: Mapping[int, Budget], reserved: dict[int, dict[int, int]], joinings: Joinings) -> None:
+        self.budgets, self.joinings = budgets, joinings
         self.reserved = reserved  # By rule and store.
         self.drawn: dict[tuple[int, int], int] = defaultdict(int)  # From reservations, by rule and store.
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
 
-    def treats_alike(self, rule: Rule, stores: Collection[int], files: list[File]) -> bool:
+    def treats_alike(self, rule: Rule, stores: Collection[int], files: list[File], promised: Collection[int]) -> bool:
         """Whether it is sure to pay for all these files at the stores, or for none.
 
         Stores that are chosen file by file have just been chosen to fit the budget.
         """
         if rule.each_file_alone or not stores or len(files) == 1:
             return True
-        reserved, budget = self.reserved.get(rule.id, {}), self.budgets[rule.account]
+        reserved = {store: size for store, size in self.reserved.get(rule.id, {}).items() if store in promised}
+        budget = self.budgets[rule.account]
         sizes = [file.bytes for file in files]
         size, least = sum(sizes), min(sizes)
         beyond = {store: size - reserved.get(store, 0) for store in stores if reserved.get(store, 0) < size}
@@ -42,8 +47,8 @@ class Purse:
         step = most_bytes // max(1, *[file.bytes for file in files]) or 1
         return [files[start : start + step] for start in range(0, len(files), step)]
 
-    def pay(self, rule: Rule, store: int, size: int) -> bool:
-        reserved = {} if rule.each_file_alone else self.reserved.get(rule.id, {})
+    def pay(self, rule: Rule, store: int, size: int, promised: Collection[int]) -> bool:
+        reserved = self.reserved.get(rule.id, {}) if store in promised else {}
         draw = min(size, reserved.get(store, 0))
         if draw < size:
             budget = self.budgets[rule.account]
@@ -82,18 +87,26 @@ class Relocking:
         """The stores at which the rule's account already pays for the files."""
         return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == rule.account}
 
-    def apply(self, files: list[File], rule: Rule, stores: Collection[int], *, placed: bool = True) -> None:
+    def apply(
+        self,
+        files: list[File],
+        rule: Rule,
+        stores: Collection[int],
+        promised: Collection[int] = (),
+        *,
+        placed: bool = True,
+    ) -> None:
         """Locks some or all of the files at `stores`. The rule's other locks stay until those copies are made.
 
         `placed` is false if stores could not be chosen for some dataset through which the rule covers the files.
         """
         paid = self.paid_at(rule)
-        if not self._purse.treats_alike(rule, [store for store in stores if store not in paid], files):
-            self.apply(files[: len(files) // 2], rule, stores, placed=placed)
-            self.apply(files[len(files) // 2 :], rule, stores, placed=placed)
+        if not self._purse.treats_alike(rule, [store for store in stores if store not in paid], files, promised):
+            self.apply(files[: len(files) // 2], rule, stores, promised, placed=placed)
+            self.apply(files[len(files) // 2 :], rule, stores, promised, placed=placed)
             return
         size = sum([file.bytes for file in files])
-        granted = [store for store in stores if store in paid or self._purse.pay(rule, store, size)]
+        granted = [store for store in stores if store in paid or self._purse.pay(rule, store, size, promised)]
         missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
         new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
         old = self._old.get(rule.id, ())

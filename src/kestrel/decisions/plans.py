@@ -22,10 +22,12 @@ class Plan:
     stores: Stores | None = None  # If they are the same for every file.
     # Otherwise by dataset. If each file is placed alone: where a run of files, from this id on, is sure to fit.
     placements: dict[int, Stores] = field(default_factory=dict)
+    open_to: Stores = ()  # If each file is placed alone: where it may go when its turn comes.
     cost: Counter[int] = field(default_factory=Counter)  # Bytes to reserve, by store.
     to_move: Counter[int] = field(default_factory=Counter)  # Bytes that are not there yet, by store.
     files: int = 0
     bytes: int = 0
+    counted: str | None = None  # The catalogue's snapshot whose files the cost is for.
     shortfall: str | None = None  # Why some parts have too few stores.
 
     def add(self, unit: Unit, stores: Stores) -> Stores:
@@ -46,6 +48,7 @@ class Group(NamedTuple):
     held: Sequence[int]  # Where the rule's account pays for them already.
     files: int
     bytes: int
+    counted: str | None = None
 
 
 def unit_of(kind: DidKind, grouping: Grouping) -> Grouping:
@@ -58,7 +61,7 @@ def from_totals(
     grouping: Grouping, units: list[Unit], budget: Budget, choose: Callable[[Unit, Budget], Stores]
 ) -> Plan:
     """An upper bound: shared files count twice, and files that go alone could all go to the same stores."""
-    made = Plan(budget.copy())
+    made = Plan(budget.copy(), counted=units[0].counted if units else None)
     if grouping is Grouping.DATASET:
         for unit in sorted(units, key=lambda unit: -unit.bytes):
             made.placements[unit.id] = made.add(unit, choose(unit, made.budget))
@@ -77,6 +80,7 @@ def from_totals(
 def from_groups(grouping: Grouping, units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
     """Exact. A tight fit is a packing problem, so it gets several tries before everything is tried in one place."""
     whole = merged(units)
+    whole.counted = groups[0].counted if groups else None
     if grouping is Grouping.NONE:
         settled = {held for held in {tuple(group.held) for group in groups} if placer.keeps(Unit(0, 0, 1, {}, held))}
         groups = [group for group in groups if tuple(group.held) not in settled]
@@ -89,7 +93,7 @@ def from_groups(grouping: Grouping, units: list[Unit], groups: list[Group], budg
             except InsufficientAccountLimit:
                 placer.draw_again()
                 continue
-            made.files, made.bytes = whole.files, whole.bytes
+            made.files, made.bytes, made.counted = whole.files, whole.bytes, whole.counted
             return made
     made = from_totals(Grouping.ALL, [whole], budget, placer.place)
     if grouping is not Grouping.ALL:

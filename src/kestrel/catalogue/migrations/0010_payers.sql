@@ -55,3 +55,10 @@ END $$;
 
 -- What was asked under each id, so that only that same request counts as a repeat. Unknown for earlier rules.
 ALTER TABLE stated_rules ADD did bigint, ADD digest bigint;
+
+-- Which files a reservation is for: those that had joined in this snapshot, or in that transaction. NULL for any.
+ALTER TABLE reservations ADD counted pg_snapshot, ADD made_by xid8 NOT NULL DEFAULT pg_current_xact_id();
+
+-- The transaction that wrote a row with this xmin, if it is from `since` up to `upto`. Otherwise 0.
+CREATE FUNCTION recent_writer(xmin xid, since bigint, upto bigint) RETURNS bigint LANGUAGE sql STABLE
+RETURN coalesce(nullif(least(since + ((xmin::text::bigint - since) & 4294967295), upto), upto), 0);

@@ -50,9 +50,8 @@ async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, taken:
             held.purging = set(await tx.column(SQL.purging, {lock.rule for locks in lock_sets for lock in locks}))
         alike: dict[tuple[frozenset[int] | None, Hashable], list[File]] = defaultdict(list)
         for file in held.values():  # The files of a walk mostly get the same locks.
-            alone = file.id if coverage.has_own_rule(file) or not file.datasets else None
             wanted = None if file.id in for_every_rule else frozenset(asked[file.id])
-            alike[wanted, (alone, file.locks, file.datasets, file.state in LIVE)].append(file)
+            alike[wanted, coverage.likeness(file)].append(file)
         portion = Portion(bulk=bulk)
         for (wanted, _), group in alike.items():
             rules_asked = coverage.rules_of(group[0]) if wanted is None else wanted
@@ -93,8 +92,7 @@ class _Coverage:
             for did, stores in row["covered"]:
                 above[did][rule.id] = rule.stores if stores is None else tuple(stores)
         tx.stirred.update(found)
-        budgets = await quotas.budgets(tx, (rule.account for rule in found.values()))
-        coverage = cls(tx, found, above, Purse(budgets, await quotas.reserved(tx, found)))
+        coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held))
         if any(rule.stores is None for rule in found.values()):
             await coverage._place_new_datasets(tx, set().union(*{file.datasets for file in held.values()}))
         return coverage
@@ -138,8 +136,8 @@ class _Coverage:
             self._shortfalls[rule.id] = refusal.message
             return self._placer(rule).salvage(unit)
 
-    def _apply_file_by_file(self, relocking: Relocking, rule: Rule) -> None:
-        runs = self._runs.get(rule.id, [])
+    def _apply_file_by_file(self, relocking: Relocking, rule: Rule, *, counted: bool) -> None:
+        runs = self._runs.get(rule.id, []) if counted else []
         kinds: dict[tuple[int, Stores], list[File]] = defaultdict(list)
         for file in relocking.files:
             present = file.holders or tuple(replica.store for replica in file.replicas)
@@ -163,34 +161,39 @@ class _Coverage:
     def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
         return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did
 
-    def has_own_rule(self, file: File) -> bool:
-        return file.id in self._above
+    def likeness(self, file: File) -> Hashable:
+        """Files that agree in this get the same locks."""
+        alone = file.id if file.id in self._above or not file.datasets else None
+        return alone, file.locks, file.datasets, file.state in LIVE, self._purse.joinings.likeness(file.id)
 
-    def _routes(self, file: File) -> list[dict[int, Stores | None]]:
-        return [self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE]
+    def _routes(self, file: File) -> dict[int, dict[int, Stores | None]]:
+        return {did: self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE}
 
     def rules_of(self, file: File) -> set[int]:
         """Those that cover it or have locks on it."""
-        return {lock.rule for lock in file.locks}.union(*self._routes(file))
+        return {lock.rule for lock in file.locks}.union(*self._routes(file).values())
 
     def apply(self, alike: list[File], asked: Set[int]) -> None:
-        """Evaluates files that agree in their locks and datasets, for the rules asked about."""
+        """Evaluates files of one likeness, for the rules asked about."""
         choices: dict[int, set[Stores | None]] = defaultdict(set)
-        for route in self._routes(alike[0]):
+        promised: dict[int, set[int]] = {}  # For each rule whose reservation is for these files: at which stores.
+        for did, route in self._routes(alike[0]).items():
             for id_ in route.keys() & asked:
                 choices[id_].add(route[id_])
+                if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
+                    promised.setdefault(id_, set()).update(route[id_] or ())
         relocking = Relocking(alike, self._purse)
         for id_ in asked:
             if id_ not in choices:
                 relocking.release(id_)
             elif (rule := self._rules[id_]).stores is not None:
-                relocking.apply(alike, rule, rule.stores)
+                relocking.apply(alike, rule, rule.stores, promised.get(id_, ()))
             elif rule.terms.grouping is Grouping.NONE:
-                self._apply_file_by_file(relocking, rule)
+                self._apply_file_by_file(relocking, rule, counted=id_ in promised)
             else:
                 stores = {store for stores in choices[id_] for store in stores or ()}
                 placed = all(len(stores or ()) == rule.terms.copies for stores in choices[id_])
-                relocking.apply(alike, rule, stores, placed=placed)
+                relocking.apply(alike, rule, stores, promised.get(id_, ()), placed=placed)
         relocking.finish()
 
     async def record(self, tx: Tx) -> None:

@@ -28,7 +28,7 @@ MANY_UNITS = 500
 # Both leave time for the rest of the transaction, which is cut off after 20 s.
 MOST_UNITS = 300_000
 COUNTING_TIME = 15.0
-MOST_COUNTED_UNASKED = 100_000  # Files. The evaluator plans a stuck rule again and again.
+MOST_COUNTED_UNASKED = 100_000  # Files, unless some are shared. The evaluator plans a stuck rule again and again.
 CHANCE = random.Random()
 
 
@@ -43,8 +43,8 @@ class Subject(NamedTuple):
 async def units_beneath(tx: Tx, dids: Collection[int]) -> dict[int, list[Unit]]:
     """For each DID, the datasets beneath it, or the file that it is."""
     found: dict[int, list[Unit]] = defaultdict(list)
-    for top, id_, files, size, present in await tx.rows(SQL.units, list(dids)) if dids else ():
-        found[top].append(Unit(id_, files, size, dict(present)))
+    for top, id_, files, size, present, counted in await tx.rows(SQL.units, list(dids)) if dids else ():
+        found[top].append(Unit(id_, files, size, dict(present), counted=counted))
     return found
 
 
@@ -60,8 +60,16 @@ async def free_space(tx: Tx) -> dict[int, int]:
     return {store: size - used.get(store, 0) for store, size in capacity.items()}
 
 
-def placer_for(terms: Terms, grid: Grid, free: Mapping[int, int] | None = None, avoid: Collection[int] = ()) -> Placer:
-    return Placer(terms, grid, CHANCE, clock.now(), free, avoid)
+def placer_for(
+    terms: Terms,
+    grid: Grid,
+    free: Mapping[int, int] | None = None,
+    avoid: Collection[int] = (),
+    *,
+    seed: int | None = None,
+) -> Placer:
+    """With a `seed` it makes the same choices each time, as a rule must after its dry run."""
+    return Placer(terms, grid, CHANCE if seed is None else random.Random(seed), clock.now(), free, avoid)
 
 
 async def keep_grid(tx: Tx) -> None:
@@ -73,6 +81,13 @@ async def plan(
     tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, count_first: bool = False, briefly: bool = False
 ) -> Plan:
     """Raises the refusal. `count_first` is for a rule whose totals do not tell what is paid for."""
+    made = await _plan(tx, subject, budget, placer, count_first, briefly)
+    if subject.grouping is Grouping.NONE:
+        made.open_to = tuple(id_ for id_, store in placer.stores.items() if store.can_write and budget.covering(id_))
+    return made
+
+
+async def _plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, count_first: bool, briefly: bool) -> Plan:
     _, grouping, units, rule, _ = subject
     if count_first and (groups := await _count(tx, subject)):
         return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
@@ -80,27 +95,50 @@ async def plan(
         return await _by_totals(tx, subject, budget, placer, best_effort=False)
     except InsufficientAccountLimit as refusal:
         if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
-            raise
+            raise _for_the_whole(refusal, subject, budget, placer) from None
         if briefly:
             raise Lengthy("Its files must be counted.") from None
         if (groups := await _count(tx, subject)) is None:
+            whole = _for_the_whole(refusal, subject, budget, placer)
             raise InsufficientAccountLimit(
-                f"{refusal.message} That is by its totals. Counting its {sum(unit.files for unit in units):,} files "
+                f"{whole.message} That is by its totals. Counting its {sum(unit.files for unit in units):,} files "
                 "might find room, but takes too long. Raise a limit, or state a rule for each part.",
-                **refusal.details,
+                **whole.details,
             ) from None
     return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+
+
+def _for_the_whole(
+    refusal: InsufficientAccountLimit, subject: Subject, budget: Budget, placer: Placer
+) -> InsufficientAccountLimit:
+    """A refusal of one dataset would give neither all that the rule needs nor all that the account has left."""
+    try:
+        if len(subject.units) > 1:
+            placer.place(plans.merged(subject.units), budget)
+    except InsufficientAccountLimit as whole:
+        return whole
+    return refusal
 
 
 async def plan_what_fits(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> Plan:
     """What cannot be placed keeps the stores that still fit."""
     _, grouping, units, _, _ = subject
     made = await _by_totals(tx, subject, budget, placer, best_effort=True)
-    may_share = len(units) > 1 and made.files <= MOST_COUNTED_UNASKED  # The totals count a shared file twice.
-    if made.shortfall and may_share and (groups := await _count(tx, subject)):
+    if made.shortfall and await _worth_counting(tx, subject, budget, placer) and (groups := await _count(tx, subject)):
         with suppress(InsufficientAccountLimit, InsufficientTargetRSEs):
             return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
     return made
+
+
+async def _worth_counting(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> bool:
+    """The totals count a shared file once for each dataset. A rule that has fewer locks than that shares some."""
+    _, grouping, units, rule, _ = subject
+    if len(units) < 2 or not rule:
+        return False
+    if (files := sum(unit.files for unit in units)) <= MOST_COUNTED_UNASKED:
+        return True
+    shares = await tx.value(SQL.locks_of, rule.id) < files * rule.terms.copies
+    return shares and not plans.hopeless(grouping, units, budget, placer)
 
 
 async def _by_totals(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool) -> Plan:

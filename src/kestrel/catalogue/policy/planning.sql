@@ -1,12 +1,14 @@
 -- name: units
 SELECT top, d.id, coalesce(content.files, 0)::bigint, coalesce(content.bytes, 0)::bigint,
     ARRAY(SELECT (part, sum(bytes)::bigint) FROM counters WHERE kind = 'present' AND subject = d.id
-          GROUP BY part HAVING sum(files) > 0)
+          GROUP BY part HAVING sum(files) > 0),
+    (SELECT pg_current_snapshot()::text)
 FROM unnest($1::bigint[]) top, beneath(top) b JOIN dids d ON d.id = b.did AND d.kind = 'dataset',
     LATERAL (SELECT sum(files) AS files, sum(bytes) AS bytes FROM counters WHERE kind = 'content' AND subject = d.id) content
 UNION ALL
 SELECT id, id, 1, bytes,
-    ARRAY(SELECT (store, f.bytes) FROM replicas WHERE file = f.id AND state IN ('uploading', 'archiving', 'available'))
+    ARRAY(SELECT (store, f.bytes) FROM replicas WHERE file = f.id AND state IN ('uploading', 'archiving', 'available')),
+    NULL
 FROM dids f WHERE id = ANY($1::bigint[]) AND kind = 'file';
 
 -- name: wider_than
@@ -22,6 +24,9 @@ SELECT set_config('statement_timeout',
 -- All but `Occupancy.UNPAID`.
 SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part <> 3
 GROUP BY subject;
+
+-- name: locks_of
+SELECT coalesce(sum(files), 0) FROM counters WHERE kind = 'rule' AND subject = $1;
 
 -- name: keep_grid
 SELECT keep_grid(($1::bigint[])[1]);
@@ -44,7 +49,7 @@ GROUP BY run;
 -- name: totals_of
 -- Of the files in either of those, by the stores at which rule $2 has account $3 pay for them. One pass of the index
 -- for each array is several times as fast as a look-up for each file.
-SELECT keys, held, files, bytes FROM ({}) grouped, LATERAL (
+SELECT keys, held, files, bytes, (SELECT pg_current_snapshot()::text) FROM ({}) grouped, LATERAL (
     SELECT CASE WHEN $2::bigint IS NULL THEN '{{}}' ELSE ARRAY(
         SELECT store FROM locks WHERE file = f.id AND rule = $2 AND account = $3 AND store > 0 AND NOT leaving) END AS held,
         count(*) AS files, sum(bytes)::bigint AS bytes

@@ -12,6 +12,11 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.policy import planning
 from kestrel.decisions.budget import Budget, Limit
+from kestrel.decisions.locking import Purse
+from kestrel.decisions.plans import Plan
+from kestrel.decisions.reservations import Counted, Joinings
+from kestrel.model.files import File
+from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
 
@@ -48,16 +53,30 @@ async def confirm(
         raise Retry("another change took the quota first")
 
 
-async def reserve(tx: Tx, rows: Iterable[tuple[int, int, int, int]]) -> None:
-    """Each row is a rule, a store, an account and a number of bytes."""
-    tx.defer(SQL.reserve, (row for row in rows if row[3]))
+async def reserve(tx: Tx, rule: int, account: int, plan: Plan) -> None:
+    tx.defer(SQL.reserve, ((rule, store, account, size, plan.counted) for store, size in plan.cost.items() if size))
 
 
-async def reserved(tx: Tx, rules: Collection[int]) -> dict[int, dict[int, int]]:
-    found: dict[int, dict[int, int]] = defaultdict(dict)
-    for rule, store, size in await tx.rows(SQL.reserved, list(rules)) if rules else ():
-        found[rule][store] = size
-    return found
+async def purse(tx: Tx, rules: Collection[Rule], held: Mapping[int, File]) -> Purse:
+    """The means to pay for these rules' locks on these files."""
+    if not rules:
+        return Purse({}, {}, Joinings({}))
+    found = await budgets(tx, (rule.account for rule in rules))
+    # With no limit it does not matter what a reservation is spent on.
+    limited = [rule.id for rule in rules if any(limit.bytes < math.inf for limit in found[rule.account].limits)]
+    datasets = set[int]().union(*{file.datasets for file in held.values()})
+    [(sizes, plans, members, links)] = await tx.rows(
+        SQL.reserved, [rule.id for rule in rules], limited, list(held) if limited else [], datasets
+    )
+    reserved: dict[int, dict[int, int]] = defaultdict(dict)
+    for rule, store, size in sizes:
+        reserved[rule][store] = size
+    counted = {}
+    for rule, upto, running, own, writer_of_did in plans:
+        # A plan saw its own DID. If it seems not to have, the rows were written anew, as by a restore from a dump.
+        if (plan := Counted(upto, frozenset(running), own)).saw(writer_of_did or 0):
+            counted[rule] = plan
+    return Purse(found, reserved, Joinings(counted, members, links))
 
 
 async def draw(tx: Tx, drawn: Mapping[tuple[int, int], int]) -> None:
@@ -66,6 +85,7 @@ async def draw(tx: Tx, drawn: Mapping[tuple[int, int], int]) -> None:
         raise Retry("a reservation was used up meanwhile")
 
 
-async def cancel_reservations(tx: Tx, rules: Collection[int]) -> list[tuple[int, int]]:
-    """Returns the stores and bytes that were still reserved."""
-    return [(store, size) for store, size in await tx.rows(SQL.cancel, list(rules))]
+async def cancel_reservations(tx: Tx, rules: Collection[int]) -> tuple[dict[int, int], str | None]:
+    """Returns, for one rule, the bytes that were still reserved at each store, and its plan's `counted`."""
+    rows = await tx.rows(SQL.cancel, list(rules))
+    return {store: size for store, size, _ in rows}, rows[0]["counted"] if rows else None

@@ -16,11 +16,29 @@ FROM accounts a,
 WHERE a.id = ANY($1::int[]);
 
 -- name: reserve
-INSERT INTO reservations (rule, store, account, bytes)
-SELECT * FROM unnest($1::bigint[], $2::int[], $3::int[], $4::bigint[]);
+INSERT INTO reservations (rule, store, account, bytes, counted)
+SELECT rule, store, account, bytes, counted::pg_snapshot
+FROM unnest($1::bigint[], $2::int[], $3::int[], $4::bigint[], $5::text[]) new (rule, store, account, bytes, counted);
 
 -- name: reserved
-SELECT rule, store, bytes FROM reservations WHERE rule = ANY($1::bigint[]);
+-- The reservations of the rules $1. For those in $2, also what they counted, and who wrote the memberships of the
+-- files $3 and the links above the datasets $4. Those rows are never updated, so their xmin tells when they joined.
+WITH own AS MATERIALIZED (SELECT * FROM reservations WHERE rule = ANY($1::bigint[])),
+plans AS MATERIALIZED (
+    SELECT DISTINCT ON (rule) rule, counted, made_by FROM own WHERE rule = ANY($2::bigint[]) AND counted IS NOT NULL),
+span AS MATERIALIZED (
+    SELECT min(pg_snapshot_xmin(counted))::text::bigint AS since, pg_snapshot_xmax(pg_current_snapshot())::text::bigint AS upto
+    FROM plans HAVING count(*) > 0)
+SELECT ARRAY(SELECT (rule, store, bytes) FROM own),
+    ARRAY(SELECT (rule, pg_snapshot_xmax(counted), ARRAY(SELECT pg_snapshot_xip(counted)::text::bigint), made_by,
+                  (SELECT recent_writer(d.xmin, since, upto) FROM rules r JOIN dids d ON d.id = r.did WHERE r.id = rule))
+          FROM plans, span),
+    ARRAY(SELECT (file, dataset, writer) FROM span,
+              LATERAL (SELECT file, dataset, recent_writer(xmin, since, upto) AS writer FROM contents
+                       WHERE file = ANY($3::bigint[]) OFFSET 0) c WHERE writer > 0),
+    ARRAY(SELECT (child, parent, writer) FROM span,
+              LATERAL (SELECT child, parent, recent_writer(xmin, since, upto) AS writer FROM links
+                       WHERE child = ANY(ARRAY(SELECT DISTINCT ancestor FROM above($4::bigint[]))) OFFSET 0) l);
 
 -- name: draw
 UPDATE reservations r SET bytes = r.bytes - drawn.bytes
@@ -28,4 +46,4 @@ FROM unnest($1::bigint[], $2::int[], $3::bigint[]) drawn (rule, store, bytes)
 WHERE (r.rule, r.store) = (drawn.rule, drawn.store) AND r.bytes >= drawn.bytes RETURNING r.rule;
 
 -- name: cancel
-DELETE FROM reservations WHERE rule = ANY($1::bigint[]) RETURNING store, bytes;
+DELETE FROM reservations WHERE rule = ANY($1::bigint[]) RETURNING store, bytes, counted::text;

@@ -98,11 +98,12 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
     for unit in units if was is not Grouping.NONE else ():
         unit.current = placed.get(unit.id, ()) if old.stores is None else old.stores
-    placer = planning.placer_for(new.terms, tx.grid, await planning.free_space(tx), new.avoid)
+    seed = None if best_effort else old.did
+    placer = planning.placer_for(new.terms, tx.grid, await planning.free_space(tx), new.avoid, seed=seed)
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
-    reserved = dict(await quotas.cancel_reservations(tx, [old.id]))
+    reserved, counted = await quotas.cancel_reservations(tx, [old.id])
     budgets = await quotas.budgets(tx, [new.account])
     budget = budgets[new.account]
     # Unless files go alone, each chosen store is paid for: by locks, or by what is still reserved there.
@@ -119,7 +120,9 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
     moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
     await tx.execute(SQL.unplace, old.id)
     await rules.put_placements(tx, ((old.id, *placement) for placement in plan.placements.items()))
-    await quotas.reserve(tx, ((old.id, store, new.account, size) for store, size in plan.cost.items()))
+    if any(size and store in plan.cost for store, size in subject.reserved.items()):
+        plan.counted = counted  # What is carried over has nothing for the files that came since.
+    await quotas.reserve(tx, old.id, new.account, plan)
     if walks := moved or bool(old.shortfall) or not best_effort:
         await _walk(tx, new, plan.stores, plan.shortfall)
     if moved and best_effort:

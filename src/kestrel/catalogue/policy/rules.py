@@ -143,7 +143,7 @@ async def add(
                 )
             if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
                 request = replace(request, by_upload=True)
-            placer = planning.placer_for(request.terms, tx.grid, free)
+            placer = planning.placer_for(request.terms, tx.grid, free, seed=target.id)
             subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
             plan = await planning.plan(tx, subject, budgets[request.account], placer, briefly=briefly)
         except KestrelError as refusal:
@@ -201,9 +201,8 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     await put_placements(
         tx, ((ids[request.uuid], *placed) for request, _, plan in accepted for placed in plan.placements.items())
     )
-    await quotas.reserve(
-        tx, ((ids[r.uuid], store, r.account, size) for r, _, plan in accepted for store, size in plan.cost.items())
-    )
+    for request, _, plan in accepted:
+        await quotas.reserve(tx, ids[request.uuid], request.account, plan)
     await pending.add_walks(tx, (pending.Walk(target.id, ids[request.uuid]) for request, target, _ in accepted))
     for request, target, plan in accepted:
         detail = f"{request.terms.wish} for {plan.budget.account}"
