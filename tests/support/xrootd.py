@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.ports import free_ports
@@ -12,7 +12,9 @@ from tests.support.standins import Site, store_ids, wait_for_port
 # XRootD cannot be told which address to listen on, so `xrd.allow` turns away every peer but this machine.
 _SERVER = """
 xrd.port {port}
+if exec xrootd
 xrd.protocol http:{port} libXrdHttp.so
+fi
 xrd.allow host localhost
 all.export /data
 oss.localroot {folder}/root
@@ -27,6 +29,16 @@ acc.authdb {folder}/authdb
 ofs.authlib ++ libXrdAccSciTokens.so config={folder}/tokens.cfg
 http.header2cgi Authorization authz
 """
+# A server that is away is dropped after 10 minutes by default, and a look-up takes 5 s. Here each takes seconds.
+_MEMBER = """
+all.role {role}
+all.manager localhost:{manager_port}
+cms.allow host localhost
+cms.delay startup 1 servers 1 drop 1 lookup 1 suspend 1 full 1
+cms.fxhold 60
+cms.space min 1m 2m
+http.desthttps yes
+"""
 _TOKENS = """
 [Global]
 audience = {url}
@@ -37,28 +49,71 @@ base_path = /data
 """
 
 
+def _configure(folder, port, url, issuer_url, identity, more=""):
+    for made in ("root/data", "run"):
+        (folder / made).mkdir(parents=True)
+    (folder / "authdb").touch()
+    (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, issuer=issuer_url))
+    (folder / "xrootd.cfg").write_text(_SERVER.format(port=port, folder=folder, identity=identity) + more)
+    unprivileged.hand_over(folder)
+
+
+@contextmanager
+def _running(program, folder, port=None):
+    with (folder / f"{program}.log").open("a") as log:
+        process = subprocess.Popen(
+            unprivileged.command(binaries.install("xrootd 5.9.2.*") / program, "-c", folder / "xrootd.cfg"),
+            cwd=folder,
+            # It keeps issuers' keys in its cache, and is redirected to under its own name.
+            env=os.environ | {"XDG_CACHE_HOME": str(folder / "cache"), "XRDNET_IDENTITY": "localhost"},
+            stdout=log,
+            stderr=log,
+        )
+    try:
+        if port:
+            wait_for_port(port, process)
+        yield
+    finally:
+        process.kill()
+        process.wait()
+
+
 @contextmanager
 def running_xrootd(folder, issuer_url, identity, name="XROOTD"):
     """Yields a Site. `identity` is from `Authority.issue`, by the authority that the issuer and the peers use."""
     [port] = free_ports(1)
     url = f"https://127.0.0.1:{port}/data/"
-    for made in ("root/data", "run"):
-        (folder / made).mkdir(parents=True)
-    (folder / "authdb").touch()
-    (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, issuer=issuer_url))
-    (folder / "xrootd.cfg").write_text(_SERVER.format(port=port, folder=folder, identity=identity))
-    unprivileged.hand_over(folder)
-    with (folder / "xrootd.log").open("w") as log:
-        process = subprocess.Popen(
-            unprivileged.command(binaries.install("xrootd 5.9.2.*") / "xrootd", "-c", folder / "xrootd.cfg"),
-            cwd=folder,
-            env=os.environ | {"XDG_CACHE_HOME": str(folder / "cache")},  # It keeps issuers' keys there.
-            stdout=log,
-            stderr=log,
-        )
-    try:
-        wait_for_port(port, process)
+    _configure(folder, port, url, issuer_url, identity)
+    with _running("xrootd", folder, port):
         yield Site(Store(next(store_ids), name, url), folder / "root/data", folder)
-    finally:
-        process.kill()
-        process.wait()
+
+
+class Member:
+    """The redirector or a data server: an xrootd, and the cmsd that joins it to the others."""
+
+    def __init__(self, folder, port, store):
+        self.site, self._port, self._processes = Site(store, folder / "root/data", folder), port, ExitStack()
+
+    def start(self):
+        self._processes.enter_context(_running("cmsd", self.site.state))
+        self._processes.enter_context(_running("xrootd", self.site.state, self._port))
+
+    def stop(self):
+        self._processes.close()
+
+
+@contextmanager
+def running_xrootd_cluster(folder, issuer_url, identity, servers=2):
+    """Yields the data servers behind a redirector, whose URL is their store's. They join it within seconds."""
+    manager_port, *ports = free_ports(2 + servers)
+    store = Store(next(store_ids), "CLUSTER", f"https://127.0.0.1:{ports[0]}/data/")
+    members = [Member(folder / str(number), port, store) for number, port in enumerate(ports)]
+    with ExitStack() as stack:
+        for member, port in zip(members, ports, strict=True):
+            role = "manager" if member is members[0] else "server"
+            more = _MEMBER.format(role=role, manager_port=manager_port)
+            more += f"if exec cmsd\nxrd.port {manager_port if role == 'manager' else 'any'}\nfi\n"
+            _configure(member.site.state, port, store.url, issuer_url, identity, more)
+            stack.callback(member.stop)
+            member.start()
+        yield members[1:]

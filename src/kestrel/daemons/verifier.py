@@ -119,8 +119,7 @@ class Verifier:
         facts = await facts_of(self._context, file, replica, from_disk=False)
         store = self._context.db.grid.stores[replica.store]
         if not facts and not trust_in(store).knows_absence:
-            advice = "" if store.kind else f" To state its kind: kestrel store set {store.name} --kind KIND"
-            await self._outlast(file, replica, f"It is not found, but a data server may be away.{advice}")
+            await self._outlast(file, replica, "It is not found, but a data server may be away.")
         return facts
 
     async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
@@ -131,7 +130,7 @@ class Verifier:
             raise Later(trouble, delay=delay)
 
     async def _unserved(self, file: File, replica: Replica, how: str) -> str:
-        await self._outlast(file, replica, f"The store has it and does not serve it: {how}")
+        await self._outlast(file, replica, f"The store lists a replica and does not serve it: {how}")
         return f"the store did not serve it for {format_duration(self._context.db.grid[PATIENCE])}: {how}"
 
     async def _fault_in_serving(self, file: File, replica: Replica) -> str | None:

@@ -46,7 +46,7 @@ class Store:
     can_write: bool = True
     can_delete: bool = True
     draining: bool = False
-    downtimes: tuple[Downtime, ...] = ()  # In order, and none overlaps another.
+    downtimes: tuple[Downtime, ...] = ()  # In the order of their starts.
     sick_reading_since: datetime | None = None  # The breakers.
     sick_writing_since: datetime | None = None
     sickness: str | None = None
@@ -78,7 +78,8 @@ class Store:
 
     def down_until(self, now: datetime) -> datetime | None:
         """The end of the downtime that it is in, if there is one and that has an end."""
-        return next((one.end for one in self.downtimes if one.covers(now)), None)
+        ends = [one.end for one in self.downtimes if one.covers(now)]
+        return max(filter(None, ends)) if ends and all(ends) else None
 
     def readable(self, now: datetime) -> bool:
         return self.can_read and not self.in_downtime(now)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from datetime import timedelta
 from typing import TypeVar
 from uuid import UUID
 
@@ -14,7 +15,9 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.audit import DarkState, Dump, DumpState, LossOutcome
 from kestrel.model.findings import NO_COPY_LEFT, DarkFinding, Loss, StoreAudit
+from kestrel.model.settings import PATIENCE
 from kestrel.model.stores import Store
+from kestrel.model.units import format_duration
 
 SQL = statements_beside(__file__)
 
@@ -40,11 +43,21 @@ async def overview(tx: Tx, stores: Collection[Store]) -> list[StoreAudit]:
     for id_, suspected, *problems in await tx.rows(SQL.obstacles, ids):
         audits[id_].suspected, obstacles[id_] = suspected, problems
     for store in stores:
-        probing, *others = obstacles[store.id]
+        failing, probing, *others = obstacles[store.id]
         if store.down and audits[store.id].suspected:
             probing = store.sickness
         audits[store.id].waiting = _for_an_operator(audits[store.id], probing, *others)
+        if failing:
+            audits[store.id].waiting.append(_failing(store, failing, tx.grid[PATIENCE]))
     return sorted(audits.values(), key=lambda audit: audit.store)
+
+
+def _failing(store: Store, count: int, patience: timedelta) -> str:
+    advice = "" if store.kind else f" If it cannot be, say so: kestrel store set {store.name} --kind KIND"
+    return (
+        f"Replicas that are not found or not served: {count:,}. They count as lost after "
+        f"{format_duration(patience)} of that, since a data server may be away.{advice}"
+    )
 
 
 def _for_an_operator(audit: StoreAudit, probing: str | None, collecting: str | None, holding: str | None) -> list[str]:

@@ -11,13 +11,14 @@ SELECT store, state, count(*), coalesce(sum(bytes), 0)::bigint FROM dark_files W
 SELECT store, outcome, count(*) FROM losses WHERE store = ANY($1::int[]) GROUP BY 1, 2;
 
 -- name: obstacles
-SELECT s.id, (SELECT count(*) FROM probes WHERE store = s.id),
+SELECT s.id, probed.suspected, probed.failing,
     (SELECT error FROM (
         SELECT error, attempts FROM tasks WHERE job IN ('check', 'probe') AND store = s.id AND holder IS NULL LIMIT 100) t
      WHERE attempts > 0 LIMIT 1),
     (SELECT problem FROM dump_collection WHERE store = s.id),
     (SELECT note FROM dark_files WHERE store = s.id AND state = 'held' LIMIT 1)
-FROM unnest($1::int[]) s (id);
+FROM unnest($1::int[]) s (id),
+    LATERAL (SELECT count(*) AS suspected, count(failed_at) AS failing FROM probes WHERE store = s.id) probed;
 
 -- name: recent_dumps
 SELECT * FROM dumps WHERE store = $1 AND state <> 'receiving' ORDER BY id DESC LIMIT 1000;

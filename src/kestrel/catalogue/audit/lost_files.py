@@ -20,6 +20,7 @@ from kestrel.model.files import DidState, File, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
+from kestrel.model.urls import path_in
 
 SQL = statements_beside(__file__)
 
@@ -36,7 +37,7 @@ async def named_at(tx: Tx, store: Store, names: Iterable[str]) -> Declared:
     found = await dids.find(tx, {name: did for name in names if (did := _as_did(name))}.values())
     by_did = await files.look(tx, (entry.id for entry in found.values()))
     known = {str(file.did): file for file in by_did.values() if file.at(store.id, ReplicaState.AVAILABLE)}
-    cuts = {name: tails(name) for name in names}
+    cuts = {name: tails(path_in(name)) for name in names}
     listed = await paths.listed(tx, store.id, {tail for name in cuts.keys() - known for tail in cuts[name]})
     for name in cuts.keys() - known:
         for file, replica in [listed[tail] for tail in cuts[name] if tail in listed][:1]:

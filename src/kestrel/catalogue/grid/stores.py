@@ -61,11 +61,11 @@ async def schedule_downtime(tx: Tx, name: str, start: datetime | None, end: date
     return new
 
 
-async def cancel_downtimes(tx: Tx, name: str, at: datetime | None) -> None:
-    """The one that covers that time, or else all."""
+async def cancel_downtimes(tx: Tx, name: str, start: datetime | None) -> None:
+    """The one that starts at that time, or else all."""
     tx.grid.store_named(name)
     planned = (await hold(tx))[name].downtimes
-    await change(tx, name, downtimes=tuple(one for one in planned if at and not one.covers(at)))
+    await change(tx, name, downtimes=tuple(one for one in planned if start and one.start != start))
 
 
 async def state_kinds(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:

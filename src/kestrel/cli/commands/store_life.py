@@ -21,7 +21,7 @@ PATIENCE = 10.0  # For how long everything that is left must be blocked before w
 @click.option("--from", "start", type=MOMENT, help="Such as 2027-03-01T08:00Z. The default is now.")
 @click.option("--until", "end", type=MOMENT)
 @click.option("--for", "length", type=DURATION)
-@click.option("--cancel", is_flag=True, help="End the present one, or call off the next, or the one at --from.")
+@click.option("--cancel", is_flag=True, help="End the present or next one, or the one that starts at --from.")
 def downtime(name: str, start: datetime | None, end: datetime | None, length: timedelta | None, cancel: bool) -> None:
     """Schedule a downtime or, with no options, show them all.
 
@@ -33,8 +33,8 @@ def downtime(name: str, start: datetime | None, end: datetime | None, length: ti
     if length is not None:
         end = (start or datetime.now(UTC)) + length
     if cancel:
-        if at := start.isoformat() if start else connect().get(path)["start"]:
-            connect().delete(path, at=at)
+        if which := start.isoformat() if start else connect().get(path)["start"]:
+            connect().delete(path, start=which)
     elif start or end:
         connect().put(path, {"start": start, "end": end})
     now = connect().get(path)

@@ -23,7 +23,7 @@ class Downtimes(Downtime):
 
 
 class Cancelling(Input):
-    at: Moment | None = None  # A time within the one to cancel. None for all.
+    start: Moment | None = None  # Of the one to cancel. None for all.
 
 
 class Draining(Input):
@@ -47,7 +47,7 @@ async def schedule_downtime(call: Call, name: str, body: Downtime) -> Downtime:
 
 @route("DELETE", "/v1/stores/{name}/downtime", Who.ADMIN)
 async def cancel_downtime(call: Call, name: str, query: Cancelling) -> None:
-    await call.write(lambda tx: stores.cancel_downtimes(tx, name, query.at))
+    await call.write(lambda tx: stores.cancel_downtimes(tx, name, query.start))
 
 
 @route("PUT", "/v1/stores/{name}/drain", Who.ADMIN)

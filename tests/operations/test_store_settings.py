@@ -1,0 +1,58 @@
+"""A store's kind, its downtimes and its URLs, as an operator meets them."""
+
+import pytest
+
+from kestrel.model.errors import InvalidObject
+from tests.support.released import ReleasedCluster
+
+
+def state(site, store):
+    return site.json("store", "show", store)["state"]
+
+
+def test_a_second_downtime_leaves_the_running_one_and_each_is_cancelled_alone(site):
+    site.cli("store", "downtime", "NEAR", "--for", "1h")
+    for year in (2998, 2999):
+        site.cli("store", "downtime", "NEAR", "--from", f"{year}-01-01T00:00+01:00", "--for", "2h")
+    assert state(site, "NEAR") == "downtime"
+    site.cli("store", "downtime", "NEAR", "--cancel", "--from", "2998-01-01T00:00+01:00")
+    assert state(site, "NEAR") == "downtime"
+    shown = site.cli("store", "downtime", "NEAR", "--cancel").stdout
+    assert state(site, "NEAR") == "ok" and "until 2999-01-01 01:00:00 UTC." in shown and "2997" not in shown
+    site.client.delete("/v1/stores/NEAR/downtime")
+    assert site.json("store", "downtime", "NEAR")["start"] is None
+
+
+def test_a_kind_is_stated_once_and_a_slip_is_refused(site):
+    assert site.json("store", "show", "OLD")["kind"] == "standin"
+    site.cli("store", "set", "OLD", "--kind", "dcache")
+    site.cli("store", "set", "OLD", "--max-inbound", 10)
+    assert site.json("store", "show", "OLD")["kind"] == "dcache"
+    with pytest.raises(InvalidObject, match="one of xrootd, xrootd-cluster"):
+        site.client.post("/v1/apply", {"grid": '[stores.OLD]\nkind = "dcash"'})
+
+
+@pytest.mark.parametrize("doubled", ["/data/", "/demo/"])
+@pytest.mark.parametrize("route", ["bad", "lost"])
+def test_a_url_with_a_doubled_slash_names_its_replica(site, upload, doubled, route):
+    data = upload("HOME", count=1)
+    [url] = site.client.get("/rses/HOME/lfns2pfns", lfn=data.files[0], operation="read").values()
+    url = url.replace(doubled, f"/{doubled}/") + "?authz=x"
+    if route == "bad":
+        assert site.client.post("/replicas/bad", {"replicas": [url]}) == {}
+    else:
+        assert site.client.post("/v1/audit/HOME/declare-lost", {"reason": "-", "names": [url]})["unknown"] == []
+    assert data.files[0] in [loss["did"] for loss in site.json("audit", "losses", "HOME")]
+
+
+@pytest.mark.slow
+def test_an_upgrade_keeps_downtimes_and_states_only_the_kinds_of_its_own_standins(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", grid="[stores.OURS]\n[stores.RESTING]\n[stores.MOVED]\n") as cluster:
+        cluster.cli("store", "downtime", "RESTING", "--from", "2001-01-01T00:00Z")
+        cluster.cli("store", "downtime", "OURS", "--from", "2999-01-01T00:00Z", "--for", "2h")
+        url = cluster.client.store("MOVED")["url"]
+        cluster.client.post("/v1/apply", {"grid": f'[stores.MOVED]\nurl = "{url}elsewhere/"'})
+        cluster.upgrade()
+        assert [cluster.json("store", "show", name)["kind"] for name in ("OURS", "MOVED")] == ["standin", None]
+        assert state(cluster, "RESTING") == "downtime"
+        assert "until 2999-01-01 02:00:00 UTC" in cluster.cli("store", "downtime", "OURS").stdout
