@@ -1,5 +1,7 @@
 # Restoring under a running cluster
 
+Status: in use. What follows the swap is in [restore.md](restore.md).
+
 ## The problem
 
 A restored catalogue is behind the stores, and behind every process that remembers the old one. Deletion must be paused
@@ -23,8 +25,8 @@ reopens this choice.
   and the restore succeeded, even with `--exit-on-error`. A backup now carries checksums, which are compared first.
 - **Ending a process with `SystemExit` from the connection pool** worked, but tore the event loop down under its other
   tasks and filled the log with tracebacks. The pool now answers 503 and tells the runner, which stops in order.
-- The time from which delete tokens are counted is written twice. Before the swap it makes the restored catalogue safe
-  from its first moment. After the swap it covers the deletions that the old one decided in between.
+- The time from which delete tokens are counted was once written twice, to cover the deletions that the old catalogue
+  decided just before the swap. It is now stopped first, so once is enough.
 
 ## Telling a whole file from its path
 
@@ -33,7 +35,7 @@ write that was cut short, those describe the fragment, which so became the file.
 
 | Option | Verdict |
 |---|---|
-| Ask the replaced catalogue | It is gone in the worst case, when two nodes have lost their disks. Not built |
+| Ask the replaced catalogue | It is gone in the worst case, when two nodes have lost their disks. Used when it is there |
 | Spell size and checksum in each path | Every look-up and the dump comparison build paths, and would have to read both. Not built |
 | Put a digest into the incarnation | Chosen. No path changes its form, and no row its size |
 

@@ -152,8 +152,8 @@ def test_a_catalogue_that_cannot_be_read_is_replaced_all_the_same(start_cluster,
     cluster.cli("erase", "demo:doomed-set")
     cluster.cli("backup", tmp_path / "backup")
     cluster.sql("DROP TABLE identities, erasures CASCADE")
-    unreadable, root = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
-    assert "cannot be read" in unreadable and "new password" in root
+    access, erasures, root = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
+    assert "cannot be read" in access and "cannot be read" in erasures and "new password" in root
     assert [one["did"] for one in cluster.json("erase", "--list")] == ["demo:doomed-set"]
 
 

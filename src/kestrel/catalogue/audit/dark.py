@@ -67,6 +67,20 @@ async def unsure_before(tx: Tx, store: int) -> datetime | None:
     return max(filter(None, (tx.grid[RESTORED_AT], await tx.value(SQL.last_refusal, store))), default=None)
 
 
+async def any_unsought(tx: Tx) -> bool:
+    return bool(await tx.value(SQL.any_unsought))
+
+
+async def seek_lost_files(tx: Tx) -> bool:
+    """Has the dark files that bear a newly lost file's name looked at again. Returns whether there may be more.
+
+    A cleaner that holds one of them may not have seen the loss, so those that are only sighted are waited for too.
+    """
+    if lost := await tx.column(SQL.take_unsought, PAGE):
+        await tx.execute(SQL.sight_again, lost)
+    return len(lost) == PAGE
+
+
 async def stores_to_clean(tx: Tx) -> list[int]:
     """A store waits until its dump's missing replicas are probed, since a dark file may be one of them, moved."""
     return await tx.column(SQL.stores_to_clean, tx.grid[DELETION_PAUSED])

@@ -31,6 +31,22 @@ INSERT INTO refused_registrations VALUES ($1, clock_timestamp()) ON CONFLICT (st
 -- name: last_refusal
 SELECT at FROM refused_registrations WHERE store = $1;
 
+-- name: any_unsought
+SELECT EXISTS (SELECT FROM losses WHERE outcome = 'lost' AND NOT sought);
+
+-- name: take_unsought
+UPDATE losses SET sought = true WHERE id = ANY(ARRAY(
+    SELECT id FROM losses WHERE outcome = 'lost' AND NOT sought ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
+RETURNING file;
+
+-- name: sight_again
+WITH alike AS MATERIALIZED (
+    SELECT d.store, d.key FROM dids f JOIN dark_files d
+        ON name_in_path(d.path) = ANY(ARRAY[name_in_path(f.name), replace(left(f.name, 200), '/', '~')])
+    WHERE f.id = ANY($1::bigint[]) AND d.state < 'deleting' AND coalesce(d.bytes, f.bytes) = f.bytes
+    ORDER BY d.store, d.key FOR UPDATE OF d)
+UPDATE dark_files d SET state = 'sighted' FROM alike WHERE (d.store, d.key) = (alike.store, alike.key);
+
 -- name: stores_to_clean
 SELECT id FROM stores s
 WHERE EXISTS (SELECT FROM dark_files WHERE store = s.id AND state = ANY(CASE WHEN $1 OR NOT can_delete

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from datetime import timedelta
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.restoring import ledger
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER, check_setting
@@ -19,6 +20,11 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
     if resuming and (left := await old_tokens_left(tx)):
         raise UnsupportedOperation(
             f"Deletions decided before the restore may still land. Try again in {format_duration(left)}."
+        )
+    if resuming and await ledger.uncompared(tx):
+        raise UnsupportedOperation(
+            "The last restore has not finished sparing what was saved since its backup. "
+            "If it is no longer running, finish it on a catalogue machine: kestrel recover"
         )
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "

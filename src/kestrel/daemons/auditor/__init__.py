@@ -23,6 +23,7 @@ async def main(context: Context) -> None:
         Chore(context, dumps.stores_to_judge, judge, at_once=1).run(),  # Each may take gigabytes of memory.
         Chore(context, dark.stores_to_clean, clean, at_once=50).run(),
         context.repeat(lambda: _follow_up_losses(context), every=0.5, dozes=True),
+        context.repeat(lambda: _seek_lost_files(context), every=0.5, dozes=True),
     )
 
 
@@ -33,3 +34,7 @@ async def _follow_up_losses(context: Context) -> None:
         started = time.monotonic()
         after = await context.db.peek(partial(losses.follow_up, after=after))
         await asyncio.sleep(9 * min(1, time.monotonic() - started))
+
+
+async def _seek_lost_files(context: Context) -> bool:
+    return await context.db.peek(dark.any_unsought) and await context.db.run(dark.seek_lost_files)

@@ -1,4 +1,4 @@
-"""Deploying, restarting, upgrading and backing up a cluster."""
+"""Deploying, restarting and upgrading a cluster."""
 
 import asyncio
 from pathlib import Path
@@ -79,35 +79,3 @@ def migrate(directory: Directory) -> None:
 
     applied = in_catalogue(migrate(node_config(directory).database_url))
     output.show(applied, f"Applied {', '.join(applied)}." if applied else "The schema is up to date.")
-
-
-@click.command(cls=ServerCommand)
-@directory_option
-@click.argument("folder", type=FOLDER)
-def backup(directory: Directory, folder: Path) -> None:
-    """Save the running catalogue in a new folder. It holds signing keys and password hashes."""
-    from kestrel.launcher.backup import back_up
-
-    in_catalogue(back_up(node_config(directory).database_url, folder))
-    size = sum(file.stat().st_size for file in folder.iterdir())
-    output.show({"folder": str(folder), "bytes": size}, f"Saved {output.size(size)} in {folder}.")
-
-
-@click.command(cls=ServerCommand)
-@directory_option
-@click.argument("folder", type=FOLDER)
-@click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
-def restore(directory: Directory, folder: Path) -> None:
-    """Replace the running cluster's catalogue with a backup, and pause all deletion."""
-    from kestrel.launcher.backup import restore
-    from kestrel.launcher.plan import Plan
-
-    replaced, notes = in_catalogue(restore(Plan.load(directory), directory, folder))
-    output.show(
-        {"replaced": replaced, "notes": notes},
-        f"Restored. The catalogue that it replaced is kept as the database {replaced}.\n"
-        "Expiry, erasure and deletion are paused, because the stores are now ahead of the catalogue.\n"
-        "The page docs/backup.md says how to find the newer files again, and how to resume.",
-    )
-    for note in notes:
-        output.warn(note)

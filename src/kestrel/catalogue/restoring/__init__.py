@@ -1,0 +1,1 @@
+"""What follows a restore: the comparison with the catalogue that it replaced."""

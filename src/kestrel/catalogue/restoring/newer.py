@@ -1,0 +1,104 @@
+"""What a replaced catalogue has that its successor's backup lacks. Things are matched by name, never by id."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Collection, Iterable
+from functools import partial
+from typing import NamedTuple
+
+import asyncpg
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.policy import rules
+from kestrel.catalogue.restoring.ledger import Restore
+from kestrel.catalogue.restoring.replaced import Replaced
+from kestrel.model.files import DidKind
+from kestrel.model.names import Did
+
+SQL = statements_beside(__file__)
+
+PAGE = 500
+
+
+class Lost(NamedTuple):
+    kind: str
+    name: str
+    account: str
+    detail: str = ""
+
+
+async def lost(db: Database, replaced: Replaced, restore: Restore) -> AsyncIterator[Lost]:
+    people = set(map(tuple, await replaced.read(lambda tx: tx.rows(SQL.people))))
+    for thing in sorted(people - set(map(tuple, await db.read(lambda tx: tx.rows(SQL.people))))):
+        yield Lost(*thing)
+    async for rows in _pages(replaced, SQL.names, (0,), restore):
+        known = await db.read(partial(dids.find, names=[Did(row[2], row[3]) for row in rows]))
+        for _, kind, scope, name, owner, size in rows:
+            if (did := Did(scope, name)) not in known:
+                yield Lost(kind, str(did), owner, "" if size is None else f"{size} bytes")
+    async for rows in _pages(replaced, SQL.rules, (0,), restore):
+        same = await db.read(partial(_rows, SQL.same_rules, [[row["uuid"] for row in rows]]))
+        older = {row["uuid"]: _in_words(row) for row in same}
+        for row in rows:
+            if older.get(row["uuid"]) != (terms := _in_words(row)):
+                kind = "rule change" if row["uuid"] in older else "rule"
+                yield Lost(kind, row["target"], row["owner"], f"{row['uuid'].hex}: {terms}")
+
+
+def replicas(replaced: Replaced, restore: Restore) -> AsyncIterator[list[asyncpg.Record]]:
+    """Those that may be newer than the backup."""
+    return _pages(replaced, SQL.replicas, (0, 0), restore)
+
+
+async def memberships(replaced: Replaced, restore: Restore) -> AsyncIterator[tuple[Did, str, list[Did]]]:
+    """A dataset, its owner, and some of its files, where either may be newer than the backup."""
+    async for rows in _pages(replaced, SQL.memberships, (0, 0), restore):
+        found = defaultdict(list)
+        for _, _, scope, name, owner, *file in rows:
+            found[Did(scope, name), owner].append(Did(*file))
+        for (dataset, owner), files in found.items():
+            yield dataset, owner, files
+
+
+async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did]) -> int:
+    """Makes the dataset if need be, and attaches those of the files that exist. Returns how many were not in it."""
+    found, author = await dids.find(tx, [dataset, *files]), Author(owner, admin=True)
+    if not (wanted := {found[file].id: file for file in files if file in found}):
+        return 0
+    id_ = found[dataset].id if dataset in found else await collections.create(tx, dataset, DidKind.DATASET, author)
+    for member in await tx.column(SQL.members_among, id_, list(wanted)):
+        del wanted[member]
+    attachment = collections.Attachment(dataset, list(wanted.values()), author, ignore_duplicates=True)
+    if wanted and (refusal := (await collections.attach(tx, [attachment]))[0]):
+        raise refusal
+    return len(wanted)
+
+
+async def erased(tx: Tx, names: Iterable[Did]) -> set[Did]:
+    return {Did(*row) for row in await tx.for_all(SQL.erased, set(names))}
+
+
+async def account_ids(tx: Tx) -> dict[str, int]:
+    return {row["name"]: row["id"] for row in await tx.rows(SQL.accounts)}
+
+
+def _in_words(row: asyncpg.Record) -> str:
+    rule = rules.from_row(row)
+    end = f", {'delete' if rule.erases else 'ends'} at {rule.expires_at:%F %T} UTC" if rule.expires_at else ""
+    return f"{rule.terms.wish}{', locked' * rule.terms.locked}{end}"
+
+
+async def _pages(
+    replaced: Replaced, statement: str, after: tuple[int, ...], restore: Restore
+) -> AsyncIterator[list[asyncpg.Record]]:
+    """The statement's first columns are the key by which it is paged."""
+    while rows := await replaced.read(partial(_rows, statement, [*after, restore.since, PAGE])):
+        yield rows
+        after = tuple(rows[-1])[: len(after)]
+
+
+async def _rows(statement: str, arguments: list[object], tx: Tx) -> list[asyncpg.Record]:
+    return await tx.rows(statement, *arguments)

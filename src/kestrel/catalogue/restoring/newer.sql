@@ -1,0 +1,39 @@
+-- name: names
+SELECT d.id, d.kind::text, d.scope, d.name, a.name, d.bytes FROM dids d JOIN accounts a ON a.id = d.owner
+WHERE d.id > $1 AND d.created_at > $2 AND d.state = 'registered' ORDER BY d.id LIMIT $3;
+
+-- name: rules
+SELECT r.*, d.scope || ':' || d.name AS target, a.name AS owner
+FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
+WHERE r.id > $1 AND r.updated_at > $2 AND NOT r.ended ORDER BY r.id LIMIT $3;
+
+-- name: same_rules
+SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND NOT ended;
+
+-- name: people
+SELECT 'account', name, name FROM accounts WHERE status <> 'deleted'
+UNION ALL SELECT 'scope', s.name, a.name FROM scopes s JOIN accounts a ON a.id = s.account
+UNION ALL SELECT 'subscription', s.name, a.name FROM subscriptions s JOIN accounts a ON a.id = s.account WHERE s.active
+UNION ALL SELECT 'store', name, '' FROM stores;
+
+-- name: replicas
+SELECT r.file, r.incarnation, r.path, s.name AS store, f.scope, f.name, f.bytes, f.adler32, f.md5, f.guid, a.name AS owner
+FROM replicas r JOIN dids f ON f.id = r.file JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
+WHERE (r.file, r.incarnation) > ($1, $2) AND r.state = 'available' AND r.verified_at > $3 AND f.state = 'registered'
+ORDER BY r.file, r.incarnation LIMIT $4;
+
+-- name: memberships
+SELECT c.dataset, c.file, d.scope, d.name, a.name, f.scope, f.name
+FROM contents c JOIN names d ON d.id = c.dataset JOIN dids f ON f.id = c.file JOIN accounts a ON a.id = d.owner
+WHERE (c.dataset, c.file) > ($1, $2) AND greatest(d.created_at, f.created_at) > $3 AND f.state = 'registered'
+ORDER BY c.dataset, c.file LIMIT $4;
+
+-- name: members_among
+SELECT file FROM contents WHERE dataset = $1 AND file = ANY($2::bigint[]);
+
+-- name: erased
+SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
+WHERE state <> 'abandoned' AND state = 'erased';
+
+-- name: accounts
+SELECT name, id FROM accounts WHERE status <> 'deleted';

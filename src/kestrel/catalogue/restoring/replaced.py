@@ -1,0 +1,43 @@
+"""Reading a catalogue that a restore replaces. It may be damaged, so it is not asked for its schema or its grid."""
+
+import json
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import asyncpg
+
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.database import T, Work
+from kestrel.catalogue.db.primary import connect_to_primary
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.grid import Grid
+
+
+class Unreadable(Exception):
+    """For good, unlike a connection that is lost."""
+
+
+class Replaced:
+    def __init__(self, connection: asyncpg.Connection) -> None:
+        self._tx = Tx(connection, Grid(), "restore")
+
+    async def read(self, work: Work[T]) -> T:
+        try:
+            return await work(self._tx)
+        except CONNECTION_ERRORS:
+            raise
+        except asyncpg.PostgresError as error:
+            raise Unreadable(error) from error
+
+
+@asynccontextmanager
+async def opened(url: str) -> AsyncIterator[Replaced]:
+    try:
+        connection = await connect_to_primary(url)
+    except asyncpg.InvalidCatalogNameError as error:
+        raise Unreadable(error) from error
+    try:
+        await connection.set_type_codec("jsonb", schema="pg_catalog", encoder=json.dumps, decoder=json.loads)
+        yield Replaced(connection)
+    finally:
+        connection.terminate()

@@ -1,0 +1,75 @@
+"""What a backup may no longer end, because it was spared in the catalogue that the restore replaced.
+
+Both catalogues are judged by `ending`, and the restored one must never be the more willing. journal/restore.md has the
+reasons.
+"""
+
+from collections.abc import Collection
+from datetime import datetime
+from typing import NamedTuple
+from uuid import UUID
+
+from kestrel.decisions import ending
+from kestrel.decisions.ending import Cause, Giver, Order, Subject, Verdict
+
+
+class Threat(NamedTuple):
+    """An erasure, or a rule that says "delete after"."""
+
+    cause: Cause
+    account: int
+    begins: datetime | None  # None once it has begun.
+    rule: UUID | None = None
+    locked: bool = False  # Its rule does not expire meanwhile.
+    final: bool = False
+
+    @property
+    def order(self) -> Order:
+        """With all the right that its giver could have had, so that no danger is overlooked."""
+        return Order(self.cause, self.account, Giver(self.account, admin=True))
+
+
+class Threatened(NamedTuple):
+    subject: Subject
+    threats: tuple[Threat, ...]
+
+
+def still_stands(threat: Threat, older: Subject, newer: Threatened | None) -> bool:
+    """False if it was undone, put off, or is held up by what the backup lacks. `newer` is None if it has ended."""
+    if newer is None:
+        return True
+    known = set(_verdict(older, threat).obstacles)
+    verdicts = (_verdict(newer.subject, later) for later in newer.threats if _is_no_later(later, threat))
+    return any(not verdict.void and known.issuperset(verdict.obstacles) for verdict in verdicts)
+
+
+def was_saved(older: Subject, newer: Subject | None, threats: Collection[tuple[int, Threat]]) -> bool:
+    """Whether the file would go with its datasets, although it has since been given a place apart from them.
+
+    `threats` stand against its datasets, and each follows its dataset's id. `newer` is None if the file has ended.
+    """
+    lasting = tuple(parent for parent in older.parents if parent.id not in dict(threats))
+    exposed = older._replace(rules=(), parents=lasting)
+    if newer is None or not any(ending.judge(exposed, ending.for_members(t.order)).clear for _, t in threats):
+        return False
+    return not newer.parents or not _keepers(newer) <= _keepers(older)
+
+
+def _is_no_later(later: Threat, threat: Threat) -> bool:
+    if not later.begins:
+        return True
+    same = later.rule == threat.rule and later.locked <= threat.locked
+    return same and threat.begins is not None and later.begins <= threat.begins
+
+
+def _verdict(subject: Subject, threat: Threat) -> Verdict:
+    """As it will be once the erasure has begun."""
+    ended = ending.rules_ended(subject, threat.order) if threat.begins else []
+    staying = tuple(rule for rule in subject.rules if rule.uuid != threat.rule and rule not in ended)
+    return ending.judge(subject._replace(rules=staying), threat.order)
+
+
+def _keepers(file: Subject) -> set[str]:
+    """By name, since the two catalogues have given the same ids to different things."""
+    own_rules = (rule for rule in file.rules if rule.did == file.id and not rule.draining)
+    return {parent.name for parent in file.parents} | set(map(str, own_rules))

@@ -1,0 +1,80 @@
+"""Backing the catalogue up, restoring it, and recovering what the backup lacked."""
+
+from dataclasses import asdict
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from kestrel.cli import failures, output
+from kestrel.launcher.commands import FOLDER, ServerCommand, directory_option, in_catalogue, node_config
+from kestrel.launcher.directory import Directory
+
+if TYPE_CHECKING:
+    from kestrel.launcher.restore import Comparison
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("folder", type=FOLDER)
+def backup(directory: Directory, folder: Path) -> None:
+    """Save the running catalogue in a new folder. It holds signing keys and password hashes."""
+    from kestrel.launcher.backup import back_up
+
+    in_catalogue(back_up(node_config(directory).database_url, folder))
+    size = sum(file.stat().st_size for file in folder.iterdir())
+    output.show({"folder": str(folder), "bytes": size}, f"Saved {output.size(size)} in {folder}.")
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+@click.argument("folder", type=FOLDER)
+@click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
+def restore(directory: Directory, folder: Path) -> None:
+    """Replace the running cluster's catalogue with a backup, and pause all deletion."""
+    from kestrel.launcher.plan import Plan
+    from kestrel.launcher.restore import restore
+
+    replaced, comparison = in_catalogue(restore(Plan.load(directory), directory, folder))
+    output.show(
+        {"replaced": replaced} | comparison._asdict(),
+        f"Restored. The catalogue that it replaced is kept as the database {replaced}.\n"
+        f"{_losses(comparison)}"
+        "Expiry, erasure and deletion are paused, because the stores are now ahead of the catalogue.\n"
+        "`kestrel recover` gives the newer files back to their owners. The page docs/backup.md has all the steps.",
+    )
+    for note in comparison.notes:
+        output.warn(note)
+
+
+@click.command(cls=ServerCommand)
+@directory_option
+def recover(directory: Directory) -> None:
+    """After a restore, register the newer files again for their owners, where they lie.
+
+    They are known from the replaced catalogue, and from the dark files that dumps have shown. Each is checked at its
+    store, and goes back into its datasets. No rule is made. It first finishes a restore that was cut short.
+    """
+    from kestrel.launcher.recovery import recover
+    from kestrel.launcher.restore import compare
+
+    config = node_config(directory)
+    comparison = in_catalogue(compare(config.database_url, directory))
+    for note in comparison.notes:
+        output.warn(note)
+    done = in_catalogue(recover(config, output.warn))
+    unnamed = f"\n{output.plural(done.unnamed, 'dark file')} could not be named. See: kestrel audit manifest STORE"
+    output.show(
+        asdict(done) | comparison._asdict(),
+        f"{_losses(comparison)}Verified and registered {output.plural(done.replicas, 'replica')} "
+        f"({output.size(done.bytes)}), and put {output.plural(done.attached, 'file')} back in datasets."
+        f"{unnamed if done.unnamed else ''}",
+    )
+    failures.exit_if_any(done.failed, "Those were left as they are. Repeating the command tries them again.")
+
+
+def _losses(comparison: "Comparison") -> str:
+    if not comparison.lost:
+        return ""
+    counts = ", ".join(output.plural(count, kind) for kind, count in comparison.lost.most_common())
+    return f"The backup lacks {counts}. They are listed with their owners in {comparison.lost_list}.\n"

@@ -1,0 +1,81 @@
+"""Puts one database in the place of another, so that nothing is acknowledged between a last look and the swap."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+import asyncpg
+
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.postgres import connected, quoted
+
+_FREEZE_LIMIT = "SET idle_in_transaction_session_timeout = '8s'"  # A frozen restore must not hold the cluster up.
+_PATIENCE = 2.0  # For transactions that are under way. Longer ones are ended, as the swap would end them anyway.
+_END_BLOCKERS = "SELECT pg_terminate_backend(pid) FROM unnest(pg_blocking_pids($1)) pid"
+_DOOR_SHUT = """SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND granted AND mode = 'AccessExclusiveLock'
+    AND classid = 'pg_database'::regclass AND objid = $2)"""
+_END_SESSIONS = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE datid = $1 AND pid <> $2"
+
+
+@asynccontextmanager
+async def swapping(admin_url: str, live_url: str, live: str, staged: str, replaced: str) -> AsyncIterator[None]:
+    """Within this, every call to the live catalogue waits. On leaving it without an error, the swap is made.
+
+    If this process dies or freezes first, the calls go on in the live catalogue.
+    """
+    async with connected(live_url) as seal, connected(admin_url) as admin, connected(admin_url) as usher:
+        await _seal(seal, usher)
+        async with _kept_alive(seal):
+            yield
+        old = await usher.fetchval("SELECT oid FROM pg_database WHERE datname = $1", live)
+        renames = (f"ALTER DATABASE {quoted(a)} RENAME TO {quoted(b)}" for a, b in ((live, replaced), (staged, live)))
+        # Renaming keeps new sessions out, and waits for the old ones to end. The seal must be the last of them.
+        renaming = asyncio.ensure_future(admin.execute("; ".join([_FREEZE_LIMIT, "BEGIN", *renames])))
+        try:
+            while not renaming.done() and (
+                not await usher.fetchval(_DOOR_SHUT, admin.get_server_pid(), old)
+                or await usher.fetchval(_END_SESSIONS, old, seal.get_server_pid())
+            ):
+                await asyncio.sleep(0.01)
+            await _confirm(seal)
+            await seal.close()
+            await renaming
+        finally:
+            renaming.cancel()
+        await admin.execute("COMMIT")
+
+
+async def _seal(seal: asyncpg.Connection, usher: asyncpg.Connection) -> None:
+    """Every transaction starts by reading this table. If it is gone, none can start anyway."""
+    locking = asyncio.ensure_future(seal.execute(f"{_FREEZE_LIMIT}; BEGIN; LOCK grid_version"))
+    while not (await asyncio.wait([locking], timeout=_PATIENCE))[0]:
+        await usher.execute(_END_BLOCKERS, seal.get_server_pid())
+    try:
+        locking.result()
+    except asyncpg.UndefinedTableError:
+        await seal.execute("ROLLBACK")
+
+
+@asynccontextmanager
+async def _kept_alive(seal: asyncpg.Connection) -> AsyncIterator[None]:
+    done = asyncio.Event()
+
+    async def beat() -> None:
+        while not done.is_set():
+            await _confirm(seal)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(done.wait(), 1)
+
+    beating = asyncio.create_task(beat())
+    try:
+        yield
+    finally:
+        done.set()
+        await beating
+
+
+async def _confirm(seal: asyncpg.Connection) -> None:
+    try:
+        await seal.execute("SELECT")
+    except (OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+        raise LaunchError("The catalogue went on working before it could be swapped. Nothing was changed.") from None
