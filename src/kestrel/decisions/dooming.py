@@ -1,0 +1,75 @@
+"""The last word on deleting replicas, given their files as they are under the hold."""
+
+from collections.abc import Iterable, Mapping
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+from kestrel.decisions.sparing import is_needed_source, needs_witness, spare
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.grid import Grid
+from kestrel.model.settings import DELETE_TOKEN_LIFE
+from kestrel.model.tasks import Later
+
+WITNESS_VALIDITY = timedelta(seconds=30)
+
+
+class Intent(NamedTuple):
+    file: File  # As it was seen before the witnesses were checked.
+    replica: Replica
+    witnesses: tuple[Replica, ...]  # Those that passed. The deletion rests on them all.
+
+
+class Warrant(NamedTuple):
+    replica: Replica
+    expires: datetime  # The end of the delete token's life.
+
+
+class Wants(NamedTuple):
+    """What may need a file's spare copies, and does not show in its locks."""
+
+    pending: bool = False  # Work that could lock it.
+    sources: frozenset[str | None] = frozenset()  # The source expressions of its unfinished copies.
+
+
+def doom(
+    grid: Grid, files: Mapping[int, File], intents: Iterable[Intent], wants: Mapping[int, Wants]
+) -> list[Warrant | Later | None]:
+    """Invariant: never dooms a locked replica, and leaves available a copy that has just passed its check.
+
+    None means that the replica is no longer spare; the change that makes it so again will queue it again.
+    """
+    witnessing: set[tuple[int, int]] = set()
+    return [
+        _decide(grid, file, intent, wants[file.id], witnessing) if (file := files.get(intent.file.id)) else None
+        for intent in intents
+    ]
+
+
+def _decide(
+    grid: Grid, file: File, intent: Intent, wants: Wants, witnessing: set[tuple[int, int]]
+) -> Warrant | Later | None:
+    replica = next((r for r in spare(file) if r.incarnation == intent.replica.incarnation), None)
+    if replica is None:
+        return None
+    store = grid.stores[replica.store]
+    if not store.open_for_deletion(file.seen_at):
+        return Later(f"{store.name} is not open for deletion.", delay=5)
+    if replica.keep_until and replica.keep_until > file.seen_at:
+        return None
+    if replica.state is ReplicaState.AVAILABLE:
+        if wants.pending:
+            return Later("Pending work may lock it.", delay=0.5)
+        if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
+            return Later("An unfinished copy needs it as its source.")
+    if needs_witness(file):
+        vouched = intent.witnesses and all(
+            witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses
+        )
+        stale = file.seen_at - intent.file.seen_at > WITNESS_VALIDITY
+        if not vouched or stale or (file.id, replica.incarnation) in witnessing:
+            return Later("Its witness must be checked again.", delay=0.2)
+        witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
+    # From here on, `keep_until` is set only by a DELETE that found nothing.
+    kept = replica.keep_until if replica.state is ReplicaState.DELETING else None
+    doomed = file.change(replica, state=ReplicaState.DELETING, keep_until=kept)
+    return Warrant(doomed, file.seen_at + grid[DELETE_TOKEN_LIFE])

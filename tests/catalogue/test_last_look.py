@@ -1,0 +1,63 @@
+"""What the reaper finds out about a spare copy just before it would delete it."""
+
+import os
+import time
+
+import pytest
+
+from kestrel.daemons import verifier
+from kestrel.daemons.reaper import Reaper
+from kestrel.model.tasks import Later, Task
+from kestrel.standin.spec import TapeSpec
+from tests.support.rig import running_rig
+
+
+@pytest.fixture
+async def rig(database_url, tmp_path):
+    specs = {"A": {}, "B": {}, "C": {}, "T": {"tape": TapeSpec(archive_delay=0.1)}}
+    async with running_rig(database_url, tmp_path, specs) as rig:
+        await rig.set("upload.keep", "0s")
+        yield rig
+        assert await rig.breaches() == []
+
+
+async def reap_at(rig, store):
+    file = await rig.file("f")
+    task = Task(1, "reap", rig.store(store).id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
+    await Reaper(rig.context).reap(task, file.id)
+
+
+async def test_the_only_source_that_an_unfinished_copy_may_use_stays(rig):
+    for store in "AB":
+        await rig.upload("f", store)
+    await rig.add_rule("f", "B")
+    unfinished = await rig.add_rule("f", "C", source_expression="A")
+    await rig.evaluate()
+    with pytest.raises(Later, match="as its source"):
+        await reap_at(rig, "A")
+    assert set(rig.on_disk("f")) == {"A", "B"}
+
+    await rig.remove_rule(unfinished)
+    await rig.evaluate()
+    await reap_at(rig, "A")
+    assert set(rig.on_disk("f")) == {"B"}
+
+
+async def test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness(rig):
+    await rig.upload("f", "T")
+    rule = await rig.add_rule("f", "T")
+    await rig.evaluate()
+    async with rig.running(verifier):
+        await rig.until_state(rule)
+    await rig.upload("f", "A")
+    await rig.evaluate()
+
+    taped = rig.on_disk("f")["T"]
+    os.utime(taped, (ahead := time.time() + 3600, ahead))  # To a stand-in, it has yet to reach tape.
+    with pytest.raises(Later, match="not on tape"):
+        await reap_at(rig, "A")
+    assert set(rig.on_disk("f")) == {"A", "T"}
+
+    os.utime(taped, (1, 1))
+    await reap_at(rig, "A")
+    assert set(rig.on_disk("f")) == {"T"}

@@ -1,0 +1,125 @@
+"""Safety checks, each with the edit that takes it out and the tests that must then fail."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path(__file__).parents[2]
+
+
+class Mutation(NamedTuple):
+    file: str  # Under src/kestrel.
+    old: str
+    new: str
+    caught_by: str  # Under tests/: a file and a test function.
+
+    def applied(self) -> str:
+        text = (ROOT / "src/kestrel" / self.file).read_text()
+        if (count := text.count(self.old)) != 1:
+            raise LookupError(f"{self.file} has {self.old!r} {count} times. Bring tests/mutations/table.py up to date.")
+        return text.replace(self.old, self.new)
+
+
+def skipping(file: str, condition: str, caught_by: str) -> Mutation:
+    return Mutation(file, condition, "False", caught_by)
+
+
+DOOMING = "decisions/dooming.py"
+OF_DOOMING = "unit/test_dooming.py::test_"
+CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
+STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
+CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set"
+OF_RESTORE = "launcher/test_after_restore.py::test_"
+
+MUTATIONS = {
+    # Deleting a replica.
+    "witness-age": Mutation(DOOMING, " or stale", "", f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay"),
+    "witness-changed": skipping(
+        DOOMING, "not vouched", f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay"
+    ),
+    "witness-doomed-in-same-batch": skipping(
+        DOOMING,
+        "(file.id, replica.incarnation) in witnessing",
+        f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay",
+    ),
+    "store-closed-to-deletion": skipping(
+        DOOMING, "not store.open_for_deletion(file.seen_at)", f"{OF_DOOMING}a_copy_that_something_keeps_stays"
+    ),
+    "keep-until-at-commit": skipping(
+        DOOMING,
+        "replica.keep_until and replica.keep_until > file.seen_at",
+        f"{OF_DOOMING}a_copy_that_something_keeps_stays",
+    ),
+    "pending-work": skipping(DOOMING, "wants.pending", f"{OF_DOOMING}a_copy_that_something_keeps_stays"),
+    "needed-source": skipping(
+        DOOMING,
+        "is_needed_source(file, replica, expression, grid)",
+        "catalogue/test_last_look.py::test_the_only_source_that_an_unfinished_copy_may_use_stays",
+    ),
+    "locked-replica": Mutation(
+        "decisions/sparing.py", "replica.store not in locked and ", "", f"{OF_DOOMING}rules_keep_what_they_are_owed"
+    ),
+    "owed-to-stuck-rules": skipping(
+        "decisions/sparing.py",
+        "len(available) <= _owed_to_stuck_rules(file)",
+        f"{OF_DOOMING}rules_keep_what_they_are_owed",
+    ),
+    "pause-at-commit": skipping(
+        "catalogue/copies/deletion.py",
+        "tx.grid[DELETION_PAUSED]",
+        "catalogue/test_pausing.py::test_no_deletion_can_land_after_the_time_that_a_pause_names",
+    ),
+    "settling": Mutation(
+        "daemons/reaper.py",
+        "self._least_age(file, witness)) > 0:",
+        "self._least_age(file, witness)) > 1e9:",
+        "catalogue/test_settling.py::test_a_spare_copy_goes_once_its_witness_has_settled",
+    ),
+    "witness-on-tape": skipping(
+        "daemons/reaper.py",
+        "not (await self._locality(file, witness)).on_tape",
+        "catalogue/test_last_look.py::test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness",
+    ),
+    # Answering only what a standby has.
+    "cancelled-commit": Mutation(CONNECTIONS, "connection.add_log_listener(_drop_if_unreplicated)", "pass", CANCELLED),
+    "cancelled-commit-returns": Mutation(
+        CONNECTIONS, 'raise ConnectionError("no standby confirmed the commit")', "pass", CANCELLED
+    ),
+    "fence-of-refusals": Mutation(DATABASE, "ROLLBACK; {FENCE}{reset}", "ROLLBACK{reset}", STANDBY),
+    "fence-of-commits": Mutation(DATABASE, "{FENCE}; COMMIT{reset}", "COMMIT{reset}", STANDBY),
+    "fence-of-reads": Mutation(DATABASE, "(connection, FENCE, tx.grid)", '(connection, "", tx.grid)', STANDBY),
+    # Restoring and migrating.
+    "restore-seal": Mutation(
+        "launcher/swap.py",
+        "; LOCK grid_version",
+        "",
+        f"{OF_RESTORE}what_is_acknowledged_while_a_restore_runs_is_not_taken_back",
+    ),
+    "restore-saved-files": skipping(
+        "catalogue/restoring/reprieves.py",
+        "was_saved(file, alive.get(file.name), threats)",
+        f"{OF_RESTORE}files_that_were_saved_from_an_erasure_outlive_a_restore",
+    ),
+    "restore-locked-dates": Mutation(
+        "catalogue/restoring/reprieves.sql",
+        "did = ANY($1) AND erases",
+        "did = ANY($1) AND NOT locked AND erases",
+        f"{OF_RESTORE}dates_that_were_cancelled_or_put_off_stay_so",
+    ),
+    "restore-unfinished": skipping(
+        "catalogue/grid/settings.py",
+        "await ledger.uncompared(tx)",
+        f"{OF_RESTORE}deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished",
+    ),
+    "dark-then-lost": Mutation(
+        "catalogue/audit/dark.py",
+        "await tx.execute(SQL.sight_again, lost)",
+        "pass",
+        "audit/test_dark_then_lost.py::test_a_dark_file_is_looked_at_again_when_its_original_is_lost",
+    ),
+    "migration-during-backup": Mutation(
+        "catalogue/db/migrate.py",
+        "pg_advisory_lock_shared({_SCHEMA_LOCK})",
+        "1",
+        "catalogue/test_migrating.py::test_a_migration_waits_for_a_backup_and_stops_neither_it_nor_other_work",
+    ),
+}
