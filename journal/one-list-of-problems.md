@@ -4,7 +4,7 @@ Status: in use. `decisions/problems.py` decides it, and `kestrel status`, the me
 
 ## The problem
 `kestrel status` said "All is well." with a file lost, a store 99% full, a tape subscription refused or the evaluator
-jammed. There were three lists, each written where it was shown: five conditions in the command, eight in the dashboard's
+jammed. There were three lists, each written where it was shown: five conditions in the command, nine in the dashboard's
 JavaScript and twelve in Prometheus expressions. They disagreed even where they overlapped: a store was nearly full at
 90% in one and at 95% in another, and a cache, which is meant to be full, was a problem on the dashboard alone. Refused
 subscriptions were in none.
@@ -22,10 +22,10 @@ answers, and the catalogue is away. A third fires when the number of lost files 
 would hide a new one.
 
 ## What we got wrong
-- We first took the age of the oldest pending row as the whole sign of a jam. But the evaluator sets aside work that overruns,
-  which renews its turn. With `locks` held by another session, the list stayed empty for the 90 s that the test waited. Counting
-  rows that had failed three times was too slow as well: each try takes about 20 s. Any row that has failed is now listed
-  until it succeeds. The five minutes in the alert absorb a single overrun.
+- We first looked for a jam in the age of the oldest pending row, and in rows that had failed three times. With `locks` held by
+  another session, the test waited 90 s for that in vain. The evaluator sets aside work that overruns, which renews its turn,
+  and each try takes about 20 s. Any row that has failed is now listed until it succeeds. The five minutes in the alert absorb
+  a single overrun.
 - Stuck rules are counted from what the evaluator has announced, so a jammed announcer would have hidden them. Its queue, and
   that of new datasets for subscriptions, had no time on their rows. Migration 0014 adds one.
 
