@@ -185,3 +185,15 @@ async def test_text_equals_only_itself_in_a_search_and_numbers_are_ordered(rig, 
     wanted = search.Search("t", "collection", [[condition(key, value)]])
     hits = [values[int(name)] async for page in search.names(rig.db, wanted) for name in page]
     assert hits == found
+
+
+async def test_a_match_that_comes_alone_passes_a_crowd(rig, monkeypatch):
+    monkeypatch.setattr(matching, "APPLIED_AT_ONCE", 2)
+    monkeypatch.setattr(matching, "STAGGER", 60)
+    await subscribe(rig)
+    for names in ([f"raw{n}" for n in range(6)], ["raw-late"]):
+        for name in names:
+            await rig.create(name)
+        await rig.db.run(matching.match_new)
+    await rig.db.run(matching.make_rules)
+    assert await sql(rig, "SELECT name FROM rules JOIN dids d ON d.id = did ORDER BY 1") == [("raw-late",), ("raw0",)]

@@ -63,6 +63,7 @@ MEANINGS = {
     # Lifetimes.
     "one on tape until 2027-12-31": "1 CLF 30d",
     "one on tape forever": "1 CLF",
+    "two on tape and one on disk forever": "2 CLF, 1 clft",
     "one on disk for thirty days": "1 clft 30d",
     "one copy for forty-five days on disk": "1 clft 45d",
     "for 30 days, one on disk and one on tape": "1 clft 30d, 1 CLF 30d",
@@ -134,6 +135,8 @@ REFUSED = [
     "two on tape; one at CERN and one at FNAL",
     "two on tape at different sites, one at CERN and one in Europe",
     "two copies: one on tape",
+    "two copies anywhere, one on disk and one on tape",
+    "two on tape; one on disk, keep for 30 days",
     "two on disk and at least one in Asia",
     "two on disk, one of them in Asia",
     "two copies on tape and two copies",

@@ -10,3 +10,9 @@ CREATE INDEX rules_clause_end ON rules (earliest(clause_ends)) WHERE clause_ends
 
 -- While some of a match's rules are refused: the digests of the templates whose rules were made.
 ALTER TABLE matches ADD COLUMN made bigint[] NOT NULL DEFAULT '{}';
+
+-- The order in which matches that are due are served. Those that come in a crowd stand further back.
+ALTER TABLE matches ADD COLUMN turn timestamptz NOT NULL DEFAULT now();
+CREATE INDEX matches_turn ON matches (turn) WHERE due IS NOT NULL;
+
+CREATE INDEX subscriptions_catching_up ON subscriptions (next_did) WHERE next_did IS NOT NULL;

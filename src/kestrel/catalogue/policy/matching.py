@@ -6,6 +6,7 @@ match, and the match into rules, so no crash loses one. The rules of a match tha
 
 import asyncio
 import json
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache
@@ -25,6 +26,9 @@ SQL = statements_beside(__file__)
 MATCHED_AT_ONCE = 1000
 MOST_MATCHES = 10_000  # After so many, a transaction takes no further collection.
 APPLIED_AT_ONCE = 50
+# Seconds by which a match stands back in the queue, so that one that comes alone passes a crowd. Neither is a wait.
+STAGGER = 0.05  # For each that came with it. It is well above what a match takes to serve.
+EXISTING_BEHIND = 600.0
 
 Match = tuple[int, int]  # A subscription and a collection.
 
@@ -48,20 +52,25 @@ _matcher_of_all = lru_cache(maxsize=1)(_matcher)
 async def match_new(tx: Tx) -> bool:
     if not (offered := await tx.rows(SQL.take_offered, MATCHED_AT_ONCE)):
         return False
-    live = await tx.rows(SQL.filters)
-    first_did = {id_: first for id_, first, _ in live}
-    matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, text) for id_, _, text in live))
+    live = {row["id"]: row for row in await tx.rows(SQL.filters)}
+    matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
     candidates = await _candidates(tx, [row["did"] for row in offered])
     matches: dict[Match, bool] = {}
     passed = []
     for offer, did, anew in offered:
         for id_ in matcher.matching(candidates[did]) if did in candidates else ():
-            if anew or did >= first_did[id_]:
+            if anew or did >= live[id_]["first_did"]:
                 matches[id_, did] = anew or matches.get((id_, did), False)
         passed.append(offer)
         if len(matches) >= MOST_MATCHES:
             break
-    await tx.for_all(SQL.match, sorted((*match, anew) for match, anew in matches.items()))
+    ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
+    rows = []
+    for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
+        crowd = live[id_]["account"], candidates[did].account
+        rows.append((id_, did, matches[id_, did], ahead[crowd] * STAGGER))
+        ahead[crowd] += 1
+    await tx.for_all(SQL.match, sorted(rows))
     await tx.execute(SQL.pass_offered, passed)
     return len(passed) < len(offered) or len(offered) == MATCHED_AT_ONCE
 
@@ -72,7 +81,8 @@ async def match_existing(tx: Tx) -> bool:
     matcher = _matcher([(row["id"], json.dumps(row["filter"]))])
     ids = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
     candidates = await _candidates(tx, ids)
-    await tx.for_all(SQL.match, [(row["id"], did, False) for did, one in candidates.items() if matcher.matching(one)])
+    matched = (did for did, one in candidates.items() if matcher.matching(one))
+    await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND) for did in matched])
     await tx.execute(SQL.advance, row["id"], ids[-1] + 1 if len(ids) == MATCHED_AT_ONCE else None)
     return True
 

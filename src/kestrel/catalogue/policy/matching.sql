@@ -3,7 +3,7 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, first_did, filter::text FROM live_subscriptions ORDER BY id;
+SELECT id, filter::text, first_did, account, priority FROM live_subscriptions ORDER BY id;
 
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
@@ -19,10 +19,11 @@ SELECT d.id, d.scope, d.name, d.kind::text, a.name FROM names d JOIN accounts a 
 WHERE d.id = ANY($1::bigint[]);
 
 -- name: match
-WITH new AS (SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[]) new (subscription, did, anew))
-INSERT INTO matches AS m (subscription, did) SELECT subscription, did FROM new
-ON CONFLICT (subscription, did) DO UPDATE SET due = now(), made = '{}'
-WHERE (m.subscription, m.did, true) IN (SELECT * FROM new);
+WITH new AS (
+    SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::float8[]) new (subscription, did, anew, behind))
+INSERT INTO matches AS m (subscription, did, turn) SELECT subscription, did, now() + make_interval(secs => behind) FROM new
+ON CONFLICT (subscription, did) DO UPDATE SET due = now(), turn = excluded.turn, made = '{}'
+WHERE (m.subscription, m.did, true) IN (SELECT subscription, did, anew FROM new);
 
 -- name: take_retroactive
 SELECT * FROM subscriptions WHERE id IN (SELECT id FROM live_subscriptions) AND next_did IS NOT NULL
@@ -36,11 +37,12 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 SELECT m.subscription, m.did, d.scope, d.name, m.made
-FROM (SELECT * FROM matches WHERE due <= now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED) m JOIN dids d ON d.id = m.did;
+FROM (SELECT * FROM matches WHERE due <= now() ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m JOIN dids d ON d.id = m.did;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[],
-    due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END
+    due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
+    turn = now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[]) new (subscription, did, error, made)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
 

@@ -35,7 +35,8 @@ def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) ->
     if not wishes:
         raise InvalidObject('The sentence asks for no copies. Start it like "two copies on disk".')
     for before, wish in pairwise(wishes):
-        if wish.span and not before.span and not wish.joint.startswith(";") and not wish.joint.endswith("keep"):
+        stands_alone = wish.joint.startswith(";") or wish.joint.endswith("keep")
+        if wish.span not in (None, Span(FOREVER)) and not before.span and not stands_alone:
             raise ambiguous(
                 f"{before.said} ... {wish.said}",
                 'If the lifetime is for all, put it last, after a comma. If not, say "forever" for the other copies.',
@@ -70,7 +71,7 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             if overall:
                 raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
             overall, leading = span, not wishes
-            parted = any(wish.joint.startswith(";") for wish in wishes) and not joint.startswith(";") and not keep
+            parted = any(wish.joint in (";", "; keep") for wish in wishes) and not joint.startswith(";")
             if wishes and (words or parted or (not joint and len(wishes) > 1)):
                 raise ambiguous(
                     words.since(start),

@@ -66,7 +66,7 @@ def _parts_of(head: Wish, following: list[Wish], index: StoreIndex) -> list[Wish
     if not following:
         return []
     joint = following[0].joint
-    if joint != ":" and ("and" in joint or (head.anywhere and not head.says_where) or not could_be_part(following[0])):
+    if joint != ":" and ("and" in joint or not could_be_part(following[0])):
         return []
     parts: list[Wish] = []
     for wish in following:
@@ -75,10 +75,11 @@ def _parts_of(head: Wish, following: list[Wish], index: StoreIndex) -> list[Wish
         parts.append(wish)
     said = ", ".join(wish.said for wish in (head, *(parts or following[:1])))
     if sum(part.copies for part in parts) != head.copies:
-        if not (head.says_where or head.anywhere) and joint != ":":
-            return []  # It is refused as a clause that does not say where.
+        if not head.says_where and joint != ":":
+            return []  # "Two anywhere, one on tape" adds up, and "two copies, one on tape" is refused later.
         raise ambiguous(said, f"To say where the first {head.copies} go, account for each of them. {_ADD_UP}")
-    if joint != ":" and head.says_where and (joint != "," or any(part.says_copies for part in parts)):
+    may_add = head.anywhere if not head.says_where else joint != "," or any(part.says_copies for part in parts)
+    if joint != ":" and may_add:
         raise ambiguous(said, f"If the rest says where the first {head.copies} go, put a colon before it. {_ADD_UP}")
     vague = head.at_least or head.joint in ("and", "plus")  # After "two on tape and two on disk", it may be for both.
     if vague or not all(part.says_where for part in parts) or (head.apart_by and not _apart(head, parts, index)):
