@@ -65,10 +65,11 @@ class Issuer:
             raise CannotAuthenticate("This server takes no bearer tokens: the setting oidc.issuer is not an https URL.")
         if self._keys.issuer != issuer:
             self._keys = IssuerKeys(issuer, self._http, self._note_withdrawal, KEYS_LIFE)
+        leeway = CLOCK_SKEW + clock.error()  # The library goes by this machine's clock.
         try:
             key = await self._keys.key(jwt.get_unverified_header(token).get("kid"))
             return jwt.decode(
-                token, key, ALGORITHMS, {"require": ["exp", "sub"]}, audience=audience, issuer=issuer, leeway=CLOCK_SKEW
+                token, key, ALGORITHMS, {"require": ["exp", "sub"]}, audience=audience, issuer=issuer, leeway=leeway
             )
         except (jwt.PyJWTError, UnicodeError) as error:
             raise CannotAuthenticate(f"The bearer token is not accepted: {error}.") from None

@@ -33,6 +33,10 @@ class Clock:
     def now(self) -> datetime:
         return datetime.fromtimestamp(self.seconds(), UTC)
 
+    def error(self) -> float:
+        """Seconds by which this machine's own clock is wrong."""
+        return abs(self.seconds() - time.time())
+
     def note(self, reading: float, asked: float, answered: float) -> None:
         """The cluster's time was `reading` at some moment between these two of the monotonic clock."""
         least, most = reading - answered, reading - asked

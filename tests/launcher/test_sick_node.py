@@ -1,0 +1,80 @@
+"""Catalogue nodes that are alive, and of no use. Sick disks need machines of their own, and are in the fault test."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+from contextlib import closing
+
+import psycopg
+import pytest
+
+from kestrel.catalogue.db.primary import Lookout
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha.node import ask_patroni
+from kestrel.launcher.ha.patroni import keep_slots
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.supervisor import Program, Supervisor
+from tests.support.nodes import Nodes
+from tests.support.probe import Probe
+from tests.support.rig import eventually
+
+CLUSTER = {"ha": True, "grid": "[stores.ONE]"}
+
+
+def node_of(cluster, name):
+    return Plan.load(cluster.directory).catalogue.node(cluster.directory, name)
+
+
+@pytest.mark.slow
+async def test_a_primary_hands_over_to_the_standby_that_the_api_reaches(cluster):
+    primary, standby, _ = await asyncio.to_thread(Nodes(cluster).settle)
+    node = node_of(cluster, standby)
+    with Probe(cluster.database_url) as probe, closing(Lookout(node.admin_url(node.address), lambda: None, "api@far")):
+        await eventually(lambda: asyncio.to_thread(lambda: cluster.primary() == standby))
+        await asyncio.to_thread(probe.wait_for_writes)
+        assert (await asyncio.to_thread(Nodes(cluster).settle))[0] == standby
+    assert not await asyncio.to_thread(probe.lost) and not probe.stale_reads
+    assert "steps out, because half or more of the machines that run the api" in cluster.log(f"{primary}-watchdog")
+
+
+@pytest.mark.slow
+async def test_a_cluster_that_was_founded_earlier_comes_to_keep_an_absent_standbys_slot(cluster):
+    node = node_of(cluster, cluster.primary())
+    async with node.session() as session:
+        assert "ttl" in await ask_patroni(session, node.address, "PATCH", "config", {"member_slots_ttl": None})
+        await keep_slots(node)
+        assert (await ask_patroni(session, node.address, "GET", "config"))["member_slots_ttl"] == "7d"
+
+
+@pytest.mark.slow
+def test_a_clone_outlasts_a_stall(cluster, tmp_path):
+    node = node_of(cluster, Nodes(cluster).settle()[0])
+    url, copy = node.admin_url(node.address), tmp_path / "copy"
+    senders = "SELECT state FROM pg_stat_replication WHERE application_name = 'pg_basebackup' ORDER BY 1"
+    argv = [node.file("clone"), "-d", url, "-D", copy, "--checkpoint=fast", "--max-rate=10M", "--no-sync"]
+    with subprocess.Popen(argv, start_new_session=True) as clone, psycopg.connect(url, autocommit=True) as admin:
+        cluster.wait_until(lambda: admin.execute(senders).fetchall() == [("backup",), ("streaming",)])
+        os.killpg(clone.pid, signal.SIGSTOP)
+        time.sleep(8)
+        os.killpg(clone.pid, signal.SIGCONT)
+    assert clone.returncode == 0
+
+
+@pytest.mark.parametrize("outlasts", [True, False])
+async def test_a_program_that_needs_other_machines_does_not_end_a_start_by_failing(tmp_path, caplog, outlasts):
+    (directory := Directory(tmp_path)).make()
+    starts = asyncio.Semaphore(0)
+
+    async def command(_):
+        starts.release()
+        return [sys.executable, "-c", "exit('an old disk')"]
+
+    async with Supervisor(directory) as supervisor:
+        supervisor.start([Program("etcd", "member", command, outlasts_failures=outlasts)])
+        for _ in range(4):
+            await starts.acquire()
+        assert supervisor.failure.done() != outlasts
+    assert "an old disk" in (caplog.text if outlasts else supervisor.failure.result())

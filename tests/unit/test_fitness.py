@@ -1,0 +1,65 @@
+import pytest
+
+from kestrel.decisions.fitness import BEAT, DiskSample, DiskTrend, NodeReport, can_carry_on, flaw_of_primary
+
+PATIENCE = 12
+
+
+def trend(syncs, operations=0, size=0):
+    """The rates are for a second."""
+    disk = DiskTrend(PATIENCE)
+    for beat, seconds in enumerate(syncs):
+        disk.note(DiskSample(seconds, int(beat * BEAT * operations), int(beat * BEAT * size)))
+    return disk
+
+
+def node(*callers, clock=0.0, quick=True):
+    return NodeReport(quick, True, clock, callers)
+
+
+def test_a_disk_that_syncs_slowly_and_does_little_is_sick():
+    assert trend([0.001] * 40 + [BEAT * n for n in range(1, 1 + PATIENCE)]).sick
+    assert trend([0.5, 0.5, 0.5, 0.001, 0.5] * 4, operations=20, size=1e6).sick
+
+
+def test_a_short_stall_is_no_sickness():
+    assert not trend([0.001] * 40 + [2.0] * (PATIENCE - 1)).sick
+    assert not trend([2.0] * 40 + [0.001]).sick
+
+
+@pytest.mark.parametrize("work", [{"operations": 3000}, {"size": 100e6}])
+def test_a_busy_disk_is_not_sick_but_nobody_leaves_the_work_to_it(work):
+    disk = trend([2.0] * 40, **work)
+    assert not disk.sick and not disk.quick
+
+
+def test_a_node_leaves_only_if_both_others_are_up_and_quick():
+    assert can_carry_on([node(), node()])
+    assert not can_carry_on([node(), None])
+    assert not can_carry_on([node(), node(quick=False)])
+
+
+@pytest.mark.parametrize(
+    ("primary", "standby", "hands_over"),
+    [
+        ("", "api@a api@b", True),
+        ("mover@c", "mover@c api@a", True),
+        ("api@a", "api@a api@b", True),
+        ("api@a api@b", "api@a api@b api@c", False),
+        ("api@a", "api@b", False),
+        ("api@a", "mover@b", False),
+        ("", "", False),
+    ],
+)
+def test_a_primary_hands_over_only_to_a_standby_that_far_more_machines_reach(primary, standby, hands_over):
+    here, there = node(*primary.split()), node(*standby.split())
+    assert bool(flaw_of_primary(here, there, node())) == hands_over
+    assert not (hands_over and flaw_of_primary(there, here, node()))
+
+
+@pytest.mark.parametrize(
+    ("clocks", "hands_over"),
+    [((0, -600, -600), True), ((0, 90, 91), True), ((0, 600, 0), False), ((0, 600, -600), False), ((0, 5, 5), False)],
+)
+def test_a_primary_hands_over_if_both_standbys_agree_that_its_clock_is_wrong(clocks, hands_over):
+    assert bool(flaw_of_primary(*(node(clock=clock) for clock in clocks))) == hands_over
