@@ -55,6 +55,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 
 - [One launcher for a laptop and for a thousand machines](launcher.md)
 - [Failing over in seconds without losing a write](failover.md)
+- [Machines that are sick but alive](sick-machines.md)
 - [Restoring under a running cluster](backup.md)
 - [One list of problems](one-list-of-problems.md)
 - [How a running process notices a migration](noticing-a-migration.md)

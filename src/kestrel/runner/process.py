@@ -19,16 +19,18 @@ from kestrel.runner.logs import start_logging
 
 log = logging.getLogger(__name__)
 
+USUAL_START = 1.0  # Seconds. A process that starts as usual must not refuse calls that its neighbours would answer.
 Main = Callable[[Context], Coroutine[None, None, None]]
 
 
-def run(role: str, main: Main, config: NodeConfig) -> None:
+def run(role: str, main: Main, config: NodeConfig, meanwhile: Main | None = None) -> None:
+    """`meanwhile` runs in place of `main` if the catalogue is away at first."""
     start_logging(role)
     with contextlib.suppress(asyncio.CancelledError):
-        run_loop(_serve(role, main, config))
+        run_loop(_serve(role, main, config, meanwhile))
 
 
-async def _serve(role: str, main: Main, config: NodeConfig) -> None:
+async def _serve(role: str, main: Main, config: NodeConfig, meanwhile: Main | None) -> None:
     this = asyncio.current_task()
     assert this
     for signum in (signal.SIGTERM, signal.SIGINT):
@@ -43,16 +45,20 @@ async def _serve(role: str, main: Main, config: NodeConfig) -> None:
 
     context.db.pool.on_estranged = give_up
     try:
-        await attend(context, main)
+        await attend(context, main, meanwhile)
     finally:
         if reasons:  # Whoever supervises this process starts it again, with the code that is installed by then.
             raise KestrelError(reasons[0])
 
 
-async def attend(context: Context, main: Main) -> None:
+async def attend(context: Context, main: Main, meanwhile: Main | None = None) -> None:
     """Runs `main` with a heartbeat and wake-ups, and closes the context afterwards."""
+    standing_in = asyncio.create_task(_stand_in(context, meanwhile))
     try:
-        await _await_catalogue(context)
+        try:
+            await _await_catalogue(context)
+        finally:
+            standing_in.cancel()
         log.info("started")
         await together(context.wakeups.run(), context.repeat(lambda: _beat(context), every=workers.BEAT), main(context))
     finally:
@@ -67,6 +73,12 @@ async def together(*loops: Coroutine[None, None, None]) -> None:
     async with asyncio.TaskGroup() as group:
         for loop in loops:
             group.create_task(loop)
+
+
+async def _stand_in(context: Context, meanwhile: Main | None) -> None:
+    if meanwhile:
+        await asyncio.sleep(USUAL_START)
+        await meanwhile(context)
 
 
 async def _await_catalogue(context: Context) -> None:

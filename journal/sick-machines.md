@@ -1,0 +1,60 @@
+# Machines that are sick but alive
+
+Status: in use. The figures are in [docs/performance/failover.md](../docs/performance/failover.md#machines-that-are-sick-but-alive).
+
+## The problem
+Dead and frozen machines cost 3 to 6 s. On nine separate machines at `0c053eb`, five lesser faults cost as long as they lasted.
+
+| Fault | Cost | Why |
+|---|---|---|
+| The primary's disk hangs for 60 s | 61 s with no answer | The standby's watchdog asked `SELECT`, which needs no disk |
+| The primary's or the synchronous standby's disk does 20 operations a second | 503 throughout | Nothing watched commit times |
+| The primary is cut from the API machines | 503 throughout | The watchdog saw only what the standby sees |
+| One of two daemon machines is cut from the stores | Half the stores were called sick | Its mover kept its leases, and any process could trip a breaker |
+| One service machine's clock is 10 minutes ahead | Copies all but stopped | Stores refused its tokens, and it blamed them |
+
+In each, one party's view was taken for the truth. The remedy is the same in each: compare with the others before acting.
+
+## A catalogue node judges itself
+The options below were reasoned about, with Patroni's source open. Only the last was built.
+
+- **Make the standby's heartbeat a commit.** It is one line. But a slow commit cannot tell a sick disk from a busy one, nor the primary's disk
+  from the standby's own. And ending the lease is not enough: the primary's Patroni is alive, and takes a free lease back at its next loop.
+- **Ask Patroni for a switchover**, as a full disk does. That begins with a checkpoint and a clean shutdown, on the disk that hangs.
+- **Tag a slow standby `nosync`.** The tag is in a file on that disk, and its etcd member may lead the others at its own pace.
+- **The sick node kills its own servers.** That turns a grey failure into the one that thousands of faults have already tested, so it needs no
+  new argument for safety. A wrong verdict costs one failover.
+
+The way from the first slow sync to the kill must not touch the disk. So the processes are looked up beforehand, the log line comes afterwards,
+and the supervisor is held back by a lock on a file that is already open. The lock also dies with the watchdog. Watchdogs tell each other of their disks
+through the names of their connections to PostgreSQL, because etcd may be as slow as the sick node, and a new port would have changed every deployment.
+
+**Sick or busy?** Comparing with the other nodes is not enough, since reads load only the primary, and would follow the lead round. So the device's own counters
+decide: a disk that syncs slowly while doing less than one spinning disk can is sick. The limits of 0.2 s, 100 operations and 8 MiB are judgements, not optima.
+A disk that has slowed to 150 operations a second is left alone.
+
+**Who reaches the primary?** Every process already asks all three servers for their timeline three times a second. Its connections now carry its machine's name, so
+each server knows who has just reached it. Counting only those questions would be wrong: an overloaded process can fail to renew that one connection while its pool
+works. So any connection counts. The successor must be reached by at least as many machines of every role, which keeps the lead from passing back and forth.
+
+## A store is down only if no mover reaches it
+- **Health for each pair of machine and store**, with no shared breaker, would leave the API and placement with no answer to "is it down?".
+- **A majority of machines** decides nothing with two, which is the usual number. One success is better evidence than any number of timeouts.
+- **Chosen:** doubts travel in the heartbeat, so they cost no round trip and end with their process. Every mover pings a doubted store. The question goes out at the
+  first missed ping, so a hung store trips no later than before. One that refuses connections now waits for the other movers, for 3 s at most.
+
+Three things would have undone it. A copy's progress counted as an answer from its source, though that comes through the destination. Failures from during a cut
+would have tripped a breaker just after it. And pings queued behind the process's own calls, so a verifier with 64 long checksums would have thought itself cut off.
+
+## One time of day
+- **The catalogue's clock for all** is simplest, but then a wrong clock at the primary stops every copy, where it had stopped only deletions.
+- **Each store's `Date` header** is what tokens are really judged by, but does nothing for downtimes, and a store could move it.
+- **Chosen:** the median of the machines and the catalogue. Between heartbeats it runs on the monotonic clock. The linter refuses `time.time()` in server code.
+
+SQL still reads the primary's own clock. A primary whose clock both standbys contradict steps out, which bounds that error to some seconds, but what was stamped
+in those seconds keeps its wrong date.
+
+## What would reopen it
+- A failover under real overload, or a real sick disk that stays above the limits.
+- A hung system disk that takes the watchdog with it. The standby would then need a verdict of its own, and a way to keep the old primary from its lease.
+- A machine whose network to the stores is slow but not cut. It trips no breaker, but keeps its leases.
