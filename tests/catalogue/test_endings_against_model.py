@@ -31,9 +31,9 @@ from tests.support.rule_steps import expire, new_account, pass_time, retire, rev
 
 STEPS = 220
 WEIGHTS = {
-    "upload": 10, "create": 6, "attach": 10, "detach": 4, "make_monotonic": 0.5,
+    "upload": 10, "create": 6, "attach": 10, "detach": 4, "make_monotonic": 1.5, "pass_through": 3,
     "add_rule": 7, "remove_rule": 6, "lock": 2,
-    "erase": 8, "give_lifetime": 4, "undo": 3, "erase_held": 1, "undo_held": 1, "lose": 1.5, "write_off": 3,
+    "erase": 8, "give_lifetime": 4, "undo": 3, "erase_held": 1, "undo_held": 1, "lose": 3, "write_off": 2,
     "give_scope": 2, "suspend": 1.5, "demote": 1, "retire": 0.6,
     "drain": 3, "evaluate": 5, "wait": 12, "expire": 4,
 }  # fmt: skip
@@ -65,12 +65,17 @@ class History:
         return self.chance.choice(sorted(among))
 
     def thing(self, *kinds):
-        return self.pick([name for name, thing in self.model.things.items() if not kinds or thing.kind in kinds])
+        """Often one that an erasure threatens, since that is where features cross."""
+        names = [name for name, thing in self.model.things.items() if not kinds or thing.kind in kinds]
+        threatened = [name for name in names if self.model.above(name) & self.model.orders.keys()]
+        return self.pick(threatened if threatened and self.chance.random() < 0.4 else names)
 
     def someone(self, owners=()):
         """Mostly one who has the right."""
-        entitled = (set(owners) | self.model.admins) & self.model.active
-        return self.pick(entitled if owners and self.chance.random() < 0.85 else self.model.active)
+        usual = set(owners) & self.model.active
+        if not usual or self.chance.random() < 0.2:
+            usual |= self.model.admins & self.model.active
+        return self.pick(usual if owners and usual and self.chance.random() < 0.9 else self.model.active)
 
     def author(self, account):
         return Author(self.ids[account], account in self.model.admins, account)
@@ -91,7 +96,8 @@ class History:
         self.rig.sites["A"].plant(file.path(replica), b"x")
         await self.rig.checker.claimed(file, replica, None)
         self.model.things[name] = thing
-        await self.attach(name)
+        for _ in range(self.chance.choice([0, 1, 1, 2])):
+            await self.attach(name)
 
     async def create(self):
         name, thing = self.new_name(self.chance.choice(["dataset"] * 3 + ["container"]))
@@ -112,12 +118,19 @@ class History:
         if parent in self.model.orders and self.model.things[child].kind == "file":
             self.model.orders[parent].clear_since = None
 
-    async def detach(self):
-        child = self.thing("file", "dataset")
+    async def detach(self, child=None):
+        child = child or self.thing("file", "dataset")
         parent = self.pick(self.model.things[child].parents)
         author = self.author(self.someone(self.model.owners(parent)))
         await self.run(lambda tx: collections.detach(tx, self.dids[parent], [self.dids[child]], author))
         self.model.things[child].parents.remove(parent)
+
+    async def pass_through(self):
+        """In and out of a collection, before the expirer looks."""
+        child = self.pick([name for name in self.model.orders if self.model.things[name].kind != "container"])
+        await self.attach(child)
+        self.model.watch_windows()
+        await self.detach(child)
 
     async def make_monotonic(self):
         name = self.thing("dataset", "container")
@@ -205,10 +218,11 @@ class History:
         for path in self.rig.on_disk(name).values():
             path.unlink()
         self.model.things[name].lost = True
+        await self.write_off(name)
 
-    async def write_off(self):
+    async def write_off(self, name=None):
         lost = [name for name, thing in self.model.things.items() if thing.lost]
-        name = self.pick(lost) if self.chance.random() < 0.8 else self.thing("file")
+        name = name or (self.pick(lost) if self.chance.random() < 0.8 else self.thing("file"))
         account = self.someone(self.model.owners(name))
         [refusal] = await self.run(lambda tx: lost_files.write_off(tx, [self.dids[name]], self.author(account)))
         assert (refusal is None) == self.model.may_write_off(name, account), refusal
@@ -282,7 +296,7 @@ class History:
         assert {uuid: rule.account for uuid, rule in stated.items()} == expected, action
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("KESTREL_SEEDS", 4))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("KESTREL_SEEDS", 6))))
 async def test_data_ends_when_the_model_allows_it_and_never_else(rig, seed):
     history = History(rig, seed)
     await history.set_up()
