@@ -8,6 +8,9 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [The schema: plain rows, one entrance](schema.md)
 - [One entrance: hold, change in memory, derive the rest](one-entrance.md)
 - [Revising a rule in place, and reserving quota that is sure to fit](revising-rules.md)
+- [Sentences: the plain meaning, or a refusal](sentences.md)
+- [Luck that belongs to the dataset, and leaving a full store](placing-together.md)
+- [Matching a thousand subscriptions](subscriptions.md)
 - [Metadata as one indexed row for each key](metadata-index.md)
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)

@@ -36,8 +36,10 @@ SELECT id FROM collections WHERE id >= $1 ORDER BY id LIMIT $2;
 UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
+-- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
 SELECT m.subscription, m.did, d.scope, d.name, m.made
-FROM (SELECT * FROM matches WHERE due <= now() ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m JOIN dids d ON d.id = m.did;
+FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
+JOIN dids d ON d.id = m.did;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[],
