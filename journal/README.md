@@ -61,6 +61,8 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [Failing over in seconds without losing a write](failover.md)
 - [Machines that are sick but alive](sick-machines.md)
 - [Restoring under a running cluster](backup.md)
+- [What a restore must carry over, and when](restore.md)
+- [A commit that warns and succeeds, and a migration that freezes](cancelled-commit.md)
 - [One list of problems](one-list-of-problems.md)
 - [How a running process notices a migration](noticing-a-migration.md)
 

@@ -10,6 +10,7 @@ from kestrel.model.tasks import Later, Task
 
 @pytest.mark.parametrize("stamp", ["now()", "now() + interval '2 hours'"], ids=["right clock", "clock put back since"])
 async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, stamp):
+    await rig.set("upload.keep", "0s")
     await rig.upload("f", "A")
     await rig.add_rule("f", "A")
     await rig.evaluate()
@@ -20,7 +21,7 @@ async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, stamp):
     async def settle_for(seconds):
         await rig.db.run(lambda tx: tx.execute(f"UPDATE stores SET settling = '{seconds}s'"))
 
-    await rig.db.run(lambda tx: tx.execute(f"UPDATE replicas SET keep_until = NULL, verified_at = {stamp}"))
+    await rig.db.run(lambda tx: tx.execute(f"UPDATE replicas SET verified_at = {stamp}"))
     await settle_for(600)
     for _ in range(2):
         with pytest.raises(Later, match="still settling"):
