@@ -32,7 +32,7 @@ class Quota(msgspec.Struct):
     expression: str
     limit: int | None  # None if unlimited.
     used: int  # Bytes locked by its rules or reserved for them.
-    held: int  # Bytes of last copies that no rule wants. They count against uploads.
+    held: int  # Bytes of its uploads and last copies that no lock pays for. They count against uploads.
 
 
 class Usage(msgspec.Struct, omit_defaults=True):
