@@ -12,6 +12,7 @@ from kestrel.daemons.auditor.judging import judge
 from kestrel.model.files import ReplicaState
 from kestrel.standin.disk import cache_adler32
 from kestrel.standin.faults import set_fault
+from kestrel.storage.errors import StorageError
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -178,6 +179,17 @@ async def test_what_an_uploader_wrote_beneath_its_path_goes_with_the_upload(rig,
     async with rig.running(verifier, reaper):
         await rig.until_on_disk("f", "")
     assert not any(path.is_file() for path in rig.sites["A"].root.rglob("*"))
+
+
+async def test_dark_files_are_not_forgotten_while_their_store_has_lost_its_mount(rig, audit):
+    rig.sites["A"].plant("stray", b"somebody's only copy")
+    await audit.judge("A")
+    fault(rig, "A", "unmounted")
+    with pytest.raises(StorageError, match="mount"):
+        await audit.clean("A")
+    fault(rig, "A", "ok")
+    await audit.clean("A")
+    assert await audit.dark() == {"stray": "suspected"}
 
 
 async def test_what_a_fresh_dump_lacks_is_probed_at_once_and_its_dark_files_wait(rig, audit):

@@ -22,7 +22,7 @@ async def test_copies_go_on_after_a_downtime_that_began_and_ended_between_two_lo
     await upkeep.watch()
 
     with monkeypatch.context() as meanwhile:
-        meanwhile.setattr("kestrel.daemons.mover.flows.datetime", Mock(now=lambda zone: begins))
+        meanwhile.setattr("kestrel.daemons.mover.flows.clock", Mock(now=lambda: begins))
         intake.take_on({grid.store("B").id})
         await intake.survey()
     [flow] = backlog.flows.values()

@@ -69,7 +69,5 @@ def _decide(
         if not vouched or stale or (file.id, replica.incarnation) in witnessing:
             return Later("Its witness must be checked again.", delay=0.2)
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
-    # From here on, `keep_until` is set only by a DELETE that found nothing.
-    kept = replica.keep_until if replica.state is ReplicaState.DELETING else None
-    doomed = file.change(replica, state=ReplicaState.DELETING, keep_until=kept)
+    doomed = file.change(replica, state=ReplicaState.DELETING)
     return Warrant(doomed, file.seen_at + grid[DELETE_TOKEN_LIFE])

@@ -12,21 +12,24 @@ class Trust(NamedTuple):
     knows_absence: bool
     # A size and checksum show that the disk is there. A name database gives them for a file on a dead disk too.
     asks_its_disks: bool
+    # It answers a DELETE with 404 only if the file is not there. EOS does so after any failed look-up.
+    admits_refusals: bool
     # For how long it may honour a token that has expired.
     token_overrun: timedelta
 
 
 _NONE = timedelta()
-_CAUTIOUS = Trust(knows_absence=False, asks_its_disks=False, token_overrun=timedelta(minutes=10))
+_FULL = Trust(knows_absence=True, asks_its_disks=True, admits_refusals=True, token_overrun=_NONE)
+_LEAST = Trust(knows_absence=False, asks_its_disks=False, admits_refusals=False, token_overrun=timedelta(minutes=10))
 TRUST: dict[StoreKind | None, Trust] = {
-    None: _CAUTIOUS,
-    StoreKind.OTHER: _CAUTIOUS,
-    StoreKind.STANDIN: Trust(knows_absence=True, asks_its_disks=True, token_overrun=_NONE),
-    StoreKind.XROOTD: Trust(knows_absence=True, asks_its_disks=True, token_overrun=_NONE),
-    StoreKind.XROOTD_CLUSTER: Trust(knows_absence=False, asks_its_disks=True, token_overrun=_NONE),
-    StoreKind.DCACHE: Trust(knows_absence=True, asks_its_disks=False, token_overrun=timedelta(minutes=10)),
-    StoreKind.EOS: Trust(knows_absence=True, asks_its_disks=False, token_overrun=_NONE),
-    StoreKind.STORM: Trust(knows_absence=True, asks_its_disks=True, token_overrun=timedelta(minutes=1)),
+    None: _LEAST,
+    StoreKind.OTHER: _LEAST,
+    StoreKind.STANDIN: _FULL,
+    StoreKind.XROOTD: _FULL,
+    StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
+    StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10)),
+    StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),
+    StoreKind.STORM: _FULL._replace(token_overrun=timedelta(minutes=1)),
 }
 
 

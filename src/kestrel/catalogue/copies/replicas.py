@@ -56,12 +56,8 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
     """Returns the kind of event, if it is one."""
     if verdict in (Verdict.GONE, Verdict.NOT_FOUND):
         assert replica.state is ReplicaState.DELETING
-        # Bytes that are known to have been there are looked for once more, much later.
-        if verdict is Verdict.NOT_FOUND and replica.verified_at:
-            again_at = replica.keep_until or file.seen_at + tx.grid[PATIENCE]
-            if again_at > file.seen_at:
-                file.change(replica, keep_until=again_at)
-                return None
+        if verdict is Verdict.NOT_FOUND and not transitions.miss(file, replica, tx.grid[PATIENCE]):
+            return None
         file.forget(replica)
         return "replica.deleted"
     if replica.state is ReplicaState.AVAILABLE:

@@ -47,6 +47,11 @@ class Cleaner:
 
     async def _deal_with(self, page: list[DarkFile]) -> None:
         sightings = await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in page))
+        if unfound := [one.file for one in sightings if one.bytes is None and not one.error]:
+            # They are asked for again, since the mount may have come back just before the look at it.
+            await self._driver.require_mount(self._store)
+            sightings = [one for one in sightings if one.bytes is not None or one.error]
+            sightings += await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in unfound))
         present = [one for one in sightings if one.bytes is not None]
         alike = await self._db.read(lambda tx: dark_verdicts.originals(tx, present))
         summed = await asyncio.gather(
