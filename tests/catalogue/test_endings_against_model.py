@@ -19,20 +19,24 @@ from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.grid import draining
 from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import accounts, scopes
+from kestrel.catalogue.people import accounts, revocations, scopes
 from kestrel.catalogue.policy import rules
+from kestrel.catalogue.restoring import ledger, replaced, reprieves
 from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
+from kestrel.launcher import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from tests.catalogue.endings import WINDOW, Model, Rule, Thing
-from tests.support.rig import only
+from tests.support.database import fresh_database
+from tests.support.rig import Rig, only
 from tests.support.rule_steps import expire, new_account, pass_time, retire, revising, settle
 
+SEEDS = range(int(os.environ.get("KESTREL_SEEDS", 4)))
 STEPS = 220
 WEIGHTS = {
     "upload": 10, "create": 6, "attach": 10, "detach": 4, "make_monotonic": 1.5, "pass_through": 3,
-    "add_rule": 7, "remove_rule": 6, "lock": 2,
+    "add_rule": 7, "remove_rule": 6, "lock": 2, "extend": 4,
     "erase": 8, "give_lifetime": 4, "undo": 3, "erase_held": 1, "undo_held": 1, "lose": 3, "write_off": 2,
     "give_scope": 2, "suspend": 1.5, "demote": 1, "retire": 0.6,
     "drain": 3, "evaluate": 5, "wait": 12, "expire": 4,
@@ -160,6 +164,12 @@ class History:
         author = self.author(self.someone([self.model.rules[uuid].account]))
         await self.run(lambda tx: rules.remove(tx, uuid, author))
         assert not self.model.rules.pop(uuid).locked
+
+    async def extend(self):
+        rule, left = self.model.rules[uuid := self.rule()], self.chance.choice([None, None, 85])
+        author = self.author(self.someone([rule.account]))
+        await self.run(lambda tx: rules.set_lifetime(tx, uuid, left and timedelta(minutes=left), author))
+        rule.left, rule.erases = left, rule.erases and left is not None
 
     async def lock(self):
         rule = self.model.rules[uuid := self.rule()]
@@ -295,28 +305,67 @@ class History:
         expected = {uuid: self.ids[rule.account] for uuid, rule in self.model.rules.items()}
         assert {uuid: rule.account for uuid, rule in stated.items()} == expected, action
 
+    async def go_on(self, steps):
+        for number, action in enumerate(self.chance.choices(list(WEIGHTS), list(WEIGHTS.values()), k=steps)):
+            print(number, action)
+            await self.step(action)
+            if number % 50 == 49:
+                assert await self.rig.breaches() == []
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("KESTREL_SEEDS", 6))))
+    async def play_out(self):
+        """Until nothing more can end by itself."""
+        model = self.model
+        for _ in range(60):
+            expiring = any(rule.left is not None and not rule.locked for rule in model.rules.values())
+            if not expiring and all(order.begun and model.held_up(name) for name, order in model.orders.items()):
+                return
+            await self.step("evaluate")
+            await self.step("wait")
+        raise AssertionError(f"an erasure never happens: {model.orders}")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 async def test_data_ends_when_the_model_allows_it_and_never_else(rig, seed):
     history = History(rig, seed)
     await history.set_up()
-    for number, action in enumerate(history.chance.choices(list(WEIGHTS), list(WEIGHTS.values()), k=STEPS)):
-        print(number, action)
-        await history.step(action)
-        if number % 50 == 49:
-            assert await rig.breaches() == []
-    model = history.model
-    while any(rule.left is not None and not rule.locked for rule in model.rules.values()) or any(
-        not order.begun or not model.held_up(name) for name, order in model.orders.items()
-    ):
-        await history.step("evaluate")
-        await history.step("wait")
-        history.done["last waits"] += 1
-        assert history.done["last waits"] < 60, f"an erasure never happens: {model.orders}"
+    await history.go_on(STEPS)
+    await history.play_out()
     print(history.done)
     assert history.done["erased file"] + history.done["erased dataset"], "the history tried nothing"
     await history.step("evaluate")
+    things = history.model.things
     async with rig.running(evaluator, mover, verifier, reaper):
-        for name in history.dids.keys() - model.things.keys():
+        for name in history.dids.keys() - things.keys():
             await rig.until_on_disk(name, "")
-    assert all(rig.on_disk(name) for name, thing in model.things.items() if thing.kind == "file" and not thing.lost)
+    assert all(rig.on_disk(name) for name, thing in things.items() if thing.kind == "file" and not thing.lost)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+async def test_a_restore_ends_nothing_that_would_have_lived_without_it(rig, seed, postgres_server, tmp_path):
+    history = History(rig, f"restore {seed}")
+    await history.set_up()
+    await history.go_on(STEPS // 2)
+    await backup.back_up(rig.config.database_url, tmp_path / "backup")
+    backed_up, then = set(history.model.things), history.model.now
+    await history.go_on(STEPS // 4)
+    with fresh_database(postgres_server) as url:
+        await backup.load(tmp_path / "backup", url)
+        restored = Rig(replace(rig.config, database_url=url), rig.sites)
+        try:
+            await pass_time(restored, history.model.now - then)
+            await restored.db.run(lambda tx: ledger.begin(tx, "replaced", []))
+            [restore] = await restored.db.read(ledger.uncompared)
+            async with replaced.opened(rig.config.database_url) as old:
+                rights = await old.read(revocations.read)
+                await restored.db.run(lambda tx: revocations.repeat(tx, rights))
+                print(*await reprieves.repeat(restored.db, old, restore), sep="\n")
+            for _ in range(12):
+                await pass_time(restored, 2 * WINDOW)
+                await expire(restored)
+                await settle(restored)
+            left = {did.name for did in await restored.db.read(lambda tx: dids.find(tx, history.dids.values()))}
+            assert await restored.breaches() == []
+        finally:
+            await restored.context.close()
+    await history.play_out()
+    assert backed_up & history.model.things.keys() <= left

@@ -28,9 +28,23 @@ OF_DOOMING = "unit/test_dooming.py::test_"
 CONNECTIONS, DATABASE = "catalogue/db/connections.py", "catalogue/db/database.py"
 STANDBY = "catalogue/test_standby_away.py::test_an_answer_waits_for_the_standby_even_if_the_wait_is_cancelled"
 CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_acknowledged_however_the_server_is_set"
+ENDING, KEEPS = "decisions/ending.py", "unit/test_ending.py::test_what_keeps_a_file"
+RIGHT = "unit/test_ending.py::test_no_order_outlives_the_right_to_give_it"
 OF_RESTORE = "launcher/test_after_restore.py::test_"
 
 MUTATIONS = {
+    # Ending a file.
+    "giver-suspended": skipping(ENDING, "not giver.active", RIGHT),
+    "giver-without-right": skipping(ENDING, "not giver.admin and giver.account not in subject.owners", RIGHT),
+    "owner-changed": skipping(ENDING, "order.account not in subject.owners", RIGHT),
+    "kept-by-rule": Mutation(ENDING, "return not rule.draining", "return False", KEEPS),
+    "kept-by-monotonic": skipping(ENDING, "parent.monotonic", KEEPS),
+    "kept-by-other-account": skipping(ENDING, "order.account not in parent.owners", KEEPS),
+    "sound-bytes-written-off": skipping(
+        ENDING,
+        "subject.remains is Remains.SOUND",
+        "unit/test_ending.py::test_bytes_that_may_be_good_are_not_written_off",
+    ),
     # Deleting a replica.
     "witness-age": Mutation(DOOMING, " or stale", "", f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay"),
     "witness-changed": skipping(

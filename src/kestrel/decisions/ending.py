@@ -86,10 +86,6 @@ class Subject(NamedTuple):
     remains: Remains = Remains.NONE_SOUND
     lost_at: datetime | None = None
 
-    def outside(self, dataset: int) -> "Subject":
-        """As it is once it has left a dataset that no rule covers."""
-        return self._replace(parents=tuple(parent for parent in self.parents if parent.id != dataset))
-
 
 class Verdict(NamedTuple):
     void: str | None = None  # Why the order has no force. It is refused, or lapses if it was given earlier.
