@@ -19,17 +19,16 @@ from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.grid import draining
 from kestrel.catalogue.names import collections, dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import accounts, revocations, scopes
+from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules
-from kestrel.catalogue.restoring import ledger, replaced, reprieves
 from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
 from kestrel.launcher import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from tests.catalogue.endings import WINDOW, Model, Rule, Thing
-from tests.support.database import fresh_database
-from tests.support.rig import Rig, only
+from tests.support.restoring import restored_beside
+from tests.support.rig import only
 from tests.support.rule_steps import expire, new_account, pass_time, retire, revising, settle
 
 SEEDS = range(int(os.environ.get("KESTREL_SEEDS", 4)))
@@ -348,24 +347,11 @@ async def test_a_restore_ends_nothing_that_would_have_lived_without_it(rig, seed
     await backup.back_up(rig.config.database_url, tmp_path / "backup")
     backed_up, then = set(history.model.things), history.model.now
     await history.go_on(STEPS // 4)
-    with fresh_database(postgres_server) as url:
-        await backup.load(tmp_path / "backup", url)
-        restored = Rig(replace(rig.config, database_url=url), rig.sites)
-        try:
-            await pass_time(restored, history.model.now - then)
-            await restored.db.run(lambda tx: ledger.begin(tx, "replaced", []))
-            [restore] = await restored.db.read(ledger.uncompared)
-            async with replaced.opened(rig.config.database_url) as old:
-                rights = await old.read(revocations.read)
-                await restored.db.run(lambda tx: revocations.repeat(tx, rights))
-                print(*await reprieves.repeat(restored.db, old, restore), sep="\n")
-            for _ in range(12):
-                await pass_time(restored, 2 * WINDOW)
-                await expire(restored)
-                await settle(restored)
-            left = {did.name for did in await restored.db.read(lambda tx: dids.find(tx, history.dids.values()))}
-            assert await restored.breaches() == []
-        finally:
-            await restored.context.close()
+    async with restored_beside(rig, postgres_server, tmp_path / "backup", history.model.now - then) as restored:
+        for _ in range(12):
+            await pass_time(restored, 2 * WINDOW)
+            await expire(restored)
+            await settle(restored)
+        left = {did.name for did in await restored.db.read(lambda tx: dids.find(tx, history.dids.values()))}
     await history.play_out()
     assert backed_up & history.model.things.keys() <= left

@@ -13,10 +13,12 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules
 from kestrel.daemons import reaper
+from kestrel.launcher import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.model.rules import Grouping
+from tests.support.restoring import restored_beside
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, expire, new_account, pass_time, retire, revising, sql
 
@@ -199,6 +201,33 @@ async def test_nothing_that_places_a_locked_rule_can_be_changed(rig, change):
     with pytest.raises(UnsupportedOperation, match="is locked"):
         await rig.db.run(revising(rule, **change))
     await rig.db.run(revising(rule, comment="Only words.", priority=5))
+
+
+@pytest.mark.parametrize("reprieve", ["its scope is given away", "its rule is made permanent", "it is detached"])
+async def test_a_file_that_its_datasets_erasure_would_no_longer_take_outlives_a_restore(
+    rig, bob, reprieve, postgres_server, tmp_path
+):
+    await rig.create("set")
+    await upload_as(rig, bob._replace(admin=True) if "scope" in reprieve else rig.author, did("f"))
+    await rig.attach("set", "f")
+    await give_lifetime(rig, "set", rig.author)
+    if "rule" in reprieve:
+        rule = await add_as(rig, 1, "f", "A", lifetime=86400, erases=True)
+    elif "detached" in reprieve:  # It stays in a dataset that goes first, and gives no right over it.
+        await rig.db.run(lambda tx: collections.create(tx, Did("bob", "copy"), DidKind.DATASET, bob))
+        await attach_as(rig, bob, Did("bob", "copy"), did("f"))
+        await rig.db.run(lambda tx: erasures.erase(tx, Did("bob", "copy"), bob))
+    await backup.back_up(rig.config.database_url, tmp_path / "backup")
+    if "scope" in reprieve:
+        await rig.db.run(lambda tx: scopes.assign(tx, {"t": "bob"}))
+    elif "rule" in reprieve:
+        await rig.db.run(lambda tx: rules.set_lifetime(tx, rule, None, rig.author))
+    else:
+        await rig.detach("set", "f")
+    async with restored_beside(rig, postgres_server, tmp_path / "backup") as restored:
+        for each in (rig, restored):
+            await wait_months(each)
+            assert await under_way(each) == [] and list(rig.on_disk("f")) == ["A"]
 
 
 class TestAnUploadThatNeverArrives:

@@ -4,7 +4,7 @@ Both catalogues are judged by `ending`, and the restored one must never be the m
 reasons.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from datetime import datetime
 from typing import NamedTuple
 from uuid import UUID
@@ -44,15 +44,22 @@ def still_stands(threat: Threat, older: Subject, newer: Threatened | None) -> bo
 
 
 def was_saved(older: Subject, newer: Subject | None, threats: Collection[tuple[int, Threat]]) -> bool:
-    """Whether the file would go with its datasets, although it has since been given a place apart from them.
+    """Whether the file would go with its datasets, although it has since been put out of their reach.
 
     `threats` stand against its datasets, and each follows its dataset's id. `newer` is None if the file has ended.
     """
     lasting = tuple(parent for parent in older.parents if parent.id not in dict(threats))
-    exposed = older._replace(rules=(), parents=lasting)
-    if newer is None or not any(ending.judge(exposed, ending.for_members(t.order)).clear for _, t in threats):
+    if newer is None or not _goes_with_any(older._replace(parents=lasting), (threat for _, threat in threats)):
         return False
-    return not newer.parents or not _keepers(newer) <= _keepers(older)
+    still_in = {parent.name for parent in newer.parents}
+    left = {parent.id for parent in older.parents if parent.name not in still_in}
+    in_reach = _goes_with_any(newer._replace(parents=()), (threat for id_, threat in threats if id_ not in left))
+    return not in_reach or not newer.parents or not _keepers(newer) <= _keepers(older)
+
+
+def _goes_with_any(file: Subject, threats: Iterable[Threat]) -> bool:
+    """Its rules may have ended by then."""
+    return any(ending.judge(file._replace(rules=()), ending.for_members(threat.order)).clear for threat in threats)
 
 
 def _is_no_later(later: Threat, threat: Threat) -> bool:

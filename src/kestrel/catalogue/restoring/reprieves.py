@@ -27,7 +27,7 @@ PAGE = 500
 
 async def repeat(db: Database, replaced: Replaced, restore: Restore) -> list[str]:
     """Returns what it has changed, in words."""
-    notes = await _prolong_rules(db, replaced, restore)
+    notes: list[str] = []
     threatened = await db.run(lambda tx: tx.column(SQL.threatened), long=True)
     pages = [threatened[start : start + PAGE] for start in range(0, len(threatened), PAGE)]
     for ids in pages:
@@ -37,6 +37,7 @@ async def repeat(db: Database, replaced: Replaced, restore: Restore) -> list[str
             for threat in threats:
                 if not threat.final and not still_stands(threat, subject, newer.get(name)):
                     notes += await db.run(partial(_call_off, did=parse_did(name), threat=threat))
+    notes += await _prolong_rules(db, replaced, restore)  # Also those that have just been disarmed, or stated again.
     kept: Counter[Did] = Counter()
     for ids in pages:
         after = (0, 0)
