@@ -34,6 +34,7 @@ class Condition(NamedTuple):
     key: str
     relation: str  # As in SQL.
     value: str
+    is_number: bool = False  # It was given as one, and not as text.
 
 
 def check_settable(key: str) -> None:
@@ -69,7 +70,7 @@ def condition(key: str, value: object) -> Condition:
         raise InvalidObject(f"The filter on {name} may have {LARGEST_VALUE:,} characters, as a value may.")
     if name in _RESERVED and name not in BUILT_IN:
         raise UnsupportedOperation(f"Kestrel does not support searching by {name!r}.")
-    return Condition(name, _RELATIONS[suffix], text)
+    return Condition(name, _RELATIONS[suffix], text, type(value) in (int, float))
 
 
 def _check_key(key: str) -> None:

@@ -136,7 +136,9 @@ class _Statement:
         number = self._given(_number(one.value))
         if one.relation not in ("=", "<>"):
             return f"m.number {one.relation} {number}"
-        same = f"(m.text = {self._given(one.value)} OR m.number = {number} AND jsonb_typeof(m.value) = 'number')"
+        same = f"(m.number = {number})"
+        if not one.is_number:
+            same = f"(m.text = {self._given(one.value)} OR {same} AND jsonb_typeof(m.value) = 'number')"
         return same if one.relation == "=" else f"{same} IS NOT TRUE"
 
     def _text(self, column: str, one: Condition) -> str:
@@ -188,4 +190,4 @@ async def _matches(db: Database, search: Search) -> AsyncIterator[list[asyncpg.R
 
 
 def _names_one(conditions: Sequence[Condition]) -> bool:
-    return any(key == "name" and relation == "=" and "*" not in value for key, relation, value in conditions)
+    return any(key == "name" and relation == "=" and "*" not in value for key, relation, value, _ in conditions)
