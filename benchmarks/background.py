@@ -23,10 +23,12 @@ import asyncpg
 import click
 import psycopg
 
+from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db import transaction
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
 from kestrel.model.counts import Counter, LockStatus, Occupancy
+from kestrel.model.files import Lock, Replica, ReplicaState
 from kestrel.model.names import replica_path
 from kestrel.model.rules import DEFAULT_ACTIVITY
 from kestrel.standin import synthetic
@@ -37,8 +39,7 @@ COLUMNS = {
     "collections": "id open",
     "links": "parent child",
     "contents": "file dataset",
-    "replicas": "file incarnation store state verified_at read_at",
-    "locks": "file rule store account",
+    "file_states": "file noted replicas locks datasets",
     "rules": "id uuid did account clauses grouping stores activity priority locked purge created_at announced",
 }
 
@@ -170,9 +171,13 @@ class _Rows:
         ]
         if dataset.attached:
             self._add_for_each("contents", ids, [(loaded.id,)])
-        self._add_for_each("replicas", ids, [(store, store, "available", born, born) for store in loaded.store_ids])
-        if dataset.ruled:
-            self._add_for_each("locks", ids, [(loaded.rule, store, owner) for store in loaded.store_ids])
+        time = datetime.fromisoformat(born).replace(tzinfo=UTC)
+        packed = (
+            packing.pack_replicas(Replica(id_, id_, ReplicaState.AVAILABLE, time, time) for id_ in loaded.store_ids),
+            packing.pack_locks(frozenset(Lock(loaded.rule, id_, owner) for id_ in loaded.store_ids if dataset.ruled)),
+            packing.pack_ids(frozenset([loaded.id] if dataset.attached else [])),
+        )
+        self._add_for_each("file_states", ids, [(False, *(rf"\\x{value.hex()}" for value in packed))])
         keys = [(Counter.CONTENT, loaded.id, 0)]
         for store in loaded.store_ids:
             keys += [(Counter.PRESENT, loaded.id, store), (Counter.STORED, store, Occupancy.AVAILABLE)]

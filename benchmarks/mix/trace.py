@@ -12,13 +12,18 @@ INSTALL = """
 DROP SCHEMA IF EXISTS mix CASCADE;
 CREATE SCHEMA mix;
 CREATE TABLE mix.steps (began timestamptz, file bigint, incarnation bigint, was text, became text, locked boolean);
-CREATE FUNCTION mix.note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-    INSERT INTO mix.steps VALUES (now(), old.file, old.incarnation, old.state, new.state,
-                                  EXISTS (SELECT FROM locks WHERE file = old.file AND store = old.store));
+CREATE FUNCTION mix.note() RETURNS trigger LANGUAGE plpgsql SET enable_hashjoin = on AS $$ BEGIN
+    INSERT INTO mix.steps
+    SELECT now(), file, was.incarnation, was.state, became.state,
+        EXISTS (SELECT FROM unpacked_locks(earlier.locks) WHERE store = was.store)
+    FROM (SELECT file, replicas FROM later WHERE encode(replicas, 'hex') ~ '^(.{74})*.{24}0[456]' OFFSET 0) later
+    JOIN earlier USING (file), unpacked_replicas(later.replicas) became, unpacked_replicas(earlier.replicas) was
+    WHERE became.state IN ('leftover', 'bad', 'deleting')
+        AND was.incarnation = became.incarnation AND was.state <> became.state;
     RETURN NULL;
 END $$;
-CREATE TRIGGER mix_note AFTER UPDATE ON replicas FOR EACH ROW
-WHEN (old.state <> new.state AND new.state IN ('leftover', 'bad', 'deleting')) EXECUTE FUNCTION mix.note();
+CREATE TRIGGER mix_note AFTER UPDATE ON file_states REFERENCING OLD TABLE AS earlier NEW TABLE AS later
+EXECUTE FUNCTION mix.note();
 """
 READ = """
 SELECT to_hex(file) || '-' || lpad(to_hex(incarnation), 16, '0'), date_part('epoch', began) - %s, was, became, locked
@@ -53,7 +58,7 @@ def collect(cluster, start):
     steps = defaultdict(list)
     with psycopg.connect(cluster.database_url, target_session_attrs="primary", autocommit=True) as connection:
         if connection.execute("SELECT to_regclass('mix.steps')").fetchone()[0]:
-            connection.execute("DROP TRIGGER IF EXISTS mix_note ON replicas")
+            connection.execute("DROP TRIGGER IF EXISTS mix_note ON file_states")
             for key, *step in connection.execute(READ, [start]):
                 steps[key].append(Step(*step))
     return dict(steps)

@@ -112,7 +112,8 @@ class World:
             assert (state, locks[rule] in allowed) == (("OK", True) if allowed else ("STUCK", False)), wish
             payers = "SELECT DISTINCT l.account FROM locks l JOIN rules r ON r.id = rule WHERE uuid = $1 AND store > 0"
             assert not allowed or await sql(self.rig, payers, rule) in ([], [(account,)])
-        counted = "SELECT subject, name, bytes FROM totals JOIN stores ON id = part WHERE kind = 'usage' AND bytes <> 0"
+        counted = "SELECT subject, name, bytes FROM totals JOIN stores ON id = part "
+        counted += "WHERE totals.kind = 'usage' AND bytes <> 0"
         assert {(account, store): size for account, store, size in await sql(self.rig, counted)} == +usage
         assert await sql(self.rig, "SELECT * FROM reservations") == []
 

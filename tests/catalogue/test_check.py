@@ -27,6 +27,8 @@ DAMAGE = [
     ("only registered files are available", NEW_REPLICA.format(10**12, 1, "leftover")),
     ("only registered files are available", NEW_REPLICA.format(-1, 1, "leftover")),
     ("a store has one available replica of a file", NEW_REPLICA.format(F, 1, "available")),
+    ("every file has a state that names its datasets", f"DELETE FROM file_states WHERE file = {LOOSE}"),
+    ("every file has a state that names its datasets", f"UPDATE file_states SET datasets = '' WHERE file = {F}"),
     ("datasets hold live files", f"UPDATE dids SET state = 'erased' WHERE id = {F}"),
     ("datasets hold live files", f"INSERT INTO contents VALUES ({F}, 1e12)"),
     *(
@@ -49,7 +51,7 @@ DAMAGE = [
         for account, giver in ((1, 2), (2, 1))
     ),
 ]
-TABLES = ("dids", "contents", "links", "replicas", "locks", "rules", "counters", "tasks", "reservations", "erasures")
+TABLES = ("dids", "contents", "links", "file_states", "rules", "counters", "tasks", "reservations", "erasures")
 
 
 @pytest.fixture

@@ -36,13 +36,21 @@ run(role, importlib.import_module("kestrel.daemons." + role).main, NodeConfig.fr
 # Judges each decision to delete as it commits, with none of the product's code.
 WATCH = [
     "CREATE TABLE breaches (what text)",
-    """CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        INSERT INTO breaches SELECT 'locked replica doomed' FROM locks WHERE file = NEW.file AND store = NEW.store;
-        INSERT INTO breaches SELECT 'last copy doomed'
-            WHERE NOT EXISTS (SELECT FROM replicas WHERE file = NEW.file AND state = 'available');
+    """CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE doomed integer; BEGIN
+        FOR doomed IN SELECT was.store FROM unpacked_replicas(OLD.replicas) was
+            JOIN unpacked_replicas(NEW.replicas) became USING (incarnation)
+            WHERE was.state = 'available' AND became.state = 'deleting'
+        LOOP
+            INSERT INTO breaches SELECT 'locked replica doomed' FROM locks WHERE file = NEW.file AND store = doomed;
+            INSERT INTO breaches SELECT 'last copy doomed'
+                WHERE NOT EXISTS (SELECT FROM replicas WHERE file = NEW.file AND state = 'available');
+        END LOOP;
+        INSERT INTO breaches SELECT 'doomed replica revived' FROM unpacked_replicas(OLD.replicas) was
+            JOIN unpacked_replicas(NEW.replicas) became USING (incarnation)
+            WHERE was.state = 'deleting' AND became.state <> 'deleting';
         RETURN NULL; END $$""",
-    """CREATE CONSTRAINT TRIGGER watch AFTER UPDATE ON replicas INITIALLY DEFERRED FOR EACH ROW
-        WHEN (OLD.state = 'available' AND NEW.state = 'deleting') EXECUTE FUNCTION watch()""",
+    """CREATE CONSTRAINT TRIGGER watch AFTER UPDATE ON file_states INITIALLY DEFERRED FOR EACH ROW
+        EXECUTE FUNCTION watch()""",
 ]
 CHARGED = """SELECT (SELECT coalesce(sum(bytes), 0) FROM locks JOIN dids ON id = file WHERE store > 0)
     + (SELECT coalesce(sum(bytes), 0) FROM reservations)"""

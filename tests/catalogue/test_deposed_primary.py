@@ -15,6 +15,7 @@ from tests.support.deposed import deposed_primary
 @pytest.fixture
 async def mislead(rig, postgres_server):
     """The deposed primary knows the file f at A, and nothing later."""
+    await rig.set("upload.keep", "0s")
     await rig.upload("f", "A")
     await rig.add_rule("f", "A")
     await rig.evaluate()
@@ -66,7 +67,6 @@ async def test_a_mover_takes_up_no_task_that_only_it_has(rig, postgres_server):
 
 async def test_a_worker_does_a_task_for_a_replica_that_it_does_not_know(rig, mislead):
     file = await rig.upload("f", "B")
-    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET keep_until = NULL"))
     task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
 
     mislead(rig.db)

@@ -3,7 +3,7 @@ import psycopg
 from kestrel.catalogue.db.migrate import migrate
 from tests.support.cluster import wait_until
 
-DEAD = "SELECT n_dead_tup FROM pg_stat_user_tables WHERE relname = 'locks'"
+DEAD = "SELECT n_dead_tup FROM pg_stat_user_tables WHERE relname = 'contents'"
 
 
 async def test_a_large_table_is_vacuumed_before_a_fifth_of_it_is_dead(database_url):
@@ -16,9 +16,9 @@ async def test_a_large_table_is_vacuumed_before_a_fifth_of_it_is_dead(database_u
         def dead():
             return connection.execute(DEAD).fetchone()[0]
 
-        counted("INSERT INTO locks (file, rule, store, account) SELECT generate_series(1, 2000000), 1, 1, 1")
-        connection.execute("VACUUM ANALYZE locks")
-        counted("DELETE FROM locks WHERE file <= 100000")
+        counted("INSERT INTO contents (file, dataset) SELECT generate_series(1, 2000000), 1")
+        connection.execute("VACUUM ANALYZE contents")
+        counted("DELETE FROM contents WHERE file <= 100000")
         assert dead() == 100_000
-        counted("DELETE FROM locks WHERE file <= 300000")
+        counted("DELETE FROM contents WHERE file <= 300000")
         wait_until(lambda: dead() == 0, 120)

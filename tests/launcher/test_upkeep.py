@@ -71,7 +71,7 @@ def migrate_as_the_next_release(cluster, monkeypatch, path, script):
 
 def test_an_additive_migration_disturbs_no_process(cluster, traffic, monkeypatch, tmp_path):
     before = pids(cluster)
-    script = "-- additive\nALTER TABLE replicas ADD note text; ALTER TABLE locks ADD note text;"
+    script = "-- additive\nALTER TABLE file_states ADD note text; ALTER TABLE contents ADD note text;"
     migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9000_notes.sql", script)
     traffic.wait_for_more()
     assert pids(cluster) == before

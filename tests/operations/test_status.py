@@ -57,7 +57,7 @@ def test_copies_that_never_arrived_are_not_counted_as_held(site, upload):
 def test_an_evaluator_that_runs_and_gets_nowhere(site, upload):
     data = upload("HOME")
     with psycopg.connect(site.database_url) as jam:
-        jam.execute("LOCK TABLE locks IN SHARE MODE")
+        jam.execute("LOCK TABLE file_states IN SHARE MODE")
         site.client.add_rule(data.did, where="NEAR")
         assert "Rules are not being evaluated" in expect_only(site, "evaluation_stalled")
     expect_only(site)

@@ -6,6 +6,7 @@ import zlib
 from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import partial
+from pathlib import Path
 
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files, uploads
@@ -45,6 +46,7 @@ async def running_rig(database_url, folder, stores=STORES):
 
 
 async def _populate(issuer, sites, tx):
+    await tx.connection.execute(Path(__file__).with_name("editable.sql").read_text())
     await tx.execute("INSERT INTO accounts (name) VALUES ('ada')")
     await tx.execute("INSERT INTO scopes VALUES ('t', 1)")
     await tx.execute("INSERT INTO signing_keys VALUES ($1, $2)", issuer.keys[0].id, issuer.keys[0].private_pem)

@@ -36,17 +36,14 @@ LIVE = frozenset({DidState.PROVISIONAL, DidState.REGISTERED})
 
 
 class Replica(Struct, frozen=True, array_like=True, gc=False):
-    """The fields are the columns of the table `replicas`."""
-
-    incarnation: int
+    incarnation: int  # Random. With the file's name and id it makes the path.
     store: int
     state: ReplicaState
-    verified_at: datetime | None = None
-    read_at: datetime | None = None
-    keep_until: datetime | None = None
-    cached_at: datetime | None = None
-    task: int | None = None
-    path: str | None = None
+    verified_at: datetime | None = None  # When it became available.
+    read_at: datetime | None = None  # When its bytes were last written or really read.
+    keep_until: datetime | None = None  # Not deleted before this. For an open upload, when its time runs out.
+    cached_at: datetime | None = None  # Set while a cache keeps it without a lock: its last use.
+    path: str | None = None  # Only for a replica that Kestrel did not write.
 
 
 class Lock(Struct, frozen=True, array_like=True, gc=False):

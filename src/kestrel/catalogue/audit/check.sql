@@ -7,8 +7,9 @@ SELECT id FROM cuts WHERE id IS NOT NULL
 -- name: in_range
 -- Stands before each statement below, and narrows its per-file tables to the ids from $1 up to $2.
 WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id >= $1::bigint AND id < $2::bigint),
-replicas AS NOT MATERIALIZED (SELECT * FROM replicas WHERE file >= $1 AND file < $2),
-locks AS NOT MATERIALIZED (SELECT * FROM locks WHERE file >= $1 AND file < $2),
+replicas AS (
+    SELECT file, incarnation, store, state, verified_at, keep_until, cached_at FROM replicas WHERE file >= $1 AND file < $2),
+locks AS (SELECT * FROM locks WHERE file >= $1 AND file < $2),
 contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file >= $1 AND file < $2),
 queued AS NOT MATERIALIZED (
     SELECT job, store, rule, file FROM tasks, unnest(tasks.files) file
@@ -80,6 +81,13 @@ WHERE f.id IS NULL OR (r.state = 'available' AND (f.state <> 'registered' OR r.v
 
 -- name: a_store_has_one_available_replica_of_a_file
 SELECT file, store FROM replicas WHERE state = 'available' GROUP BY file, store HAVING count(*) > 1
+
+-- name: every_file_has_a_state_that_names_its_datasets
+SELECT coalesce(id, s.file, c.file) AS file FROM (SELECT id FROM files WHERE kind = 'file') f
+FULL JOIN (SELECT file, datasets FROM file_states WHERE file >= $1 AND file < $2) s ON s.file = id
+FULL JOIN (SELECT file, string_agg(int8send(dataset), '' ORDER BY dataset) AS datasets FROM contents GROUP BY file) c
+    ON c.file = s.file
+WHERE id IS NULL OR s.datasets IS DISTINCT FROM coalesce(c.datasets, '')
 
 -- name: datasets_hold_live_files
 SELECT dataset, file FROM contents c

@@ -1,8 +1,8 @@
 -- name: next_file
-SELECT min(file) FROM replicas WHERE file > $1;
+SELECT min(file) FROM file_states WHERE file > $1;
 
 -- name: at_store
-SELECT file FROM replicas WHERE file >= $2 AND file <= $3 AND store = $1 AND state = 'available' AND verified_at < $4
+SELECT file FROM replicas_at($1) WHERE file >= $2 AND file <= $3 AND state = 'available' AND verified_at < $4
 ORDER BY file LIMIT $5;
 
 -- name: forget_marker
@@ -13,7 +13,7 @@ SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN
 WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
 
 -- name: neighbours
-SELECT file FROM replicas WHERE file >= $2 AND file <= $3 AND store = $1 AND state = 'available'
+SELECT file FROM replicas_at($1) WHERE file >= $2 AND file <= $3 AND state = 'available'
 ORDER BY random() LIMIT $4;
 
 -- name: lost_at

@@ -1,5 +1,5 @@
 -- name: position
-SELECT after_file, coalesce((SELECT max(file) FROM replicas), 0), moved_at, now() FROM scrubber FOR UPDATE SKIP LOCKED;
+SELECT after_file, coalesce((SELECT max(file) FROM file_states), 0), moved_at, now() FROM scrubber FOR UPDATE SKIP LOCKED;
 
 -- name: old_replicas
 SELECT store, file, (SELECT bytes FROM dids WHERE id = r.file) FROM replicas r

@@ -6,44 +6,35 @@ SELECT count(pg_advisory_xact_lock(id)) FROM unnest($1::bigint[]) id;
 SELECT ARRAY(SELECT id FROM unnest($1::bigint[]) id WHERE NOT pg_try_advisory_xact_lock(id));
 
 -- name: look
--- One row of columns. Both ends spend a third less on it than on a row for each file with arrays of records.
-SELECT statement_timestamp(), * FROM
-    (SELECT array_agg(id), array_agg(scope), array_agg(name), array_agg(bytes), array_agg(adler32), array_agg(owner),
-        array_agg(state::text)
-     FROM dids WHERE id = ANY($1::bigint[]) AND kind = 'file') files,
-    (SELECT array_agg(file), array_agg(incarnation), array_agg(store), array_agg(state::text), array_agg(verified_at),
-        array_agg(read_at), array_agg(keep_until), array_agg(cached_at), array_agg(task), array_agg(path)
-     FROM replicas WHERE file = ANY($1)) replicas,
-    (SELECT array_agg(file), array_agg(rule), array_agg(store), array_agg(account), array_agg(leaving)
-     FROM locks WHERE file = ANY($1)) locks,
-    (SELECT array_agg(file), array_agg(dataset) FROM contents WHERE file = ANY($1)) contents;
+-- One row of columns, on which both ends spend less than on a row for each file.
+SELECT statement_timestamp(), array_agg(id), array_agg(scope), array_agg(name), array_agg(bytes), array_agg(adler32),
+    array_agg(owner), array_agg(state::text), array_agg(replicas), array_agg(locks), array_agg(datasets),
+    (SELECT ARRAY(SELECT (n.file, incarnation, cached_at, path) FROM replica_notes n WHERE n.file = ANY(noted_files))
+     FROM (SELECT array_agg(f.file) FILTER (WHERE f.noted)) noted (noted_files))
+FROM file_states f JOIN dids ON id = file WHERE file = ANY($1::bigint[]);
 
 -- name: set_states
 UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;
 
--- name: put_replicas
-INSERT INTO replicas (file, incarnation, store, state, verified_at, read_at, keep_until, cached_at, task, path)
-SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::replica_state[], $5::timestamptz[], $6::timestamptz[],
-                     $7::timestamptz[], $8::timestamptz[], $9::bigint[], $10::text[])
-ON CONFLICT (file, incarnation) DO UPDATE SET state = excluded.state, verified_at = excluded.verified_at,
-    read_at = excluded.read_at, keep_until = excluded.keep_until, cached_at = excluded.cached_at, task = excluded.task;
+-- name: add_rows
+INSERT INTO file_states (file, noted, replicas, locks, datasets)
+SELECT * FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[]);
 
--- name: drop_replicas
-DELETE FROM replicas r USING unnest($1::bigint[], $2::bigint[]) old (file, incarnation)
+-- name: change_rows
+-- A NULL keeps the old value, so that the locks of a popular file are not written again with each copy.
+UPDATE file_states f SET noted = new.noted, replicas = coalesce(new.replicas, f.replicas),
+    locks = coalesce(new.locks, f.locks), datasets = coalesce(new.datasets, f.datasets)
+FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[]) new (file, noted, replicas, locks, datasets)
+WHERE f.file = new.file;
+
+-- name: put_notes
+INSERT INTO replica_notes (file, incarnation, store, cached_at, path)
+SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::timestamptz[], $5::text[])
+ON CONFLICT (file, incarnation) DO UPDATE SET cached_at = excluded.cached_at;
+
+-- name: drop_notes
+DELETE FROM replica_notes r USING unnest($1::bigint[], $2::bigint[]) old (file, incarnation)
 WHERE (r.file, r.incarnation) = (old.file, old.incarnation);
-
--- name: add_locks
-INSERT INTO locks (file, rule, store, account, leaving)
-SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::int[], $5::boolean[]);
-
--- name: change_locks
-UPDATE locks l SET account = new.account, leaving = new.leaving
-FROM unnest($1::bigint[], $2::bigint[], $3::int[], $4::int[], $5::boolean[]) new (file, rule, store, account, leaving)
-WHERE (l.file, l.rule, l.store) = (new.file, new.rule, new.store);
-
--- name: drop_locks
-DELETE FROM locks l USING unnest($1::bigint[], $2::bigint[], $3::int[]) old (file, rule, store)
-WHERE (l.file, l.rule, l.store) = (old.file, old.rule, old.store);
 
 -- name: add_contents
 INSERT INTO contents (file, dataset) SELECT * FROM unnest($1::bigint[], $2::bigint[]);
@@ -54,3 +45,6 @@ WHERE (c.file, c.dataset) = (old.file, old.dataset);
 
 -- name: drop_files
 DELETE FROM dids WHERE id = ANY($1::bigint[]);
+
+-- name: drop_states
+DELETE FROM file_states WHERE file = ANY($1::bigint[]);

@@ -5,15 +5,17 @@ from array import array
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from uuid import UUID
 
 from msgspec import Struct
 
+from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
 
@@ -25,8 +27,10 @@ WINDOW = 20_000  # File ids that a listing keeps in memory.
 _WINDOW_A_DATASET = 20  # Each window visits every dataset, so it grows with their number.
 _LAST_ID = 2**63 - 1
 
-# File, store, state, incarnation, and the path if we did not choose it.
-ListedReplica = tuple[int, int, str, int, str | None]
+_STATES = tuple(state.value for state in packing.STATES)
+
+# Store, state, incarnation, and the path if we did not choose it.
+ListedReplica = tuple[int, str, int, str | None]
 
 
 class Listed(Struct, gc=False):
@@ -53,12 +57,24 @@ async def by_name(tx: Tx, calls: list[list[Did]]) -> list[Found]:
     askers = [answer for answer, names in zip(found, calls, strict=True) for _ in names]
     asked = [name for names in calls for name in names]
     rows = await tx.last_rows(SQL.named, [did.scope for did in asked], [did.name for did in asked])
-    for position, kind, *columns in rows:
+    for position, kind, id_, scope, name, size, adler32, md5, guid, packed, paths, hidden in rows:
         if kind == "file":
-            askers[position - 1].files.append(Listed(*columns))
+            replicas = _listed(packed, paths, hidden)
+            askers[position - 1].files.append(Listed(id_, scope, name, size, adler32, md5, guid, replicas))
         else:
-            askers[position - 1].collections[columns[0]] = Did(columns[1], columns[2])
+            askers[position - 1].collections[id_] = Did(scope, name)
     return found
+
+
+def _listed(packed: bytes, paths: list[tuple[int, str | None]] | None, hidden: list[int] | None) -> list[ListedReplica]:
+    replicas: list[ListedReplica] = [(store, _STATES[state], id_, None) for id_, store, state in packing.places(packed)]
+    if not (paths or hidden):
+        return replicas
+    path_of = dict(paths or ())
+    return [
+        (store, HIDDEN if state == ReplicaState.AVAILABLE and id_ in (hidden or ()) else state, id_, path_of.get(id_))
+        for store, state, id_, _ in replicas
+    ]
 
 
 async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIterator[tuple[Grid, list[Listed]]]:
@@ -123,10 +139,9 @@ async def _read_window(tx: Tx, tops: Mapping[int, Did], first: int, last: int) -
 
 async def _read_page(tx: Tx, ids: list[int], with_replicas: bool) -> list[Listed]:
     rows = await tx.rows(SQL.page, ids)
-    replicas: dict[int, list[Any]] = {id_: [] for id_ in ids}
-    for replica in await tx.last_rows(SQL.replicas_of, ids) if with_replicas else ():
-        replicas[replica[0]].append(replica)
+    stored = await tx.last_rows(SQL.replicas_of, ids) if with_replicas else ()
+    replicas = {id_: _listed(*columns) for id_, *columns in stored}
     return [
-        Listed(id_, scope, name, size, adler32, md5, guid, replicas[id_])
+        Listed(id_, scope, name, size, adler32, md5, guid, replicas.get(id_, ()))
         for id_, scope, name, size, adler32, md5, guid in rows
     ]

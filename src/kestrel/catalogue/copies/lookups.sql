@@ -1,7 +1,7 @@
 -- name: named
-SELECT wanted.n, d.kind, d.id, d.scope, d.name, d.bytes, d.adler32, d.md5, d.guid,
-    ARRAY(SELECT (file, store, state, incarnation, path) FROM listed_replicas WHERE file = d.id)
-FROM unnest($1::text[], $2::text[]) WITH ORDINALITY wanted (scope, name, n) JOIN names d USING (scope, name);
+SELECT wanted.n, d.kind, d.id, d.scope, d.name, d.bytes, d.adler32, d.md5, d.guid, f.replicas, f.paths, f.hidden
+FROM unnest($1::text[], $2::text[]) WITH ORDINALITY wanted (scope, name, n) JOIN names d USING (scope, name)
+LEFT JOIN listed_replicas f ON f.file = d.id;
 
 -- name: window
 -- The files beneath the collections $1 with ids from $2 to $3, each with the collections that hold it, and the next id
@@ -23,8 +23,7 @@ SELECT id, scope, name, bytes, adler32, md5, guid FROM dids
 WHERE id = ANY($1::bigint[]) AND state::text IN ('provisional', 'registered') ORDER BY id;
 
 -- name: replicas_of
--- One walk along the index costs half as much as a subquery for each file of a page.
-SELECT file, store, state, incarnation, path FROM listed_replicas WHERE file = ANY($1::bigint[]);
+SELECT file, replicas, paths, hidden FROM listed_replicas WHERE file = ANY($1::bigint[]);
 
 -- name: tops_of
 SELECT DISTINCT file, ancestor FROM contents, above(ARRAY[dataset])

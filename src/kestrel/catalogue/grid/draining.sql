@@ -20,10 +20,10 @@ SELECT store FROM drains WHERE pass_from <= now();
 SELECT * FROM drains WHERE store = $1 AND pass_from <= now() FOR UPDATE SKIP LOCKED;
 
 -- name: first_file
-SELECT min(file) FROM replicas WHERE file > $1;
+SELECT min(file) FROM file_states WHERE file > $1;
 
 -- name: files_at
-SELECT DISTINCT file FROM replicas WHERE file BETWEEN $2 AND $3 AND store = $1 ORDER BY file LIMIT $4;
+SELECT DISTINCT file FROM replicas_at($1) WHERE file BETWEEN $2 AND $3 ORDER BY file LIMIT $4;
 
 -- name: advance
 UPDATE drains SET after_file = $2 WHERE store = $1;

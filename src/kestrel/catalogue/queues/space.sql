@@ -14,9 +14,9 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'store
 -- The oldest, until their bytes reach $3.
 SELECT file FROM (
     SELECT file, sum(bytes) OVER (ORDER BY cached_at, file) - bytes AS ahead FROM (
-        SELECT file, cached_at, (SELECT bytes FROM dids WHERE id = file) FROM replicas
+        SELECT file, cached_at, (SELECT bytes FROM dids WHERE id = file) FROM replica_notes
         WHERE store = $1 AND cached_at IS NOT NULL ORDER BY cached_at LIMIT $2) oldest) summed
 WHERE ahead < $3::bigint;
 
 -- name: cached_at
-SELECT file FROM replicas WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL LIMIT $2;
+SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL LIMIT $2;

@@ -79,7 +79,7 @@ def _begin(
     for source in file.at(request.source, ReplicaState.AVAILABLE):
         if space.stale_use(file, source):
             file.change(source, cached_at=file.seen_at)
-    return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, task=ticket.id), orphaned=False)
+    return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING), orphaned=False)
 
 
 def _queue_of(file: File, ticket: Ticket) -> Queue | None:
