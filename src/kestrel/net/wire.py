@@ -8,7 +8,7 @@ import httptools
 
 from kestrel.net.heap import note_closed_connection
 
-_LONGEST_HEAD = 1 << 17
+LONGEST_HEAD = 1 << 17
 _PAUSED = 1.0  # Seconds by which a timer is late.
 _MOST_BUFFERED = 1 << 20
 
@@ -29,8 +29,18 @@ class NoConnection(Silent):
     """The peer did not even accept the connection in time."""
 
 
+class Malformed(HttpError):
+    """The peer broke the protocol. A server answers with `status`."""
+
+    def __init__(self, cause: str, status: int = 400) -> None:
+        super().__init__(cause)
+        self.status = status
+
+
 class Message:
     """A request or an answer whose body may still be arriving."""
+
+    fault: Malformed | None = None  # Why the rest of it will not come.
 
     def __init__(self, wire: "Wire", timeout: float) -> None:
         self.wire = wire
@@ -47,6 +57,8 @@ class Message:
     async def chunk(self) -> bytes:
         """The next piece of the body; empty at its end."""
         while not self.pieces and not self.complete:
+            if self.fault:
+                raise self.fault
             self.wire.resume()
             await self.wire.wait(self.timeout)
         chunk = b"".join(self.pieces)
@@ -109,8 +121,8 @@ class Wire(asyncio.Protocol):
         self.open = False
         self.transport.abort()
 
-    def refuse(self, cause: str) -> None:
-        self._cause = f"the peer does not speak HTTP/1.1 ({cause})"
+    def refuse(self, fault: Malformed) -> None:
+        self._cause = f"the peer does not speak HTTP/1.1 ({fault})"
         self.abort()
 
     def wake(self) -> None:
@@ -156,14 +168,18 @@ class Wire(asyncio.Protocol):
         try:
             self._head_bytes += len(data)
             self.feed(data)
-            if self._head_bytes > _LONGEST_HEAD:
-                raise httptools.HttpParserError("the headers are too long")
+            if self._head_bytes > LONGEST_HEAD:
+                self.refuse(self.too_long())
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            self.refuse(str(error.__context__ or error))
+            cause = error.__context__ or error  # The parser wraps what its callbacks raise.
+            self.refuse(cause if isinstance(cause, Malformed) else Malformed(str(cause)))
         self.wake()
 
     def feed(self, data: bytes) -> None:
         self._parser.feed_data(data)
+
+    def too_long(self) -> Malformed:
+        return Malformed("the headers are too long", 431)
 
     def end_head(self) -> None:
         self.in_head, self._head_bytes = False, 0
