@@ -6,7 +6,7 @@ import jwt
 import psycopg
 import pytest
 
-from kestrel.api.passwords import origin_of
+from kestrel.api.origins import nearest_stranger
 from kestrel.model.units import parse_networks
 from kestrel.storage.tokens import new_signing_key
 from tests.support.bearers import bearer
@@ -75,7 +75,7 @@ def test_behind_a_proxy_a_strangers_mistakes_lock_nobody_else_out(root, person):
     ],
 )
 def test_only_our_own_proxies_are_believed_about_an_address(peer, forwarded_for, origin):
-    assert origin_of(peer, forwarded_for, parse_networks("10.0.0.0/8, ::1")) == origin
+    assert nearest_stranger(peer, forwarded_for, parse_networks("10.0.0.0/8, ::1")) == origin
 
 
 def test_the_catalogue_holds_no_password_and_no_usable_token(root, person, catalogue_url):

@@ -116,15 +116,99 @@ async def test_a_malformed_request_is_told_so(server, sent):
     "sent",
     [
         get("/", "Long: " + "x" * 1_000_000),
-        get("/slow") * (MOST_PIPELINED + 1),
         get("/echo", "Content-Length: 5") + b"ab",
     ],
-    ids=["endless head", "endless requests", "stalled body"],
+    ids=["endless head", "stalled body"],
 )
 async def test_a_client_cannot_hold_on_to_memory(server, sent):
     assert b"200 OK" not in await until_closed(server, sent)
     await asyncio.sleep(0.5)
     assert not server.connections
+
+
+async def test_of_endless_requests_the_first_are_answered_and_the_last_answer_closes(server):
+    received = await until_closed(server, get("/first") * 10_000)
+    assert received.count(b"</first>") == MOST_PIPELINED
+    assert received.endswith(b"Connection: close\r\n\r\n</first>")
+
+
+CHUNKED = get("/echo", "Transfer-Encoding: chunked")
+REFUSED = {
+    "no host": (b"GET / HTTP/1.1\r\n\r\n", 400),
+    "two hosts": (get("/", "Host: x"), 400),
+    "a host with a blank": (get("/").replace(b"x", b"x y"), 400),
+    "a host with a user": (get("/").replace(b"x", b"me@x"), 400),
+    "a host with a path": (get("/").replace(b"x", b"x/y"), 400),
+    "a port that is no number": (get("/").replace(b"x", b"x:y"), 400),
+    "a blank before the colon": (get("/", "Token : a"), 400),
+    "a folded header": (get("/", "Token: a", " b"), 400),
+    "a header with no name": (get("/", ": a"), 400),
+    "a NUL in a header": (get("/", "Token: a\0b"), 400),
+    "a bare CR in a header": (get("/", "Token: a\rb"), 400),
+    "a blank in the target": (get("/a b"), 400),
+    "a fragment": (get("/a#b"), 400),
+    "a star for GET": (get("*"), 400),
+    "another scheme": (get("ftp://x/"), 400),
+    "a signed length": (get("/", "Content-Length: +1") + b"a", 400),
+    "a length past 64 bits": (get("/", "Content-Length: " + "9" * 30), 400),
+    "a chunk's size that is no number": (CHUNKED + b"zz\r\nab\r\n0\r\n\r\n", 400),
+    "a chunk that is too long": (CHUNKED + b"1\r\nab\r\n0\r\n\r\n", 400),
+    "a chunk's size past 64 bits": (CHUNKED + b"f" * 20 + b"\r\n", 400),
+    "a coding after chunked": (get("/echo", "Transfer-Encoding: chunked, gzip"), 400),
+    "a coding without chunked": (get("/echo", "Transfer-Encoding: gzip"), 400),
+    "chunks in HTTP/1.0": (get("/echo", "Transfer-Encoding: chunked", version="1.0") + b"0\r\n\r\n", 400),
+    "a stalled head": (b"GET / HTTP/1.1\r\nHost: x\r\n", 408),
+    "a long URL": (get("/" + "x" * 200_000), 414),
+    "an unknown expectation": (get("/", "Expect: wonders"), 417),
+    "a long header": (get("/", "Long: " + "x" * 200_000), 431),
+    "many headers": (get("/", *(f"Header{n}: value" for n in range(15_000))), 431),
+    "an unknown method": (get("/").replace(b"GET", b"BREW"), 501),
+    "an unknown coding": (get("/echo", "Transfer-Encoding: gzip, chunked") + b"0\r\n\r\n", 501),
+    "another version": (get("/", version="2.0"), 505),
+}
+
+
+@pytest.mark.parametrize(("sent", "status"), REFUSED.values(), ids=REFUSED)
+async def test_a_request_that_breaks_the_standard_gets_its_status_and_ends_the_connection(server, sent, status):
+    received = await until_closed(server, sent)
+    assert received.startswith(b"HTTP/1.1 %d " % status) and received.count(b"HTTP/1.1 ") == 1
+    assert b"\r\nConnection: close\r\n" in received
+
+
+ACCEPTED = {
+    "an empty line first": (b"\r\n" + get("/first"), b"</first>"),
+    "an address and a port": (get("/first").replace(b"x", b"[::1]:443"), b"</first>"),
+    "an empty host": (get("/first").replace(b" x", b""), b"</first>"),
+    "no host in HTTP/1.0": (b"GET /first HTTP/1.0\r\n\r\n", b"</first>"),
+    "a URL with no path": (get("HTTP://x"), b"</>"),
+    "a star for OPTIONS": (get("*").replace(b"GET", b"OPTIONS"), b"<*>"),
+    "zeros before a length": (get("/echo", f"Content-Length: {'0' * 5000}2") + b"ab", b"<ab>"),
+    "capitals in a coding": (get("/echo", "Transfer-Encoding: Chunked") + b"2\r\nab\r\n0\r\n\r\n", b"<ab>"),
+    "a chunk's extension": (CHUNKED + b"2;a=b\r\nab\r\n0\r\n\r\n", b"<ab>"),
+    "a repeated header": (get("/token", "Token: a", "token: b"), b"<a, b>"),
+    "a head just within the limit": (get("/first", "Long: " + "x" * 130_000), b"</first>"),
+    "more after a close": (get("/first", "Connection: close"), b"</first>"),
+}
+
+
+@pytest.mark.parametrize(("sent", "answer"), ACCEPTED.values(), ids=ACCEPTED)
+async def test_what_the_standard_allows_is_answered(server, sent, answer):
+    received = await until_closed(server, sent + LAST)
+    assert received.startswith(b"HTTP/1.1 200") and answer in received and b"400 Bad" not in received
+
+
+@pytest.mark.parametrize("bad", [b"hello\r\n\r\n", CHUNKED + b"zz\r\n"], ids=["head", "body"])
+async def test_the_requests_before_a_malformed_one_are_answered(server, bad):
+    received = await until_closed(server, get("/slow") + get("/first") + bad + LAST)
+    assert re.findall(rb"HTTP/1.1 (\d+) ", received) == [b"200", b"200", b"400"]
+
+
+async def test_an_answer_with_no_content_gives_no_length(server):
+    async def handler(_):
+        return Response(204)
+
+    server.handler = handler
+    assert b"Content-Length" not in await until_closed(server, LAST)
 
 
 async def test_closing_lets_an_answer_finish(server):

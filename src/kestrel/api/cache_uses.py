@@ -5,6 +5,7 @@ import contextlib
 from functools import partial
 
 from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.queues import space
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
@@ -30,7 +31,7 @@ class CacheUses:
             while self._files:
                 await asyncio.sleep(GATHER_FOR)
                 files, self._files = self._files, set()
-                with contextlib.suppress(ServiceUnavailable):
+                with contextlib.suppress(ServiceUnavailable), for_everyone():
                     await self._db.run(partial(space.note_uses, ids=files))
         finally:
             self._saving = None

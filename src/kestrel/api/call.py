@@ -1,14 +1,15 @@
 """What a route's handler is given."""
 
-import asyncio
 import re
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
+from collections.abc import AsyncGenerator, Callable, Collection, Hashable
 from contextlib import aclosing
 from typing import Any, TypeVar, cast
 from uuid import UUID
 
 from kestrel.api.authentication import Authenticator, SignIn
+from kestrel.api.table import Route
+from kestrel.api.turns import Turn, Turns
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
@@ -31,29 +32,35 @@ def _current_grids(context: Context) -> Batcher[None, Grid]:
     async def grid_for_each(tx: Tx, calls: list[None]) -> list[Grid]:
         return [tx.grid] * len(calls)
 
-    return batched_reads(context.db, grid_for_each, eager=True)
+    return batched_reads(context.db, grid_for_each, eager=True, queue=False)
 
 
 class Call:
-    __slots__ = ("_confirmed_at", "_shared", "_sign_in", "caller", "context", "read_at", "request")
+    caller: Caller  # Unset unless it has `signed_in`.
+    signed_in: SignIn | None = None
+    # What `admission` has given it.
+    party: Hashable = ""  # Its account, or its address on a public route.
+    room = 0
+    turn: tuple[Turns, Turn] | None = None
+    overran = False
 
-    caller: Caller  # Unset on public routes.
-
-    def __init__(self, context: Context, shared: dict[Any, Any], request: Request) -> None:
-        self.context = context
-        self.request = request
-        self.read_at = time.monotonic()
+    def __init__(self, context: Context, shared: dict[Any, Any], request: Request, route: Route) -> None:
+        self.context, self.request, self.route = context, request, route
+        self.read_at = self._confirmed_at = time.monotonic()
         self._shared = shared
-        self._sign_in: SignIn | None = None
-        self._confirmed_at = self.read_at
 
     def act_as(self, sign_in: SignIn) -> None:
-        self._sign_in, self.caller = sign_in, sign_in.caller
+        self.signed_in, self.caller = sign_in, sign_in.caller
+        self.party = self.party or sign_in.caller.id
+
+    def require_caller(self) -> None:
+        if not self.request.awaited:
+            raise Conflict(HUNG_UP)
 
     async def confirm_access(self) -> None:
         """Call it after any wait that the client can prolong, since its access may have been taken away meanwhile."""
-        if self._sign_in and (now := time.monotonic()) - self._confirmed_at > CONFIRMED_FOR:
-            await self.shared(Authenticator).confirm(self.request, self._sign_in, self.read_at)
+        if self.signed_in and (now := time.monotonic()) - self._confirmed_at > CONFIRMED_FOR:
+            await self.shared(Authenticator).confirm(self.request, self.signed_in, self.read_at)
             self._confirmed_at = now
 
     async def while_allowed(self, body: AsyncGenerator[bytes]) -> AsyncGenerator[bytes]:
@@ -92,17 +99,6 @@ class Call:
             self._shared[make] = make(self.context)
         return cast(T, self._shared[make])
 
-    async def while_awaited(self, reading: Awaitable[T]) -> T:
-        """Cancels it when the client goes. Not for a write, whose commit must never be cancelled."""
-        task = asyncio.ensure_future(reading)
-        try:
-            while not (await asyncio.wait([task], timeout=0.25))[0]:
-                if not self.request.awaited:
-                    raise Conflict(HUNG_UP)
-            return task.result()
-        finally:
-            task.cancel()
-
     async def read(self, work: Work[T]) -> T:
         return await self.context.db.read(work)
 
@@ -115,8 +111,6 @@ class Call:
         await self.confirm_access()
 
         async def unless_replaced(tx: Tx) -> T:
-            if not self.request.awaited:
-                raise Conflict(HUNG_UP)
             if this_try and not try_last:
                 await tries.enter(tx, this_try)
             result = await work(tx)

@@ -1,5 +1,6 @@
-"""Turns a request into a handler's typed arguments."""
+"""Turns a request into a handler's typed arguments, and refuses what is past a limit before any work is done."""
 
+from collections import Counter
 from functools import cache
 from typing import Any
 from urllib.parse import parse_qs
@@ -7,44 +8,89 @@ from urllib.parse import parse_qs
 import msgspec
 
 from kestrel.api.table import Input, Route, Who
-from kestrel.model.errors import InvalidObject, RequestTooLarge, UnsupportedOperation
+from kestrel.model.errors import InvalidObject, RequestTooLarge, UnsupportedMediaType, UnsupportedOperation
 from kestrel.model.units import format_size
 from kestrel.net.server import Request
 from kestrel.net.wire import Silent
 
 LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
-MOST_ITEMS = 25_000  # Files, DIDs or rules in one call.
+MOST_ITEMS = 25_000  # Files, DIDs, rules or keys in one call, however they are nested.
+MOST_VALUES = 1_000_000  # In a body. Decoded, each takes up to twenty times its text.
 _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
 
-async def arguments(route: Route, request: Request, path_values: list[str]) -> dict[str, Any]:
+def values_in(raw: bytes) -> int:
+    """About how many JSON values it holds, without decoding it. Never far too few."""
+    values = raw.count(b",")
+    if len(raw) > MOST_ITEMS and (values := max(values, raw.count(b"[") + raw.count(b"{"))) > MOST_VALUES:
+        raise RequestTooLarge(f"A request may have {MOST_VALUES:,} commas, and as many brackets. Send it in parts.")
+    return values
+
+
+def arguments(route: Route, request: Request, path_values: list[str], raw: bytes) -> dict[str, Any]:
     found: dict[str, Any] = {}
-    if "%00" in request.raw_path or "%00" in request.query:
-        raise InvalidObject("The URL holds a NUL character. Nothing was changed.")
     part = "path"
     try:
-        for (name, kind), text in zip(route.parameters.items(), path_values, strict=True):
-            part = f"{name} in the path"
-            found[name] = text if kind is str else msgspec.convert(text, kind, strict=False)
+        if path_values or request.query:
+            if "%00" in request.raw_path or "%00" in request.query:
+                raise InvalidObject("The URL holds a NUL character. Nothing was changed.")
+            for (name, kind), text in zip(route.parameters.items(), path_values, strict=True):
+                part = f"{name} in the path"
+                found[name] = text if kind is str else msgspec.convert(text, kind, strict=False)
         part = "query"
         if route.query:
             found["query"] = _query(request, route.query)
         elif request.query and route.who is not Who.PUBLIC:
             _query(request, Input)
         part = "body"
-        if route.body:
-            raw = await read_body(request, LARGEST_PUBLIC_BODY if route.who is Who.PUBLIC else LARGEST_BODY)
+        if route.decoder:
             # Refused here, since in the catalogue it would cost a connection and split a merged batch.
             if _NUL in raw and _NUL in raw.replace(b"\\\\", b""):
                 raise InvalidObject("The body holds a NUL character. Nothing was changed.")
-            found["body"] = msgspec.json.decode(raw or b"{}", type=route.body)
+            found["body"] = route.decoder.decode(raw or b"{}")
+            if len(raw) > MOST_ITEMS:
+                _count_items(found["body"], "", Counter())
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidObject(f"Cannot accept the {part}: {str(error)[:300]}. Nothing was changed.") from None
     except RecursionError:
         raise InvalidObject("The body is nested too deeply. Nothing was changed.") from None
     return found
+
+
+def _count_items(value: object, field: str, counts: Counter[str]) -> None:
+    """A type can limit only one list. This limits all the lists or objects of a field together."""
+    if isinstance(value, msgspec.Struct):
+        for name in _plural_fields(type(value)):
+            _count_items(getattr(value, name), name, counts)
+    elif isinstance(value, list | dict) and value:
+        counts[field] += len(value)
+        if counts[field] > MOST_ITEMS:
+            raise RequestTooLarge(
+                f"A call may have {MOST_ITEMS:,} items under `{field}` in all. Send it in parts.", limit=MOST_ITEMS
+            )
+        if isinstance(value, list) and isinstance(value[0], msgspec.Struct) and _plural_fields(type(value[0])):
+            for item in value:
+                _count_items(item, field, counts)
+
+
+@cache
+def _plural_fields(kind: Any) -> list[str]:
+    """Those that can hold more than one value."""
+    types = msgspec.inspect
+    plural = types.StructType, types.ListType, types.DictType, types.AnyType
+    return [
+        field.name
+        for field in _fields(kind)
+        if any(isinstance(one, plural) for one in getattr(field.type, "types", [field.type]))
+    ]
+
+
+def _fields(kind: Any) -> tuple[msgspec.inspect.Field, ...]:
+    described = msgspec.inspect.type_info(kind)
+    assert isinstance(described, msgspec.inspect.StructType)
+    return described.fields
 
 
 def refuse_options(options: object, *names: str) -> None:
@@ -64,13 +110,13 @@ def _query(request: Request, kind: Any) -> Any:
 
 @cache
 def _list_fields(kind: Any) -> frozenset[str]:
-    described = msgspec.inspect.type_info(kind)
-    assert isinstance(described, msgspec.inspect.StructType)
-    return frozenset(one.encode_name for one in described.fields if isinstance(one.type, msgspec.inspect.ListType))
+    return frozenset(one.encode_name for one in _fields(kind) if isinstance(one.type, msgspec.inspect.ListType))
 
 
 async def read_body(request: Request, limit: int) -> bytes:
-    if int(request.headers.get(b"content-length", 0)) <= limit:
+    if request.headers.get(b"content-encoding", b"identity").lower() != b"identity":
+        raise UnsupportedMediaType("Kestrel does not take a compressed body. Nothing was changed.")
+    if (request.length or 0) <= limit:
         try:
             if len(body := await request.read(limit)) <= limit:
                 return body

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.views import measures
 from kestrel.model.measures import Measures, Survey
 from kestrel.runner.context import Context
@@ -24,7 +25,8 @@ class Measurer:
         async with self._surveying:
             if asked >= self._stale_at:
                 started = time.monotonic()
-                self._survey = await self._db.read(measures.survey)
+                with for_everyone():
+                    self._survey = await self._db.read(measures.survey)
                 took = time.monotonic() - started
                 self._stale_at = started + (0 if took < CHEAP else took + min(10 * took, LONGEST_REUSE))
         return await self._db.read(lambda tx: measures.take(tx, self._survey))

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from urllib.parse import unquote_plus
 
 from kestrel.api.table import Route
-from kestrel.model.errors import NotFound
+from kestrel.model.errors import MethodNotAllowed, NotFound
 
 _ANY = "/"  # No segment can equal it.
 
@@ -42,8 +42,11 @@ class Router:
         if fixed := self._fixed.get((method, raw_path)):
             return fixed, []
         segments = raw_path.strip("/").split("/")
-        route = self._root.find([method, *segments])
+        route = self._root.find(["GET" if method == "HEAD" else method, *segments])
         if route is None:
-            raise NotFound(f"Kestrel does not support {method} {raw_path[:300]}. /openapi.json lists what it does.")
+            message = f"Kestrel does not support {method} {raw_path[:300]}. /openapi.json lists what it does."
+            if others := [other for other, node in self._root.children.items() if node.find(segments)]:
+                raise MethodNotAllowed(message, allow=sorted(others + ["HEAD"] * ("GET" in others)))
+            raise NotFound(message)
         pairs = zip(route.segments, segments, strict=True)
         return route, [unquote_plus(given) for declared, given in pairs if declared.startswith("{")]

@@ -14,6 +14,13 @@ import msgspec
 from kestrel.api import routes
 
 Handler = TypeVar("Handler", bound=Callable[..., Any])
+Adds = Callable[[Any], int]  # From a body, the files' worth of work that it gives to the daemons.
+FILES_A_RULE = 10  # A rule's size is not known yet. A large one is bulk work, which gives way by itself.
+
+
+def nothing(body: object) -> int:
+    """What a call adds that reads, finishes or removes. It is never slowed for the daemons' sake."""
+    return 0
 
 
 class Who(StrEnum):
@@ -39,6 +46,14 @@ class Route:
     body: Any
     reply: Any
     streams: bool
+    decoder: msgspec.json.Decoder[Any] | None  # Of the body.
+    adds: Adds | None
+    hashes: bool
+
+    @property
+    def writes(self) -> bool:
+        """Whether it may. A route that any account may call streams only what it reads."""
+        return self.method != "GET" and self.who is not Who.USER
 
     @property
     def segments(self) -> list[str]:
@@ -48,12 +63,26 @@ class Route:
 _ROUTES: dict[tuple[str, str], Route] = {}
 
 
-def route(method: str, path: str, who: Who, *, status: int = 200, reply: Any = None) -> Callable[[Handler], Handler]:
+def route(
+    method: str,
+    path: str,
+    who: Who,
+    *,
+    status: int = 200,
+    reply: Any = None,
+    adds: Adds | None = None,
+    hashes: bool = False,
+) -> Callable[[Handler], Handler]:
     """Serves `async def handler(call, PATH_PARAMETERS..., query: Q, body: B) -> R`, all read from its annotations.
 
     R is sent as JSON, unless it is None or a Response. An async generator yields pages, which are sent as one
     JSON value a line. `reply` describes the answer of a handler that builds its own response.
+
+    Two costs cannot be seen from outside, so they are declared for `admission`: the work that a call `adds`, and
+    whether it `hashes` a password.
     """
+    if method == "POST" and who is Who.OWNER and not adds:
+        raise ValueError(f"POST {path} must say what work it adds, even if that is `nothing`.")
 
     def add(handler: Handler) -> Handler:
         if (method, path) in _ROUTES:
@@ -71,6 +100,9 @@ def route(method: str, path: str, who: Who, *, status: int = 200, reply: Any = N
             hints.get("body"),
             reply or hints["return"],
             inspect.isasyncgenfunction(handler),
+            msgspec.json.Decoder(hints["body"]) if "body" in hints else None,
+            None if adds is nothing else adds,
+            hashes,
         )
         return handler
 

@@ -74,6 +74,10 @@ class SubscriptionNotFound(NotFound):
     pass
 
 
+class MethodNotAllowed(KestrelError):
+    status = 405
+
+
 class Conflict(KestrelError):
     status = 409
 
@@ -128,6 +132,16 @@ class ReplicaIsLocked(KestrelError):
 
 class RequestTooLarge(KestrelError):
     status = 413
+
+
+class UnsupportedMediaType(KestrelError):
+    status = 415
+
+
+class TookTooLong(KestrelError):
+    """The catalogue was well, but the work was too much for one call. Repeating it unchanged is unlikely to help."""
+
+    status = 422
 
 
 class TooManyRequests(KestrelError):

@@ -7,7 +7,6 @@ from uuid import UUID
 
 import msgspec
 
-from kestrel.api import intake
 from kestrel.api.call import Call
 from kestrel.api.merging import attempt
 from kestrel.api.replies import Failure
@@ -71,10 +70,9 @@ class Unlisted(msgspec.Struct):
     adler32: str
 
 
-@route("POST", "/v1/registrations", Who.ADMIN)
+@route("POST", "/v1/registrations", Who.ADMIN, adds=lambda body: len(body.files))
 async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
     """Checks each file's size and checksum at the store, and lists it only then. A repeat does no harm."""
-    await intake.admit(call, files=len(body.files))
     store, author = await call.store(body.store), call.author
     if name := body.account:
         author = author._replace(account=(await call.read(lambda tx: accounts.named(tx, name))).id)

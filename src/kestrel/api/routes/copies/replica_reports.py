@@ -13,7 +13,7 @@ from kestrel.api.inputs import MANY
 from kestrel.api.merging import Merged, attempt, refusal_or_result, without_refusals
 from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named, rucio_date
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import Input, Who, nothing, route
 from kestrel.api.urls import replica_at
 from kestrel.catalogue.copies import reports
 from kestrel.catalogue.copies.reports import Report
@@ -147,7 +147,7 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
     ]
 
 
-@route("POST", "/replicas/bad", Who.OWNER, status=201)
+@route("POST", "/replicas/bad", Who.OWNER, status=201, adds=nothing)
 async def declare_bad(call: Call, body: BadReplicas) -> Refused:
     """Unlists the replicas at once. Their bytes go only after another copy has been checked."""
     found = await _reports(call, body.replicas, body.reason)
@@ -155,13 +155,13 @@ async def declare_bad(call: Call, body: BadReplicas) -> Refused:
     return _refused(body.replicas, [one if isinstance(one, KestrelError) else next(outcomes) for one in found])
 
 
-@route("POST", "/replicas/bad/dids", Who.OWNER, status=201)
+@route("POST", "/replicas/bad/dids", Who.OWNER, status=201, adds=nothing)
 async def declare_bad_at_store(call: Call, body: FilesAtStore) -> list[str]:
     named: list[str | NamedReplica] = [NamedReplica(one.scope, one.name, body.rse) for one in body.dids]
     return (await declare_bad(call, BadReplicas(named, body.reason))).get(body.rse, [])
 
 
-@route("POST", "/replicas/bad/pfns", Who.OWNER, status=201)
+@route("POST", "/replicas/bad/pfns", Who.OWNER, status=201, adds=nothing)
 async def declare_states(call: Call, body: PfnStates) -> None:
     """All or none. TEMPORARY_UNAVAILABLE hides the replicas from look-ups until `expires_at`."""
     found, until = without_refusals(await _reports(call, body.pfns, body.reason)), body.expires_at
@@ -175,7 +175,7 @@ async def declare_states(call: Call, body: PfnStates) -> None:
     await call.write(work)
 
 
-@route("POST", "/replicas/tombstone", Who.OWNER, status=201)
+@route("POST", "/replicas/tombstone", Who.OWNER, status=201, adds=nothing)
 async def release_replicas(call: Call, body: Tombstones) -> None:
     """Lets the reaper have these replicas now. A locked replica or a last copy is refused."""
     await call.write(lambda tx: reports.release(tx, [Report(one.did, one.rse, call.author) for one in body.replicas]))

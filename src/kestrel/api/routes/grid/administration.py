@@ -62,7 +62,7 @@ def _one_check_at_a_time(context: Context) -> asyncio.Lock:
 async def check_catalogue(call: Call) -> Checked:
     """Recounts the catalogue and tests every invariant. It reads whole tables, for as long as its caller waits."""
     async with call.shared(_one_check_at_a_time):
-        outcomes = await call.while_awaited(check.check(call.context.db))
+        outcomes = await check.check(call.context.db)
     breaches = [
         f"{one.invariant}: {one.breaches:,}, such as {'; '.join(one.samples)}" for one in outcomes if one.breaches
     ]

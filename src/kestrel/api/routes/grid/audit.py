@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from kestrel.api.call import Call
 from kestrel.api.replies import Failure
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.audit import dark, findings, lost_files
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
@@ -95,7 +95,7 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
         yield page
 
 
-@route("POST", "/v1/lost/write-off", Who.OWNER)
+@route("POST", "/v1/lost/write-off", Who.OWNER, adds=nothing)
 async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
     """Takes lost files out of their datasets for good, so that their rules can be satisfied."""
     names = [parse_did(did) for did in body.dids]

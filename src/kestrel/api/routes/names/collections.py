@@ -18,13 +18,16 @@ class Sample(Input):
     output_name: str
     nbfiles: int | str
 
+    @property
+    def count(self) -> int:
+        return parse_positive(str(self.nbfiles))
 
-@route("POST", "/dids/sample", Who.OWNER, status=201)
+
+@route("POST", "/dids/sample", Who.OWNER, status=201, adds=lambda body: min(body.count, collections.MOST_CHILDREN))
 async def make_sample(call: Call, body: Sample) -> None:
     """A new dataset of that many random files, or of all if there are fewer."""
     source, target = Did(body.input_scope, body.input_name), checked_did(body.output_scope, body.output_name)
-    count = parse_positive(str(body.nbfiles))
-    await call.write(lambda tx: collections.sample(tx, source, target, count, call.author))
+    await call.write(lambda tx: collections.sample(tx, source, target, body.count, call.author))
 
 
 @route("GET", "/v1/collections/{scope}/{name}/stores", Who.USER)

@@ -11,7 +11,7 @@ from kestrel.api.inputs import refuse_options
 from kestrel.api.merging import Merged, without_refusals
 from kestrel.api.rucio_forms import Names, rucio_adler32, rucio_date
 from kestrel.api.subjects import DESCRIPTIONS
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.names import dids, listings, metadata
@@ -126,17 +126,17 @@ async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) ->
         await erasures.set_lifetime(tx, entry, lifetime_of(seconds), author)
 
 
-@route("POST", "/dids/{scope}/{name}/meta/{key}", Who.OWNER, status=201)
+@route("POST", "/dids/{scope}/{name}/meta/{key}", Who.OWNER, status=201, adds=nothing)
 async def set_metadata_key(call: Call, scope: str, name: str, key: str, body: Value) -> None:
     await set_metadata(call, scope, name, Values({key: body.value}, body.recursive))
 
 
-@route("POST", "/dids/{scope}/{name}/meta", Who.OWNER, status=201)
+@route("POST", "/dids/{scope}/{name}/meta", Who.OWNER, status=201, adds=nothing)
 async def set_metadata(call: Call, scope: str, name: str, body: Values) -> None:
     await set_metadata_of_many(call, ManyValues([NamedValues(scope, name, body.meta)], body.recursive))
 
 
-@route("POST", "/dids/bulkdidsmeta", Who.OWNER, status=201)
+@route("POST", "/dids/bulkdidsmeta", Who.OWNER, status=201, adds=nothing)
 async def set_metadata_of_many(call: Call, body: ManyValues) -> None:
     refuse_options(body, "recursive")
 

@@ -8,7 +8,7 @@ import msgspec
 from kestrel.api.authentication import token_of
 from kestrel.api.call import Call
 from kestrel.api.inputs import MOST_ITEMS
-from kestrel.api.passwords import PasswordCheck
+from kestrel.api.passwords import check_password
 from kestrel.api.rucio_forms import rucio_date
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.people import access, passwords
@@ -47,17 +47,17 @@ class Minted(msgspec.Struct):
 
 
 async def _sign_in(call: Call, username: str, password: bytes, account: str | None) -> Token:
-    login = await call.shared(PasswordCheck)(call.request, username, password, account)
+    login = await check_password(call, username, password, account)
     token, expires_at = await call.context.db.run(lambda tx: access.issue(tx, login, tx.grid[API_TOKEN_LIFE]))
     return Token(token, login.caller.account, expires_at)
 
 
-@route("POST", "/v1/login", Who.PUBLIC)
+@route("POST", "/v1/login", Who.PUBLIC, hashes=True)
 async def log_in(call: Call, body: Credentials) -> Token:
     return await _sign_in(call, body.username, body.password.encode(), body.account)
 
 
-@route("GET", "/auth/userpass", Who.PUBLIC)
+@route("GET", "/auth/userpass", Who.PUBLIC, hashes=True)
 async def log_in_with_headers(call: Call) -> Response:
     """Takes X-Rucio-Username, X-Rucio-Password and X-Rucio-Account, and answers with X-Rucio-Auth-Token."""
     username, password, account = (
@@ -88,14 +88,14 @@ def _own_token(call: Call, refusal: str) -> str:
     return token
 
 
-@route("PUT", "/v1/password", Who.OWNER)
+@route("PUT", "/v1/password", Who.OWNER, hashes=True)
 async def change_password(call: Call, body: PasswordChange) -> None:
     """Also revokes that person's tokens."""
     username = body.username or call.caller.person
     if username != call.caller.person:
         call.caller.require_admin()
     elif not call.caller.admin:
-        await call.shared(PasswordCheck)(call.request, username, (body.old_password or "").encode(), None)
+        await check_password(call, username, (body.old_password or "").encode(), None)
     password_hash = await passwords.hashed(body.password)
     await call.write(lambda tx: access.set_password(tx, username, password_hash))
 

@@ -5,7 +5,7 @@ from functools import partial
 from uuid import UUID
 
 from kestrel.api.call import Call
-from kestrel.api.table import Input, Who, route
+from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
@@ -45,7 +45,7 @@ class HeldFilter(Input):
     pattern: str = "*"
 
 
-@route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER)
+@route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER, adds=nothing)
 async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
 
@@ -103,14 +103,14 @@ async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[
         yield found
 
 
-@route("POST", "/v1/held/erase", Who.OWNER)
+@route("POST", "/v1/held/erase", Who.OWNER, adds=nothing)
 async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
     async for found in _changed(call, body, held.erase):
         yield found
 
 
-@route("POST", "/v1/held/undo", Who.OWNER)
+@route("POST", "/v1/held/undo", Who.OWNER, adds=nothing)
 async def undo_erasure_of_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     async for found in _changed(call, body, held.undo):
         yield found
