@@ -6,7 +6,7 @@ from functools import partial
 
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import accounts, handover
+from kestrel.catalogue.people import accounts, handover, scopes
 from kestrel.catalogue.policy import limits, revision, rules
 from kestrel.daemons import evaluator, expirer
 from kestrel.model.rules import Clause
@@ -21,6 +21,11 @@ async def new_account(rig, name, quotas):
     await sql(rig, "INSERT INTO accounts (name) VALUES ($1)", name)
     await rig.db.run(lambda tx: limits.set_limits(tx, {(name, where): size for where, size in quotas.items()}))
     return (await rig.db.read(lambda tx: accounts.named(tx, name))).id
+
+
+async def new_scope(rig, account):
+    """Named as the account."""
+    await rig.db.run(lambda tx: scopes.assign(tx, {account: account}))
 
 
 async def add_as(rig, account, *arguments, erases=False, by_upload=False, **options):

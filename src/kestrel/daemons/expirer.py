@@ -13,7 +13,7 @@ from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.grid import draining
-from kestrel.catalogue.policy import revision, rules
+from kestrel.catalogue.policy import keepers, revision, rules
 from kestrel.catalogue.queues import setbacks
 from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
@@ -35,6 +35,7 @@ STEPS = (
     erasing.look_at_waiting,
     erasing.make_final,
     erasing.empty_datasets,
+    keepers.review,
 )
 
 

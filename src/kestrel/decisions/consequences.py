@@ -39,7 +39,8 @@ def pattern(before: File, file: File) -> Hashable:
         new = tuple(
             [(r.store, r.state, r.keep_until, not r.cached_at, place.get(r.incarnation)) for r in file.replicas]
         )
-    return file.owner, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
+    payers = file.owner, before.keeper, file.keeper
+    return payers, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
 
 
 def tallies(file: File) -> list[CounterKey]:
@@ -62,7 +63,8 @@ def tallies(file: File) -> list[CounterKey]:
         keys.append((Counter.LOST, file.owner, 0))
     held, fresh = unlocked(file)
     if held is not None:
-        keys += (Counter.HELD, file.owner, held), (Counter.CHARGED, file.owner, Charge.HELD)
+        payer = file.keeper or file.owner
+        keys += (Counter.HELD, payer, held), (Counter.CHARGED, payer, Charge.HELD)
     for store in fresh:
         keys += (Counter.FRESH, file.owner, store), (Counter.CHARGED, file.owner, Charge.FRESH)
     return keys

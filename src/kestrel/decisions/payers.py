@@ -1,10 +1,11 @@
 """Who pays for a file's bytes at each store.
 
 A lock's account pays where it has a lock. The file's owner pays for whatever else stays: an upload from its start
-until a lock takes it over, and the last copy that no rule wants. Nobody pays for what the reaper or a cache may drop.
+until a lock takes it over, and the last copy that no rule wants. That last copy falls to another account if only that
+account's dataset keeps the file. Nobody pays for what the reaper or a cache may drop.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Set
 from typing import NamedTuple
 
 from kestrel.decisions.budget import Budget
@@ -34,6 +35,27 @@ def unlocked(file: File) -> Unlocked:
 def is_paid_for(file: File, store: int) -> bool:
     """Whether one more attempt to upload it there would cost nothing."""
     return any(lock.store == store for lock in file.locks) or bool(file.at(store, ReplicaState.UPLOADING))
+
+
+class Home(NamedTuple):
+    """A dataset that holds the file."""
+
+    id: int
+    maker: int
+    owners: frozenset[int]  # Its maker's account and its scope's.
+
+
+def keeper_of(file: File, owners: Set[int], homes: Collection[Home], *, erasure_waits: bool) -> int | None:
+    """The account of the oldest dataset that keeps the file for none of its `owners`, if they no longer want it."""
+    foreign = [home for home in homes if home.owners.isdisjoint(owners)]
+    wanted = len(foreign) < len(homes) and not erasure_waits
+    return None if wanted or not foreign else min(foreign).maker
+
+
+def may_change_keeper(before: File, file: File) -> bool:
+    if file.keeper:
+        return (before.owner, before.datasets) != (file.owner, file.datasets)
+    return bool(file.datasets) and not file.datasets >= before.datasets
 
 
 class Room:

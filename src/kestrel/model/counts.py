@@ -10,7 +10,7 @@ class Counter(StrEnum):
     PRESENT = "present"  # Dataset, store: its files that are available there.
     RULE = "rule"  # Rule, LockStatus: its locks.
     USAGE = "usage"  # Account, store: its locks there.
-    HELD = "held"  # Account, store: last copies of its files that no rule wants.
+    HELD = "held"  # Account, store: last copies that no rule wants, of the files that it owns or is the keeper of.
     FRESH = "fresh"  # Account, store: other uploads of its files, open or finished, that no lock has taken over.
     CHARGED = "charged"  # Account, Charge: one of those three, at all stores.
     LOST = "lost"  # Account, 0: its registered files with no available replica.

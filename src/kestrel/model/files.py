@@ -67,6 +67,7 @@ class File(Struct, array_like=True, gc=False):
     replicas: tuple[Replica, ...] = ()
     locks: frozenset[Lock] = frozenset()
     datasets: frozenset[int] = frozenset()
+    keeper: int | None = None  # Pays for a held copy in the owner's place. See `decisions.payers.keeper_of`.
 
     @property
     def did(self) -> Did:

@@ -29,7 +29,7 @@ WITH placed AS MATERIALIZED (
     FROM replicas r JOIN files f ON f.id = r.file),
 present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
 summary AS MATERIALIZED (
-    SELECT id AS file, bytes, owner, copies IS NULL AND state = 'registered' AS lost, kind
+    SELECT id AS file, bytes, owner, keeper, copies IS NULL AND state = 'registered' AS lost, kind
     FROM files f LEFT JOIN (SELECT file, count(*) AS copies FROM present GROUP BY file) c ON c.file = f.id),
 locked AS (
     SELECT rule, account, l.store, count(*) AS files, sum(f.bytes) AS bytes,
@@ -45,7 +45,8 @@ fresh AS (
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (p.file, p.store))
     EXCEPT TABLE held),
 unlocked AS (
-    SELECT u.kind, charge, owner, store, count(*) AS files, sum(bytes) AS bytes
+    SELECT u.kind, charge, coalesce(CASE u.kind WHEN 'held' THEN keeper END, owner) AS owner, store,
+        count(*) AS files, sum(bytes) AS bytes
     FROM (SELECT *, 'held' AS kind, 1 AS charge FROM held UNION ALL SELECT *, 'fresh', 2 FROM fresh) u
     JOIN summary USING (file) GROUP BY 1, 2, 3, 4),
 opened AS (SELECT store, bytes, count(*) - 1 AS repeats FROM placed WHERE state = 'uploading' GROUP BY file, store, bytes),

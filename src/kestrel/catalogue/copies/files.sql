@@ -9,12 +9,19 @@ SELECT ARRAY(SELECT id FROM unnest($1::bigint[]) id WHERE NOT pg_try_advisory_xa
 -- One row of columns, on which both ends spend less than on a row for each file.
 SELECT statement_timestamp(), array_agg(id), array_agg(scope), array_agg(name), array_agg(bytes), array_agg(adler32),
     array_agg(owner), array_agg(state::text), array_agg(replicas), array_agg(locks), array_agg(datasets),
+    array_agg(keeper),
     (SELECT ARRAY(SELECT (n.file, incarnation, cached_at, path) FROM replica_notes n WHERE n.file = ANY(noted_files))
      FROM (SELECT array_agg(f.file) FILTER (WHERE f.noted)) noted (noted_files))
 FROM file_states f JOIN dids ON id = file WHERE file = ANY($1::bigint[]);
 
 -- name: set_states
 UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;
+
+-- name: set_keepers
+UPDATE dids SET keeper = new.keeper FROM unnest($1::bigint[], $2::int[]) new (id, keeper) WHERE dids.id = new.id;
+
+-- name: doubt_keepers
+INSERT INTO keeper_doubts (file) SELECT unnest($1::bigint[]);
 
 -- name: add_rows
 INSERT INTO file_states (file, noted, replicas, locks, datasets)

@@ -54,11 +54,12 @@ async def files_of(tx: Tx, account: int, after: int) -> list[int]:
 
 
 async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
-    """Looks at a page of the account's files. Returns the held ones."""
-    ids = await files_of(tx, selection.account, after)
+    """Looks at a page of the files that the account owns or keeps. Returns those whose held copy it pays for."""
+    kept = await tx.column(SQL.kept, selection.account, after, PAGE)
+    ids = sorted({*await files_of(tx, selection.account, after), *kept})[:PAGE]
     found = {
         id_: HeldFile(did, tx.grid.stores[store].name, *rest)
-        for id_, did, store, *rest in await tx.rows(SQL.held, ids)
+        for id_, did, store, *rest in await tx.rows(SQL.held, ids, selection.account)
         if selection.store in (None, store) and fnmatchcase(did, selection.pattern)
     }
     return found, ids[-1] if len(ids) == PAGE else None
@@ -68,7 +69,8 @@ async def erase(tx: Tx, selection: Selection, after: int, author: Author) -> Hel
     """Erases a page. Such an erasure ends no rule, so it waits for one that a file gains meanwhile."""
     found, last = await page(tx, selection, after)
     for id_, subject in (await subjects.load(tx, found)).items():
-        if any(not rule.draining for rule in subject.rules):  # It has no lock yet, or its rule is stuck.
+        # Under a rule, it has no lock yet or the rule is stuck.
+        if selection.account not in subject.owners or any(not rule.draining for rule in subject.rules):
             del found[id_]
     stores = [tx.grid.store_named(file.store).id for file in found.values()]
     asked = await tx.column(SQL.erase, list(found), stores, selection.account, author.account, author.person)

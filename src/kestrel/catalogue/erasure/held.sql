@@ -6,6 +6,9 @@ WHERE t.kind = 'held' AND t.subject BETWEEN $1 AND $2 AND t.files > 0 ORDER BY t
 SELECT id FROM dids WHERE (owner, id) > ($1, $2) AND owner <= $1 AND kind = 'file' AND state = 'registered'
 ORDER BY owner, id LIMIT $3;
 
+-- name: kept
+SELECT id FROM dids WHERE keeper = $1 AND id > $2 ORDER BY keeper, id LIMIT $3;
+
 -- name: held
 SELECT f.id, f.scope || ':' || f.name, copies.store, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
@@ -13,7 +16,8 @@ SELECT f.id, f.scope || ':' || f.name, copies.store, f.bytes, f.created_at,
 FROM dids f,
     LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
              ORDER BY keep_until IS NULL, store LIMIT 1) copies
-WHERE f.id = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
+WHERE f.id = ANY($1::bigint[]) AND coalesce(f.keeper, f.owner) = $2
+    AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
 
 -- name: erase
 INSERT INTO erasures AS e (did, held_at, account, giver, person, cause, stage, due)

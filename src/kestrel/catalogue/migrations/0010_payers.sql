@@ -62,3 +62,27 @@ ALTER TABLE reservations ADD counted pg_snapshot, ADD made_by xid8 NOT NULL DEFA
 -- The transaction that wrote a row with this xmin, if it is from `since` up to `upto`. Otherwise 0.
 CREATE FUNCTION recent_writer(xmin xid, since bigint, upto bigint) RETURNS bigint LANGUAGE sql STABLE
 RETURN coalesce(nullif(least(since + ((xmin::text::bigint - since) & 4294967295), upto), upto), 0);
+
+-- The account that pays for a file's last copy in its owner's place, since only its dataset keeps the file.
+ALTER TABLE dids ADD keeper integer;
+CREATE INDEX dids_keeper ON dids (keeper, id) WHERE keeper IS NOT NULL;
+
+-- Files whose keeper may have changed.
+CREATE TABLE keeper_doubts (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, file bigint NOT NULL)
+WITH (autovacuum_vacuum_cost_delay = 0,
+    autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 1000, vacuum_truncate = false);
+
+-- An erasure is called off in many ways, and this misses none.
+CREATE FUNCTION doubt_keeper() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO keeper_doubts (file) VALUES (OLD.did);
+    RETURN NULL;
+END $$;
+CREATE TRIGGER waits AFTER UPDATE ON erasures FOR EACH ROW
+WHEN ((OLD.stage = 'waiting') <> (NEW.stage = 'waiting')) EXECUTE FUNCTION doubt_keeper();
+CREATE TRIGGER called_off AFTER DELETE ON erasures FOR EACH ROW WHEN (OLD.stage = 'waiting') EXECUTE FUNCTION doubt_keeper();
+
+INSERT INTO keeper_doubts (file)
+SELECT did FROM erasures WHERE stage = 'waiting'
+UNION SELECT file FROM contents JOIN dids f ON f.id = file JOIN dids d ON d.id = dataset
+GROUP BY file HAVING bool_and(f.owner <> d.owner);

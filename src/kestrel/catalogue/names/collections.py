@@ -10,7 +10,7 @@ from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.erasure import windows
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entries, Entry
-from kestrel.catalogue.policy import pending
+from kestrel.catalogue.policy import keepers, pending
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,
@@ -76,20 +76,35 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
     children = await (dids.find_steady if into_containers else dids.find)(tx, named)
     outcomes: list[KestrelError | None] = []
     added: dict[int, list[int]] = defaultdict(list)
+    borrowed = [_of_others(request, parents, children) for request in requests]
+    borrowers = {parents[request.parent].owner for request, ids in zip(requests, borrowed, strict=True) if ids}
+    owing = await keepers.refusals(tx, borrowers)
     async with files.hold(tx, (child.id for child in children.values() if child.kind is DidKind.FILE)) as held:
-        for request in requests:
+        for request, of_others in zip(requests, borrowed, strict=True):
             try:
                 parent = parents[request.parent]
                 members = _members_for(parent, request.children, children, request.author)
                 if parent.kind is DidKind.CONTAINER:
                     await _link(tx, parent, members, request)
+                elif of_others and parent.owner in owing:
+                    raise owing[parent.owner]
                 else:
                     added[parent.id] += _add_files(held, parent, members, request)
+                    keepers.queue(tx, (id_ for id_ in of_others if held[id_].datasets == {parent.id}))
                 outcomes.append(None)
             except KestrelError as refusal:
                 outcomes.append(refusal)
     await pending.add_files(tx, added)
     return outcomes
+
+
+def _of_others(request: Attachment, parents: Entries, children: Entries) -> list[int]:
+    """The files that have no owner in common with the dataset."""
+    if not (parent := parents.get(request.parent)) or parent.kind is not DidKind.DATASET:
+        return []
+    own = {parent.owner, parent.scope_owner}
+    found = (children[name] for name in request.children if name in children)
+    return [child.id for child in found if child.owner not in own and child.scope_owner not in own]
 
 
 async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None:

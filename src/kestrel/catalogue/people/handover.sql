@@ -22,7 +22,9 @@ UPDATE subscriptions s SET account = $2, updated_at = now(),
 WHERE account = $1 RETURNING name;
 
 -- name: collections
-WITH given AS (UPDATE dids SET owner = $2 WHERE kind <> 'file' AND owner = $1 RETURNING 1) SELECT count(*) FROM given;
+WITH given AS (UPDATE dids SET owner = $2 WHERE kind <> 'file' AND owner = $1 RETURNING 1),
+kept AS (INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1)
+SELECT count(*) FROM given;
 
 -- name: set_owner
 UPDATE dids SET owner = $2 WHERE id = ANY($1::bigint[]);

@@ -1,0 +1,57 @@
+"""Moves the bill for a last copy to the account whose dataset keeps it, once its owner has let it go.
+
+Whatever may change the answer queues the file: leaving a dataset, an erasure that starts or stops waiting, and a
+handover. The expirer then decides afresh from how things stand.
+"""
+
+from collections.abc import Collection, Iterable
+
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import quotas
+from kestrel.decisions.payers import Home, keeper_of
+from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.events import Event
+from kestrel.model.files import LIVE
+
+SQL = statements_beside(__file__)
+
+
+def queue(tx: Tx, ids: Iterable[int]) -> None:
+    tx.defer(files.SQL.doubt_keepers, ((id_,) for id_ in ids))
+
+
+async def review(tx: Tx) -> bool:
+    """Returns whether there may be more to do."""
+    if not (ids := await tx.column(SQL.take, files.MOST_HELD)):
+        return False
+    async with files.hold(tx, ids) as held:
+        datasets = set[int]().union(*{file.datasets for file in held.values()})
+        rows = await tx.rows(SQL.homes, datasets)
+        homes = {id_: Home(id_, maker, frozenset(owners)) for id_, maker, owners, _ in rows}
+        names = {maker: name for _, maker, _, name in rows}
+        for id_, owners, waits in await tx.rows(SQL.claims, list(held)):
+            file = held[id_]
+            own = [homes[dataset] for dataset in file.datasets if dataset in homes]
+            if (keeper := keeper_of(file, set(owners), own, erasure_waits=waits)) != file.keeper:
+                file.keeper = keeper
+                if file.state in LIVE:
+                    payer = f"{names[keeper]}, whose dataset keeps it," if keeper else "its owner"
+                    tx.events.append(Event("file.billed", id_, detail=f"{payer} pays for a copy that no rule wants"))
+    return len(ids) == files.MOST_HELD
+
+
+async def refusals(tx: Tx, accounts: Collection[int]) -> dict[int, InsufficientAccountLimit]:
+    """For those accounts that may take no more of others' files, since they cannot pay for those that they keep."""
+    owing = await tx.rows(SQL.kept_at, list(accounts)) if accounts else []
+    budgets = await quotas.budgets(tx, (account for account, _ in owing), with_held=True)
+    return {
+        account: InsufficientAccountLimit(
+            f"Account {budgets[account].account!r} keeps files that their owners have let go, and has not enough quota "
+            f"for what it holds at {tx.grid.stores[store].name}. Detach some, or ask for quota, before attaching more "
+            "of others' files. To see them: kestrel held files"
+        )
+        for account, store in owing
+        if budgets[account].room(store) < 0
+    }
