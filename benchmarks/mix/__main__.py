@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from benchmarks.mix import machine, records, report, staging, trace
+from benchmarks.mix import clusters, machine, records, report, staging, trace
 from benchmarks.mix.ledger import Ledger
 from benchmarks.mix.scenario import PARTS, Shape
 from kestrel.cli.arguments import PAIR
@@ -40,6 +40,7 @@ def _size(name, least, meaning, most=None):
 @_size("accounts", 1, "Accounts.", 10_000)
 @_size("lifetime", 6, "Seconds that a rule lives. The warm-up is half as long again.")
 @_size("seed", 0, "Of the traffic. Names are new in every run.")
+@click.option("--large", is_flag=True, help="K for large files: every file is over verify.read_directly.")
 @click.option("--without", type=click.Choice(PARTS), multiple=True, help="Leave a part out, to see what it costs.")
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
@@ -57,19 +58,19 @@ def main(
     context.obj = shape, existing, timeline
     if context.invoked_subcommand:
         return
-    if existing and (settings or ha or folder or stores_folder or search):
+    if existing and (settings or shape.large or ha or folder or stores_folder or search):
         raise click.UsageError(
-            "--set, --ha, --folder, --stores-folder and --search need new clusters: leave out --dir."
+            "--set, --large, --ha, --folder, --stores-folder and --search need new clusters: leave out --dir."
         )
 
     def holds(k):
         sized = replace(shape, k=k)
-        own = staging.own_cluster(sized, dict(settings), folder, stores_folder, ha)
+        own = clusters.own_cluster(sized, dict(settings), folder, stores_folder, ha)
         with nullcontext(Cluster(existing)) if existing else own as cluster, tempfile.TemporaryDirectory() as shared:
             run = _prepare(cluster, sized, run_file := Path(shared, "run"))
             if catalogue_cores:
-                staging.confine_catalogue(cluster, catalogue_cores)
-            return _play(cluster, run, run_file, loads or staging.load_processes(sized), timeline)
+                clusters.confine_catalogue(cluster, catalogue_cores)
+            return _play(cluster, run, run_file, loads or clusters.load_parts(sized), timeline)
 
     if not search:
         context.exit(not holds(shape.k))
@@ -110,6 +111,7 @@ def _prepare(cluster, shape, run_file):
     return run
 
 
+@records.uncollected()
 def judge_run(cluster, scenario, machines, timeline):
     ledger = Ledger(scenario, machines, trace.collect(cluster, machines[0].start))
     if timeline:
@@ -119,9 +121,8 @@ def judge_run(cluster, scenario, machines, timeline):
     if "check" not in scenario.shape.without:
         verdicts.append(_check(cluster))
         print(verdicts[-1])
-    met = all(condition.met for condition in verdicts)
-    print(*report.summary(ledger, machines, met), sep="\n", flush=True)
-    return met
+    print(*report.summary(ledger, machines, verdicts), sep="\n", flush=True)
+    return all(condition.met for condition in verdicts)
 
 
 def _check(cluster):
@@ -129,7 +130,7 @@ def _check(cluster):
     began = time.monotonic()
     found = cluster.client.call("POST", "/v1/check", timeout=24 * 3600)["breaches"]
     figure = f"{len(found):,} breaches, in {time.monotonic() - began:.0f} s"
-    return report.Condition("kestrel check", not found, "\n".join([figure, *found]))
+    return report.Condition("kestrel check", not found, "\n".join([figure, *found]), f"{len(found):,} breaches")
 
 
 def _cluster_at(existing):

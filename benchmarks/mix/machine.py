@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -42,9 +43,9 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
                 set_fault(hung.state, "hang")
             rows = asyncio.run(list_processes(directory)) if directory else []
             _sleep_until(start + window.start, loads)
-            before = cpu_by_role(rows)
+            before, tally_before = cpu_by_role(rows), _tally(specs)
             _sleep_until(start + window.stop, loads)
-            cpu = cpu_by_role(rows) - before
+            cpu, tally = cpu_by_role(rows) - before, _tally(specs) - tally_before
             _sleep_until(start + scenario.shape.end + 1, loads)
             seen = [msgspec.msgpack.decode(each.result(), type=Seen) for each in loads]
             await_other_loads()  # One that lags may yet be promised a copy, which the evidence must then show.
@@ -59,7 +60,7 @@ def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda:
                 set_fault(hung.state, "ok")
     earlier = {row["program"]: row["restarts"] for row in rows}
     later = {row["program"]: row["restarts"] for row in (asyncio.run(list_processes(directory)) if directory else [])}
-    return Machine(start, cores, dict(cpu), dict(Counter(later) - Counter(earlier)), seen, evidence)
+    return Machine(start, cores, dict(cpu), dict(Counter(later) - Counter(earlier)), seen, evidence, dict(tally))
 
 
 def _sleep_until(moment, loads):
@@ -91,6 +92,11 @@ def cpu_by_role(rows):
     whole = psutil.cpu_times()
     cpu[OTHERS] = whole.user + whole.nice + whole.system + whole.irq + whole.softirq - cpu.total()
     return cpu
+
+
+def _tally(specs):
+    files = (file for spec in specs.values() for file in Path(spec.state).glob("tally.*"))
+    return sum((Counter(msgspec.json.decode(file.read_bytes())) for file in files), Counter())
 
 
 def _changes(spec, start):

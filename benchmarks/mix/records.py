@@ -1,8 +1,10 @@
 """What passes from one step of a run to the next. Times are seconds from its start."""
 
+import gc
 import math
 import zlib
 from collections import Counter
+from contextlib import contextmanager
 
 import msgspec
 from msgspec import Struct
@@ -78,6 +80,17 @@ class Machine(Struct):
     restarts: dict[str, int]
     loads: list[Seen]
     stores: dict[str, Evidence]
+    tally: dict[str, int] = {}  # Its stores' work within the measured time, as go/store/tally.go counts it.
+
+
+@contextmanager
+def uncollected():
+    """Python's collector would walk the millions of records again and again, and they make no cycles."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 def name_in(path):

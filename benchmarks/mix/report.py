@@ -2,6 +2,7 @@
 
 import math
 import tempfile
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from datetime import datetime
 from typing import NamedTuple
@@ -22,9 +23,14 @@ class Condition(NamedTuple):
     name: str
     met: bool
     figure: str
+    gist: str = ""  # The figure, for the summary.
+
+    @property
+    def verdict(self):
+        return "pass" if self.met else "MISS"
 
     def __str__(self):
-        return f"{'pass' if self.met else 'MISS'}  {self.name:<42}{self.figure}"
+        return f"{self.verdict}  {self.name:<42}{self.figure}"
 
 
 def conditions(ledger):
@@ -42,7 +48,8 @@ def conditions(ledger):
     if "lookups" not in shape.without:
         yield _prompt("look-ups within 50 ms", _lookups(ledger, window), LOOKUP_LIMIT)
     failed = sum(seen.failures.values())
-    yield Condition("under 0.1% of calls fail", failed < MOST_FAILED * seen.calls, f"{failed:,} of {seen.calls:,}")
+    figure = f"{failed:,} of {seen.calls:,}"
+    yield Condition("under 0.1% of calls fail", failed < MOST_FAILED * seen.calls, figure, figure)
     if not {"uploads", "rules"} <= set(shape.without):
         for noun, works in (("copies", ledger.copies), ("deletions", ledger.deletions)):
             yield _keeping_up(noun, works, window)
@@ -53,7 +60,7 @@ def conditions(ledger):
         yield _big_rule(ledger)
     read = sum(evidence.read for evidence in ledger.stores.values())
     figure = f"{len(ledger.breaches):,} breaches; {read:,} files read, {len(seen.sightings):,} listings traced"
-    yield Condition("promises kept at the stores", not ledger.breaches, figure)
+    yield Condition("promises kept at the stores", not ledger.breaches, figure, f"{len(ledger.breaches):,} breaches")
 
 
 def _small_rules(ledger, seconds):
@@ -84,18 +91,19 @@ def _time(seconds):
     return "never" if seconds == NEVER else f"{seconds:.2f} s" if seconds >= 1 else f"{seconds * 1000:.1f} ms"
 
 
-def _spread(ordered):
-    return ", ".join(f"{label} {_time(_percentile(ordered, share))}" for label, share in _PERCENTILES)
-
-
 _PERCENTILES = (("median", 0.5), ("p99", 0.99), ("worst", 1))
+
+
+def _spread(ordered, percentiles=_PERCENTILES):
+    return ", ".join(f"{label} {_time(_percentile(ordered, share))}" for label, share in percentiles)
 
 
 def _prompt(what, delays, limit):
     ordered = sorted(delays)
-    timely = sum(delay < limit for delay in ordered) / max(1, len(ordered))
+    timely = bisect_left(ordered, limit) / max(1, len(ordered))
     name = what if what.startswith(" ") else f"99% of {what}"
-    return Condition(name, _percentile(ordered, 0.99) < limit, f"{timely:.2%} of {len(ordered):,}; {_spread(ordered)}")
+    figure = f"{timely:.2%} of {len(ordered):,}; {_spread(ordered)}"
+    return Condition(name, _percentile(ordered, 0.99) < limit, figure, _spread(ordered, _PERCENTILES[:2]))
 
 
 def _within(times, seconds):
@@ -105,7 +113,7 @@ def _within(times, seconds):
 def _keeping_up(noun, works, window):
     due, done = _within((work.due for work in works), window), _within((work.done for work in works), window)
     figure = f"{done / len(window):,.1f} a second in the stores' logs, of {due / len(window):,.1f} due"
-    return Condition(f"{noun} keep up", done >= LEAST_DONE * due > 0, figure)
+    return Condition(f"{noun} keep up", done >= LEAST_DONE * due > 0, figure, f"{done / max(1, due):.0%}")
 
 
 def _none_old(noun, works, window):
@@ -113,7 +121,8 @@ def _none_old(noun, works, window):
     took = sorted(work.done - work.due for work in works if window.start <= work.done < window.stop)
     figure = f"{len(ages):,} unfinished" + (f", the oldest {_time(max(ages))}" if ages else "")
     figure += f"; {len(took):,} done" + (f": {_spread(took)}" if took else "")
-    return Condition(f"no {noun} over 30 s old at the end", max(ages, default=0) <= OLDEST, figure)
+    gist = f"oldest {max(ages, default=0):.1f} s"
+    return Condition(f"no {noun} over 30 s old at the end", max(ages, default=0) <= OLDEST, figure, gist)
 
 
 def _big_rule(ledger):
@@ -124,7 +133,8 @@ def _big_rule(ledger):
     rate = min(progress[1] - progress[0], _within(ledger.big_copies, shape.window)) / shape.duration
     share, running = rate / (COPIES * shape.k), progress[1] < shape.big
     figure = f"{rate:,.1f} verified copies a second, adding {share:.0%}; {progress[1]:,} of {shape.big:,} at the end"
-    return Condition(name, running and share >= 0.1, figure + ("" if running else ", so it needs more files"))
+    gist = f"adds {share:.0%}" if running else "ended"
+    return Condition(name, running and share >= 0.1, figure + ("" if running else ", so it needs more files"), gist)
 
 
 def timeline(ledger, step=10):
@@ -170,7 +180,7 @@ def _history(rule, name, client, start):
             yield f"    {at:8.2f} s  {event['kind']}  {event['detail'] or ''}"
 
 
-def summary(ledger, machines, met):
+def summary(ledger, machines, verdicts):
     shape = ledger.scenario.shape
     yield ""
     yield from (f"Failed {count:,} times: {why}" for why, count in ledger.seen.failures.most_common(EXAMPLES))
@@ -181,21 +191,35 @@ def summary(ledger, machines, met):
         f"The mix asked for {offered:,.1f} copies a second, of which {ledger.left_out / shape.duration:,.1f} needed "
         f"the hung store and are left out. The load opened {ledger.seen.connections:,} connections."
     )
-    yield from _cost(ledger, machines, met)
+    yield from _in_short(ledger, machines, verdicts)
 
 
-def _cost(ledger, machines, met):
+def _in_short(ledger, machines, verdicts):
+    """It comes last, and stays under 1,900 characters."""
     shape = ledger.scenario.shape
+    yield "\nIn short:"
+    yield from (f"{each.verdict} {each.name}: {each.gist or each.figure}" for each in verdicts)
     cpu = sum((Counter(machine.cpu) for machine in machines), Counter())
-    yield f"\n{'CPU':<12}{'seconds':>10}{'cores':>8}"
-    for role, seconds in sorted(cpu.items(), key=lambda item: (item[0] in BESIDES_KESTREL, -item[1])):
-        yield f"{BESIDES_KESTREL.get(role, role):<12}{seconds:>10,.1f}{seconds / shape.duration:>8.2f}"
+    roles = sorted(cpu, key=lambda role: (role in BESIDES_KESTREL, -cpu[role]))
+    yield "Cores: " + ", ".join(f"{BESIDES_KESTREL.get(role, role)} {cpu[role] / shape.duration:.2f}" for role in roles)
+    yield from _cost_of_a_deletion(ledger, sum((Counter(machine.tally) for machine in machines), Counter()))
     files, cores = sum(dataset.files for dataset in ledger.scenario.background), sum(m.cores for m in machines)
-    yield f"\nK = {shape.k:g} {'holds' if met else 'is missed'} on {cores} cores with {files:,} files in the catalogue."
+    outcome = ("for large files " if shape.large else "") + ("holds" if all(v.met for v in verdicts) else "is missed")
+    yield f"K = {shape.k:g} {outcome} on {cores} cores with {files:,} files in the catalogue."
     if departures := shape.departures():
         yield f"This run is below the specification, so its K does not count: {'; '.join(departures)}."
     mix, big = _within((work.done for work in ledger.copies), shape.window), _within(ledger.big_copies, shape.window)
-    own = sum(seconds for role, seconds in cpu.items() if role not in BESIDES_KESTREL)
-    yield f"{(mix + big) / shape.duration:.1f} copies/s ({big / shape.duration:.1f} of them the big rule's)"
-    if mix + big:
-        yield f"{own / (mix + big) * 1000:.3f} ms CPU/copy (Kestrel and its catalogue, for the whole mix)"
+    own = 1000 * sum(seconds for role, seconds in cpu.items() if role not in BESIDES_KESTREL)
+    each = f", {own / (mix + big):.3f} ms CPU/copy" if mix + big else ""
+    yield f"{(mix + big) / shape.duration:.1f} copies/s ({big / shape.duration:.1f} of them the big rule's){each}"
+    yield f"{own / shape.duration / shape.k:.1f} ms of CPU for K = 1 (Kestrel and its catalogue)"
+
+
+def _cost_of_a_deletion(ledger, tally):
+    """All of the stores' work but bringing each file in, and one HEAD to check it. Pings and repairs add a little."""
+    deletions = _within((work.done for work in ledger.deletions), ledger.scenario.shape.window)
+    if deletions and tally:
+        written, read = (tally.pop(what, 0) / deletions for what in ("written", "read"))
+        tally["HEAD"] -= tally.pop("arrivals", 0)
+        calls = [f"{count / deletions:.2f} {method}" for method, count in tally.most_common() if count > deletions / 50]
+        yield f"A deletion costs the stores {', '.join(calls)}; {written:,.0f} B written, {read:,.0f} B read."

@@ -40,6 +40,7 @@ class Shape(Struct, frozen=True):
     files: int = 1_000_000  # Besides the big rule's.
     dataset_size: int = 1000
     seed: int = 1
+    large: bool = False  # Kestrel treats every file as it does one of real size.
     without: tuple[str, ...] = ()
 
     @property

@@ -18,7 +18,7 @@ import msgspec
 import psycopg
 from msgspec.structs import replace
 
-from benchmarks.mix import machine, records, staging
+from benchmarks.mix import clusters, machine, records, staging
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
 from benchmarks.mix.scenario import Shape
 from benchmarks.scale import digest, exchange
@@ -88,7 +88,7 @@ def describe(site, sizes, settings, store_processes, in_flight, rate, **given):
     counts = [
         max(1, round(store_processes / (rank - (rank in (2, 4)) / 2))) for rank in range(1, fleet.shape.stores + 1)
     ]
-    tables = (staging.store_table(rank, in_flight, f"processes = {n}{link}") for rank, n in enumerate(counts, 1))
+    tables = (clusters.store_table(rank, in_flight, f"processes = {n}{link}") for rank, n in enumerate(counts, 1))
     (site / "grid.toml").write_text("".join(tables))
     shared = {"standin.sync": "false", "standin.synthetic": "true"} | dict(settings)
     groups = {'"catalogue"': fleet.catalogue, '"api", "daemons"': fleet.services, '"stores"': fleet.stores}

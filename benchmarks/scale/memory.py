@@ -13,7 +13,7 @@ from pathlib import Path
 import click
 import psutil
 
-from benchmarks.mix import machine, records, staging
+from benchmarks.mix import clusters, machine, records, staging
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
 from benchmarks.mix.scenario import LOOKUPS, PARTS, Shape
 from kestrel.cli.arguments import PAIR, Parsed
@@ -79,7 +79,7 @@ def _sampled(cluster, cage, moments):
 
 
 def _play(cluster, cage, run):
-    shape, loads = run.scenario.shape, staging.load_processes(run.scenario.shape)
+    shape, loads = run.scenario.shape, clusters.load_parts(run.scenario.shape)
     print(f"\n## K = {shape.k:g}, {shape.duration} s, from {time.strftime('%X')}", flush=True)
     steps = math.ceil(shape.duration / 60)
     with tempfile.NamedTemporaryFile() as file:
@@ -158,7 +158,7 @@ def main(memory, cgroup, settings, folder, stores_folder, stay, existing, **give
         raise SystemExit(not _holds(Cluster(existing), cgroup, shape, memory))
     settings = {"catalogue.memory": f"{memory >> 20}MiB"} | dict(settings)
     try:
-        with staging.own_cluster(shape, settings, folder, stores_folder, ha=False) as cluster:
+        with clusters.own_cluster(shape, settings, folder, stores_folder, ha=False) as cluster:
             _log_upkeep(cluster)
             met = _holds(cluster, cgroup, shape, memory)
             if stay:

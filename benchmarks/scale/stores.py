@@ -12,7 +12,7 @@ import psutil
 
 from benchmarks import background
 from benchmarks.background import Dataset
-from benchmarks.mix import staging
+from benchmarks.mix import clusters
 from benchmarks.mix.__main__ import EXISTING
 from benchmarks.mix.records import name_in
 from benchmarks.mix.scenario import Shape
@@ -138,7 +138,9 @@ def _phase(cluster, title, act, done, look_up):
 @click.option("--dir", "existing", type=EXISTING, help="Use this running cluster, with the mix's stores.")
 def main(stores, seconds, existing):
     settings = {"standin.stores_per_process": -(-stores // 8)}
-    own = staging.own_cluster(Shape(stores=stores, k=1, files=0, big=1), settings, None, None, ha=False)
+    own = clusters.own_cluster(
+        Shape(stores=stores, k=1, files=0, big=1), settings, None, None, False, python_stores=True
+    )
     with nullcontext(Cluster(existing)) if existing else own as cluster:
         wait_until(lambda: not cluster.sql("SELECT 1 FROM stores WHERE marker IS NULL"), 120, every=1)
         time.sleep(CALM_AFTER + 5)

@@ -13,7 +13,7 @@ from types import SimpleNamespace
 import pytest
 
 from benchmarks.background import Dataset
-from benchmarks.mix import report, staging
+from benchmarks.mix import clusters, report
 from benchmarks.mix.__main__ import highest
 from benchmarks.mix.ledger import ALREADY_DOOMED, DOOMED, LOCKED, NEVER_LISTED, UNEXPLAINED, Ledger
 from benchmarks.mix.records import Change, Evidence, Machine, Seen, Sighting, Upload
@@ -196,7 +196,7 @@ def test_a_run_finds_a_planted_bug_that_deletes_locked_replicas(bug):
 
 @pytest.mark.slow
 def test_a_run_from_two_machines_keeps_the_promises_and_says_that_it_is_small(start_cluster, tmp_path):
-    settings, grid = staging.layout(Shape(**SMALL_RUN))
+    settings, grid = clusters.layout(Shape(**SMALL_RUN))
     cluster = start_cluster(settings, grid=grid)
     here = "--dir", cluster.dir
     assert mix(*here, *(f"--{key}={size}" for key, size in SMALL_RUN.items()), "prepare", tmp_path).wait() == 0
@@ -205,4 +205,5 @@ def test_a_run_from_two_machines_keeps_the_promises_and_says_that_it_is_small(st
     output = mix(*here, "judge", tmp_path).communicate()[0]
     assert f"pass  {PROMISES}" in output and "pass  kestrel check" in output, output
     assert "its K does not count: 10 seconds, not 300" in output
-    assert "ms CPU/copy" in output.splitlines()[-1]
+    assert "ms of CPU for K = 1" in output.splitlines()[-1]
+    assert len(output.rpartition("In short:")[2]) < 1900

@@ -16,7 +16,7 @@ from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.selftest import check_store
 from kestrel.storage.tokens import url_of
-from tests.support.standins import Standins
+from tests.support.standins import GO, Standins
 from tests.support.xrootd import running_xrootd
 
 DATA = os.urandom(3000)
@@ -37,10 +37,13 @@ def standins(tmp_path_factory, issuer):
         yield standins
 
 
-@pytest.fixture(scope="module", params=[*DIALECTS, pytest.param("real-xrootd", marks=pytest.mark.slow)])
+@pytest.fixture(scope="module", params=[*DIALECTS, GO, pytest.param("real-xrootd", marks=pytest.mark.slow)])
 def site(request, standins, issuer, tmp_path_factory):
     if request.param in DIALECTS:
         yield standins[request.param]
+    elif request.param == "go":
+        with Standins(tmp_path_factory.mktemp("go"), issuer, {"go": {}}, language="go") as own:
+            yield own["go"]
     else:
         with running_xrootd(tmp_path_factory.mktemp("xrootd"), issuer.url, issuer.identity) as site:
             yield site
@@ -111,6 +114,14 @@ async def test_only_reading_finds_rot(driver, site, path):
     assert await driver.read_facts(site.store, path) == facts(rotten)
     os.utime(file, (before.st_atime, before.st_mtime + 5))
     assert await driver.stat(site.store, path) == facts(rotten)
+
+
+async def test_a_range_gives_those_bytes_and_a_sample_the_whole_files_facts(driver, site, path):
+    site.plant(path, DATA)
+    headers = {"Authorization": driver.session.store_wide(site.store, "read"), "Range": "bytes=10-19"}
+    answer = await driver.session.call(site.store, "GET", url_of(site.store, path), headers)
+    assert (answer.status, answer.body) == (206, DATA[10:20])
+    assert await driver.sample(site.store, path, len(DATA)) == facts(DATA)
 
 
 async def test_folders_are_made_found_and_listed(driver, site, path):

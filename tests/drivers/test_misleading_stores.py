@@ -4,7 +4,6 @@ import time
 import zlib
 
 import pytest
-import requests
 
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import set_fault
@@ -43,11 +42,3 @@ async def test_a_404_for_a_token_that_the_store_thinks_expired_is_no_deletion(si
     with pytest.raises(StorageError, match="answers its deletion with 404"):
         await driver.delete(sites["eos"].store, "kept", time.time() - 60)
     assert file.exists()
-
-
-def test_an_upload_url_of_a_plain_standin_opens_nothing_beneath_its_path(sites, issuer):
-    url = issuer.signer.signed_url(sites["plain"].store, "create", "a/upload", time.time() + 60)
-    for method in ("PUT", "MKCOL"):
-        answer = requests.request(method, url.replace("?", "/more?"), verify=issuer.identity.ca_file, timeout=10)
-        assert answer.status_code == 403
-    assert requests.put(url, DATA, verify=issuer.identity.ca_file, timeout=10).ok

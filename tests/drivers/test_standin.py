@@ -10,22 +10,29 @@ from http.client import HTTPSConnection
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 
 from kestrel.model.names import replica_path
 from kestrel.standin import synthetic
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.tokens import Signer
 from tests.support.rig import eventually
-from tests.support.standins import Standins
+from tests.support.standins import GO, Standins
 
 NAME = "run7/a.root"
 BACKGROUND = replica_path("demo", NAME, 5, 1)
 
 
+@pytest.fixture(params=["python", GO])
+def language(request):
+    return request.param
+
+
 @pytest.fixture
-def sites(tmp_path, issuer):
-    with Standins(tmp_path, issuer, {"old": {"synthetic": True}, "new": {}}) as standins:
+def sites(tmp_path, issuer, language):
+    with Standins(tmp_path, issuer, {"old": {"synthetic": True}, "new": {}}, language=language) as standins:
         yield standins
 
 
@@ -101,6 +108,53 @@ async def test_a_delete_held_up_past_its_token_does_not_land(driver, sites):
     assert file.exists()
 
 
+async def test_a_copy_from_a_hung_source_reports_no_progress_and_leaves_nothing(issuer, sites):
+    old, new, impatient = sites["old"], sites["new"], issuer.driver(stall=1.5)
+    set_fault(old.state, "hang")
+    with pytest.raises(StorageError, match="no progress"):
+        await impatient.copy(old.store, BACKGROUND, new.store, "a")
+    await impatient.close()
+
+    async def logged():
+        return read_log(new.state)
+
+    await eventually(logged)
+    assert [event.outcome for event in read_log(new.state)] == ["failed"] and not (new.root / "a").exists()
+
+
+async def test_a_copy_ends_once_its_source_no_longer_hangs(driver, sites):
+    old, new = sites["old"], sites["new"]
+    set_fault(old.state, "hang")
+    asyncio.get_running_loop().call_later(1.5, set_fault, old.state, "ok")
+    for path in ("late", "prompt"):
+        await driver.copy(old.store, BACKGROUND, new.store, path)
+        assert (new.root / path).read_bytes() == synthetic.content(NAME)
+
+
+def test_only_a_live_token_of_the_issuer_opens_a_file(sites, issuer):
+    store = sites["old"].store
+    good, other = (issuer.signer.token(store, "read", [path], soon()) for path in (BACKGROUND, "other"))
+    tokens = {
+        good: 200,
+        f"{good.rpartition('.')[0]}.{other.rpartition('.')[2]}": 403,
+        f"{good.rpartition('.')[0]}.": 403,
+        issuer.signer.token(store, "read", [BACKGROUND], time.time() - 1): 403,
+        issuer.signer.token(store, "read", [BACKGROUND[:-1]], soon()): 403,
+        Signer(f"{issuer.url}/other", issuer.signer.key).token(store, "read", [BACKGROUND], soon()): 403,
+    }
+    for token, status in tokens.items():
+        answer = requests.get(f"{store.url}{BACKGROUND}?authz={token}", verify=issuer.identity.ca_file, timeout=10)
+        assert answer.status_code == status
+
+
+def test_an_upload_url_opens_nothing_beneath_its_path(sites, issuer):
+    url = issuer.signer.signed_url(sites["new"].store, "create", "a/upload", soon())
+    for method in ("PUT", "MKCOL"):
+        answer = requests.request(method, url.replace("?", "/more?"), verify=issuer.identity.ca_file, timeout=10)
+        assert answer.status_code == 403
+    assert requests.put(url, b"physics", verify=issuer.identity.ca_file, timeout=10).ok
+
+
 @pytest.mark.parametrize("path", ["/data/%2e%2e/state/log.jsonl", "/data/a/..%2f..%2fstate/log.jsonl", "/state/x"])
 async def test_no_path_leads_out_of_the_root(driver, sites, path):
     store = sites["new"].store
@@ -109,8 +163,8 @@ async def test_no_path_leads_out_of_the_root(driver, sites, path):
     assert answer.status == 403
 
 
-async def test_processes_that_share_a_port_share_the_files_and_the_fault(driver, issuer, tmp_path):
-    with Standins(tmp_path, issuer, {"hot": {"synthetic": True}}, processes=2) as sites:
+async def test_processes_that_share_a_port_share_the_files_and_the_fault(driver, issuer, tmp_path, language):
+    with Standins(tmp_path, issuer, {"hot": {"synthetic": True}}, processes=2, language=language) as sites:
         site, paths = sites["hot"], [f"a/{number}" for number in range(50)]
         await asyncio.gather(*(driver.copy(site.store, BACKGROUND, site.store, path) for path in paths))
         assert set(await asyncio.gather(*(driver.stat(site.store, path) for path in paths))) == {synthetic.facts(NAME)}

@@ -13,7 +13,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import msgspec
+import pytest
 
+from benchmarks.mix.programs import program
 from kestrel.launcher.certificates import Authority
 from kestrel.launcher.ports import free_ports
 from kestrel.model.stores import Store
@@ -27,6 +29,7 @@ from kestrel.standin.server import serve
 from kestrel.standin.spec import StandinSpec
 serve(msgspec.json.decode(sys.stdin.read(), type=StandinSpec))
 """
+GO = pytest.param("go", marks=pytest.mark.slow)  # The daily mix's stand-in, which needs a compiler.
 store_ids = itertools.count(1)
 
 
@@ -93,7 +96,8 @@ class Issuer:
 class Standins:
     """Stores, given as {name: options of StoreSpec}, served by one process, or by `processes` that share the ports."""
 
-    def __init__(self, folder, issuer, stores, processes=1):
+    def __init__(self, folder, issuer, stores, processes=1, language="python"):
+        self._command = [program("store"), "/dev/stdin"] if language == "go" else [sys.executable, "-c", _SERVE]
         specs = [
             StoreSpec(
                 name=name,
@@ -101,7 +105,7 @@ class Standins:
                 root=str(folder / name / "root"),
                 state=str(folder / name / "state"),
                 processes=processes,
-                **options,
+                **{"sync": language == "python"} | options,
             )
             for (name, options), port in zip(stores.items(), free_ports(len(stores)), strict=True)
         ]
@@ -135,7 +139,7 @@ class Standins:
 
     def start(self):
         for _ in range(self.spec.stores[0].processes):
-            process = subprocess.Popen([sys.executable, "-c", _SERVE], stdin=subprocess.PIPE)
+            process = subprocess.Popen(self._command, stdin=subprocess.PIPE)
             self.processes.append(process)
             with process.stdin:
                 process.stdin.write(msgspec.json.encode(self.spec))

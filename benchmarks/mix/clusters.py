@@ -1,0 +1,97 @@
+"""A cluster of the benchmark's own, sized for the run."""
+
+import math
+import os
+import shutil
+import tempfile
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from unittest.mock import patch
+
+import psutil
+
+from benchmarks.mix import programs
+from benchmarks.mix.staging import K_A_CORE, K_A_PROCESS
+from tests.support.cluster import Cluster
+
+CONTINENTS = ("europe", "north-america", "asia", "south-america")
+K_A_STANDIN = 40  # A process of the stores uses at most one core.
+K_A_PART = 17  # Each part of the load polls for its own rules, over its own connections.
+IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
+
+
+def _processes(shape, k_each):
+    return math.ceil(min(shape.k, K_A_CORE * len(os.sched_getaffinity(0))) / k_each)
+
+
+def load_parts(shape):
+    return _processes(shape, K_A_PART)
+
+
+def store_table(rank, in_flight, standin):
+    return (
+        f'[stores.S{rank:04d}]\nsite = "site{rank}"\ncontinent = "{CONTINENTS[rank % 4]}"\n'
+        f"max_inbound = {in_flight}\nmax_outbound = {in_flight}\nstandin = {{ {standin} }}\n"
+    )
+
+
+def layout(shape):
+    """The settings and the grid file of a cluster for this shape. Busy stores get processes of their own."""
+    weights = [1 / rank for rank in range(1, shape.stores + 1)]
+    standins = math.ceil(shape.k / K_A_STANDIN)
+    counts = [math.ceil(standins * weight / sum(weights)) for weight in weights]
+    for rank in (0, 1, 3):
+        counts[rank] += shape.k > K_A_STANDIN  # For the big rule's copies.
+    grid = "".join(store_table(rank, IN_FLIGHT, f"processes = {count}") for rank, count in enumerate(counts, 1))
+    memory = min(max(2000 * (shape.files + shape.big), 2**30), psutil.virtual_memory().total // 4)
+    settings = {f"processes.{role}": _processes(shape, k_each) for role, k_each in K_A_PROCESS.items()} | {
+        "catalogue.memory": f"{memory >> 20}MiB",
+        "standin.sync": "false",
+        "standin.synthetic": "true",
+        "standin.stores_per_process": math.ceil(counts.count(1) / (standins + 1)) or 1,
+    }
+    if shape.large:
+        settings["verify.read_directly"] = "1B"
+    return {key: value for key, value in settings.items() if value != 1 or key.startswith("standin")}, grid
+
+
+@contextmanager
+def own_cluster(shape, given, folder, stores_folder, ha, python_stores=False):
+    """Unless it is given a `folder`, nothing is left afterwards. If it is, the logs are."""
+    settings, grid = layout(shape)
+    with ExitStack() as stack:
+        if not python_stores:
+            stack.enter_context(patch.dict(os.environ, {programs.HOOK: str(programs.program("store"))}))
+        folder = folder or _scratch(stack, None)
+        folder.mkdir(parents=True, exist_ok=True)
+        if (folder / "cluster").exists():
+            raise ValueError(f"{folder} has a cluster already.")
+        (folder / "cluster").mkdir()
+        stack.callback(_keep_logs, folder)
+        stores = _scratch(stack, stores_folder or folder)
+        (folder / "cluster" / "stores").symlink_to(stores)
+        cluster = Cluster(folder / "cluster", settings | given, grid=grid, ha=ha)
+        stack.callback(cluster.cli, "down", check=False, timeout=600)
+        yield cluster.__enter__()
+
+
+def confine_catalogue(cluster, cores):
+    """Its later processes inherit this. The other programs may still use the same cores."""
+    allowed = sorted(os.sched_getaffinity(0))[:cores]
+    for row in cluster.processes("catalogue"):
+        server = psutil.Process(row["pid"])
+        for process in (server, *server.children()):
+            with suppress(psutil.NoSuchProcess):
+                process.cpu_affinity(allowed)
+
+
+def _scratch(stack, inside):
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-mix-", dir=inside)))
+    folder.chmod(0o755)  # PostgreSQL may run as another user.
+    return folder
+
+
+def _keep_logs(folder):
+    if (logs := folder / "cluster" / "logs").exists():
+        shutil.copytree(logs, folder / "logs", dirs_exist_ok=True)
+    shutil.rmtree(folder / "cluster")

@@ -1,0 +1,40 @@
+// Package synthetic computes a file's bytes from its name, as kestrel.standin.synthetic does.
+package synthetic
+
+import (
+	"crypto/sha3"
+	"hash/adler32"
+	"hash/crc32"
+	"regexp"
+	"strings"
+	"sync/atomic"
+)
+
+const variants, smallest, largest, longestName = 1 << 16, 1 << 10, 16 << 10, 200
+
+var (
+	block  = sha3.SumSHAKE128([]byte("kestrel"), variants+largest)
+	sums   [variants]atomic.Uint32
+	suffix = regexp.MustCompile(`^\.[0-9a-f]{1,15}-0{12}[0-9a-f]{4}$`)
+)
+
+// File gives the bytes, which must not be changed, and their adler32.
+func File(name string) ([]byte, uint32) {
+	flat := strings.ReplaceAll(name[:min(len(name), longestName)], "/", "~")
+	variant := crc32.ChecksumIEEE([]byte(flat)) % variants
+	data := block[variant:][:smallest+variant%(largest-smallest+1)]
+	if sums[variant].Load() == 0 {
+		sums[variant].Store(adler32.Checksum(data))
+	}
+	return data, sums[variant].Load()
+}
+
+// NameIn gives the flattened name, if the path is that of a background file.
+func NameIn(path string) (string, bool) {
+	last := path[strings.LastIndexByte(path, '/')+1:]
+	dot := strings.LastIndexByte(last, '.')
+	if dot < 0 || !suffix.MatchString(last[dot:]) {
+		return "", false
+	}
+	return last[:dot], true
+}

@@ -1,0 +1,60 @@
+"""Times another checkout's Kestrel with this checkout's stores, load and judge.
+
+    python -m benchmarks.mix.other CHECKOUT [the options of benchmarks.mix]
+
+CHECKOUT gets a `.venv` with this Python if it has none, and is not otherwise changed. The run takes place in a copy.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from benchmarks.mix import programs
+
+MIX = Path(__file__).parent
+THEIRS = ("staging.py", "trace.py")  # Like benchmarks/background.py, they know the schema and the processes.
+# In place of the Python stand-in, since older versions do not look at the variable.
+HANDOVER = f"""
+import os, sys
+
+def serve(spec):
+    program = os.environ["{programs.HOOK}"]
+    os.execv(program, [program, sys.argv[-1].removeprefix("--spec=")])
+"""
+
+
+def combine(checkout, tree):
+    """Returns the options that a run in that tree needs."""
+    for part in ("src", "tests", "benchmarks"):
+        shutil.copytree(checkout / part, tree / part)
+    theirs = [name for name in THEIRS if (checkout / "benchmarks/mix" / name).exists()]
+    shutil.rmtree(tree / "benchmarks/mix")
+    shutil.copytree(MIX, tree / "benchmarks/mix", ignore=shutil.ignore_patterns("__pycache__"))
+    for name in theirs:
+        shutil.copy(checkout / "benchmarks/mix" / name, tree / "benchmarks/mix")
+    (tree / "src/kestrel/standin/server.py").write_text(HANDOVER)
+    programs.program("store")
+    (tree / "build").symlink_to(programs.BUILT.parent)
+    return [] if "trace.py" in theirs else ["--without=trace"]
+
+
+def main(checkout, *options):
+    checkout = Path(checkout).resolve()
+    if not (checkout / "benchmarks/mix/staging.py").exists():
+        raise SystemExit(f"Error: {checkout} is not a checkout of Kestrel.")
+    subprocess.run(["make", "-s", "-C", checkout, f"PYTHON={sys.executable}", ".venv/dev.done"], check=True)
+    with tempfile.TemporaryDirectory(prefix="kestrel-other-") as tree:
+        command = checkout / ".venv/bin/python", "-P", "-m", "benchmarks.mix", *combine(checkout, Path(tree)), *options
+        run = subprocess.Popen(command, env=os.environ | {"PYTHONPATH": f"{tree}:{tree}/src"})
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # The run gets it too, and needs the tree to stop its cluster.
+        return run.wait()
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2 or sys.argv[1].startswith("-"):
+        raise SystemExit(__doc__)
+    raise SystemExit(main(*sys.argv[1:]))
