@@ -70,6 +70,16 @@ take a day. If it then fails, the dataset does shrink, and its history names the
 
 ## The model test
 A seeded history of 220 calls is compared, after each, with a model that was written from the manual and shares no code.
+A second test takes a backup on the way, and requires that the restored catalogue ends nothing that lives on without it.
+
+The model found no fault in 30 seeds: it was written after the decision, by the same hand. So we tested the test, by taking
+out twelve conditions one at a time. Four seeds noticed 8. With histories that favour what is being erased, six seeds noticed
+three of the other four, and missed one that had been noticed before. A window that restarts on a detachment was never
+noticed. Random histories are thin where three things must meet, so `tests/unit/test_ending.py` also tries each condition alone.
+
+The same held for restores. Thirty-three seeds passed, while reading the code with the model's question in mind found three ways to
+lose a file of a threatened dataset: since the backup its scope was given away, its own "delete after" was made permanent,
+or it left the one dataset that had the right to take it. Each now has a test in `tests/catalogue/test_orders.py`.
 
 **What would reopen it:** sites that want an administrator's orders to survive a retirement, or a need to give a file its own
 window when it becomes its owner's, or loses its last other dataset, late in its dataset's window.

@@ -1,5 +1,7 @@
 # Erasure: the one way to lose a last copy
 
+**Status:** in use. The conditions themselves are now in [one decision](ending.md).
+
 ## The problem
 "Delete after 180 days" and "never delete the last copy of a registered file" can both hold only if unregistering is a
 step of its own. That step races with everything that makes a file wanted: it finds the file in no dataset and under no
