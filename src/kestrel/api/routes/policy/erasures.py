@@ -5,6 +5,7 @@ from functools import partial
 from uuid import UUID
 
 from kestrel.api.call import Call
+from kestrel.api.dry_runs import write_or_try
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, held
@@ -21,13 +22,6 @@ PAGE = 1000
 class Erasing(Input):
     id: UUID | None = None  # The same in each repeat of the request.
     dry_run: bool = False
-
-
-class _DryRun(Exception):
-    """Rolls the transaction back, and carries its answer."""
-
-    def __init__(self, answer: Erasure) -> None:
-        self.answer = answer
 
 
 class ErasureFilter(Input):
@@ -48,17 +42,8 @@ class HeldFilter(Input):
 @route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER, adds=nothing)
 async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
-
-    async def work(tx: Tx) -> Erasure:
-        erasure = await erasures.erase(tx, Did(scope, name), call.author, query.id)
-        if query.dry_run:
-            raise _DryRun(erasure)
-        return erasure
-
-    try:
-        return await call.write(work)
-    except _DryRun as tried:
-        return tried.answer
+    work = partial(erasures.erase, did=Did(scope, name), author=call.author, request=query.id)
+    return await write_or_try(call, work, dry_run=query.dry_run)
 
 
 @route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER)

@@ -1,0 +1,24 @@
+"""A dry run that does the real work and rolls it back, so that its answer cannot differ from the real one."""
+
+from typing import Any, cast
+
+from kestrel.api.call import Call
+from kestrel.catalogue.db.database import T, Work
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.errors import KestrelError
+
+
+class _RolledBack(KestrelError):
+    def __init__(self, answer: Any) -> None:
+        super().__init__("Nothing was changed.")
+        self.answer = answer
+
+
+async def write_or_try(call: Call, work: Work[T], *, dry_run: bool) -> T:
+    async def tried(tx: Tx) -> T:
+        raise _RolledBack(await work(tx))
+
+    try:
+        return await call.write(tried if dry_run else work)
+    except _RolledBack as undone:
+        return cast(T, undone.answer)
