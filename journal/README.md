@@ -20,6 +20,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 ## Deleting
 
 - [Erasure: the one way to lose a last copy](erasure.md)
+- [Who pays for each byte](payers.md)
 - [One decision before every end of a file](ending.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)

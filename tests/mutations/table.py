@@ -130,6 +130,17 @@ MUTATIONS = {
         "pass",
         "audit/test_dark_then_lost.py::test_a_dark_file_is_looked_at_again_when_its_original_is_lost",
     ),
+    "upload-confirmed-under-lock": Mutation(
+        "catalogue/copies/uploads.py",
+        "room.charged, with_held=True",
+        "()",
+        "catalogue/test_payers.py::test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened",
+    ),
+    "first-limit": skipping(
+        "catalogue/policy/quotas.py",
+        "len(limited) < len(charged)",
+        "catalogue/test_payers.py::test_locks_that_were_planned_under_no_limit_do_not_pass_a_change_of_it",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",
