@@ -18,8 +18,8 @@ def _store(number, name, timed):
     """Every third store keeps what a failed write had written, as XRootD does."""
     lines = [f"[stores.{name}]", f'type = "{"tape" if name == "TAPE" else "disk"}"', f'site = "{name.lower()}"']
     lines += [f'standin.dialect = "{"plain" if number % 3 else "xrootd-5.9"}"', f'standin.rate = "{STORE_RATE}"']
-    lines += [f'standin.archive_delay = "{ARCHIVE_DELAY}s"'] * (name == "TAPE")
-    return "\n".join(lines[:3] if timed else lines)
+    archiving = [f'standin.archive_delay = "{ARCHIVE_DELAY}s"'] * (name == "TAPE")  # The checker counts on it.
+    return "\n".join((lines[:3] if timed else lines) + archiving)
 
 
 def write_cluster_file(folder, layout, settings, ports, *, timed):
