@@ -19,7 +19,7 @@ def quota() -> None:
 def list_quotas(account: str | None, everyone: bool) -> None:
     """List an account's limits and their use. The default is your own.
 
-    HELD is the last copies that no rule wants. They count against further uploads.
+    HELD is the uploads and last copies that no rule pays for. They count against further uploads.
     """
     client = connect()
     account = None if everyone else account or client.whoami()
