@@ -19,7 +19,7 @@ import psutil
 import uvloop
 
 from benchmarks import background
-from benchmarks.mix.wire import Wire, split
+from benchmarks.wire import Wire, split
 from kestrel.standin import synthetic
 from tests.support.api import running_api
 from tests.support.database import fresh_database, running_server

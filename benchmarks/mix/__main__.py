@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from benchmarks.mix import clusters, machine, records, report, staging, trace
+from benchmarks.mix import clusters, machine, programs, records, report, staging, trace
 from benchmarks.mix.ledger import Ledger
 from benchmarks.mix.scenario import PARTS, Shape
 from kestrel.cli.arguments import PAIR
@@ -45,7 +45,7 @@ def _size(name, least, meaning, most=None):
 @click.option("--set", "settings", type=PAIR, multiple=True, help="KEY=VALUE, for `kestrel up`.")
 @click.option("--ha", is_flag=True, help="Use the three-node catalogue.")
 @click.option("--catalogue-cores", type=click.IntRange(1), help="Confine it to so many, to see it overloaded.")
-@click.option("--loads", type=click.IntRange(1), help="Load processes.  [default: by K]")
+@click.option("--loads", type=click.IntRange(1), help="Parts of the load.  [default: by K]")
 @click.option("--folder", type=FOLDER, help="Put the cluster in FOLDER/cluster, and keep its logs in FOLDER/logs.")
 @click.option("--stores-folder", type=EXISTING, help="Put the stores' files under this folder.")
 @click.option("--dir", "existing", type=EXISTING, help="Use this running cluster, whose stand-ins are synthetic.")
@@ -91,7 +91,7 @@ def highest(holds, k):
 
 def _play(cluster, run, run_file, loads, timeline):
     shape = run.scenario.shape
-    print(f"{loads} load processes warm up for {shape.window.start} s, then {shape.duration} s are measured.\n")
+    print(f"The load, in {loads} parts, warms up for {shape.window.start} s, then {shape.duration} s are measured.\n")
     start = time.time() + 7 + len(run.scenario.background) / 100_000  # They have to start and read the run.
     played = machine.play(run_file, start, cluster.directory, range(loads), loads)
     return judge_run(cluster, run.scenario, [played], timeline)
@@ -100,6 +100,7 @@ def _play(cluster, run, run_file, loads, timeline):
 def _prepare(cluster, shape, run_file):
     print(f"\nK = {shape.k:g}, with {shape.stores} stores, {shape.accounts:,} accounts and seed {shape.seed}.")
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
+    programs.program("load")  # Or building it would make the load late.
     began = time.monotonic()
     run = staging.prepare(cluster, shape)
     if "trace" not in shape.without:
@@ -152,7 +153,7 @@ def prepare(options, shared):
 @main.command()
 @click.argument("shared", type=EXISTING)
 @click.option("--start", type=float, required=True, help="Unix time, the same on every machine.")
-@click.option("--parts", type=click.IntRange(1), required=True, help="Load processes on all machines together.")
+@click.option("--parts", type=click.IntRange(1), required=True, help="Parts of the load on all machines together.")
 @click.option("--part", "own", type=click.IntRange(0), multiple=True, help="One that runs here, counted from 0.")
 @click.pass_obj
 def play(options, shared, start, parts, own):

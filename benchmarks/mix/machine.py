@@ -1,6 +1,7 @@
 """One machine's part in a run: its share of the load, the faults at its stores, its CPU time and its evidence."""
 
 import asyncio
+import gc
 import multiprocessing
 import os
 import time
@@ -13,7 +14,7 @@ import msgspec
 import psutil
 
 from benchmarks.mix import load, records
-from benchmarks.mix.records import Change, Evidence, Machine, Run, Seen, name_in
+from benchmarks.mix.records import Change, Evidence, Machine, Run, name_in
 from kestrel.launcher.listing import list_processes
 from kestrel.launcher.plan import Plan
 from kestrel.standin import synthetic
@@ -25,36 +26,34 @@ OTHERS = "other work"
 
 
 def play(run_file, start, directory, parts, all_parts, await_other_loads=lambda: None):
-    """`directory` is that of the cluster's processes on this machine, or None. `parts` are its load processes."""
-    scenario, cores = records.read(Run, run_file).scenario, len(os.sched_getaffinity(0))
+    """`directory` is that of the cluster's processes on this machine, or None. `parts` are its parts of the load."""
+    run = records.read(Run, run_file)
+    scenario, cores = run.scenario, len(os.sched_getaffinity(0))
     window, plan = scenario.shape.window, directory and Plan.load(directory)
     specs = {name: store.spec(directory, plan.options) for name, store in plan.standins.items()} if plan else {}
     hung = specs.get(scenario.hung)
     asyncio.run(_lose(scenario.losses, specs))
     if time.time() > start:
         raise ValueError("The time to start has passed.")
-    # Linux may share time between sessions first. In one session, the load processes would count as one program.
-    with ProcessPoolExecutor(max(len(parts), cores // 2, 1), multiprocessing.get_context("spawn"), os.setsid) as pool:
-        loads = [pool.submit(load.play, run_file, start, part, all_parts) for part in parts]
+    with load.running(run, start, parts, all_parts) as loads:
         try:
             # By then it has copies that will be due for deletion, and transfers in flight.
             _sleep_until(start + window.start / 3, loads)
             if hung:
                 set_fault(hung.state, "hang")
             rows = asyncio.run(list_processes(directory)) if directory else []
+            watched = [*rows, *({"role": "load", "pid": each.pid} for each in loads)]
             _sleep_until(start + window.start, loads)
-            before, tally_before = cpu_by_role(rows), _tally(specs)
+            before, tally_before = cpu_by_role(watched), _tally(specs)
             _sleep_until(start + window.stop, loads)
-            cpu, tally = cpu_by_role(rows) - before, _tally(specs) - tally_before
+            cpu, tally = cpu_by_role(watched) - before, _tally(specs) - tally_before
             _sleep_until(start + scenario.shape.end + 1, loads)
-            seen = [msgspec.msgpack.decode(each.result(), type=Seen) for each in loads]
+            for each in loads:
+                each.wait()
             await_other_loads()  # One that lags may yet be promised a copy, which the evidence must then show.
-            gathering = {name: pool.submit(_gather, spec, start) for name, spec in specs.items()}
-            evidence = {name: msgspec.msgpack.decode(each.result(), type=Evidence) for name, each in gathering.items()}
-        except BaseException:
-            for child in multiprocessing.active_children():  # Ctrl-C does not reach their sessions.
-                child.terminate()
-            raise
+            with records.uncollected():
+                evidence = _evidence(specs, start, cores)
+                seen = [part for each in loads for part in each.seen()]
         finally:
             if hung:
                 set_fault(hung.state, "ok")
@@ -67,8 +66,7 @@ def _sleep_until(moment, loads):
     while (left := moment - time.time()) > 0:
         time.sleep(min(left, 1))
         for each in loads:
-            if each.done():
-                each.result()  # Raises what ended it.
+            each.require_no_failure()
 
 
 async def _lose(losses, specs):
@@ -81,7 +79,6 @@ async def _lose(losses, specs):
 
 def cpu_by_role(rows):
     roles = {row["pid"]: row["role"] for row in rows if row["pid"] and row["role"] != "supervisor"}
-    roles |= {child.pid: "load" for child in multiprocessing.active_children()}
     cpu = Counter()
     for pid, role in roles.items():
         with suppress(psutil.Error):
@@ -97,6 +94,12 @@ def cpu_by_role(rows):
 def _tally(specs):
     files = (file for spec in specs.values() for file in Path(spec.state).glob("tally.*"))
     return sum((Counter(msgspec.json.decode(file.read_bytes())) for file in files), Counter())
+
+
+def _evidence(specs, start, cores):
+    with ProcessPoolExecutor(max(cores // 2, 1), multiprocessing.get_context("spawn"), gc.disable) as pool:
+        gathering = {name: pool.submit(_gather, spec, start) for name, spec in specs.items()}
+        return {name: msgspec.msgpack.decode(each.result(), type=Evidence) for name, each in gathering.items()}
 
 
 def _changes(spec, start):

@@ -5,6 +5,7 @@ import math
 import zlib
 from collections import Counter
 from contextlib import contextmanager
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -40,7 +41,7 @@ class Sighting(Struct, array_like=True, gc=False):
 
 
 class Seen(Struct):
-    """What one load process saw."""
+    """What one part of the load saw."""
 
     uploads: list[Upload] = []
     lookups: dict[int, list[float]] = {}  # Delays, by the second in which they were due.
@@ -61,7 +62,7 @@ class Change(Struct, array_like=True, gc=False):
     """A write of the right bytes, or a deletion, from a store's log."""
 
     time: float
-    op: str
+    op: Literal["put", "copy", "delete"]  # So that millions share three strings.
     path: str
 
 

@@ -1,4 +1,4 @@
-"""The load's HTTP client. It is not the product's, so that a change to Kestrel cannot change the instrument."""
+"""The HTTP client of api.py. It is not the product's, so that a change to Kestrel cannot change the instrument."""
 
 import asyncio
 import ssl

@@ -1,0 +1,60 @@
+// Uploads, and the datasets that take them.
+
+package main
+
+import (
+	"fmt"
+	"sort"
+
+	"mix/synthetic"
+)
+
+const readBack = 50 // One upload in so many is looked up as soon as it is acknowledged.
+
+// openDataset makes two rules. One keeps its files where they are written, and the other owes each a copy.
+func (w *work) openDataset(r *rule) {
+	body := object{"type": "DATASET", "rules": []object{{"copies": 1, "rse_expression": r.Source}}}
+	creation := w.toAPI(r.Account, "/dids/"+r.Scope+"/"+r.Dataset, body)
+	if w.call("/dids", w.measures(w.due) && !r.NeedsHung, creation, accepting(nil)) {
+		w.addRule(r)
+	}
+}
+
+func (w *work) upload() {
+	stream, number := *w.streams.draw(w.chance), len(w.seen.Uploads)
+	r := stream[sort.Search(len(stream), func(index int) bool { return stream[index].Complete > w.due })]
+	name := fmt.Sprintf("%s.%d-%d", r.Dataset, w.number, number)
+	w.seen.Uploads = append(w.seen.Uploads, [4]any{name, r.ID, w.due, never})
+	counted := w.measures(w.due) && r.Source != w.Hung
+	data, sum := synthetic.File(name)
+	file := object{"did": r.Scope + ":" + name, "bytes": len(data), "adler32": fmt.Sprintf("%08x", sum)}
+	body := object{"store": r.Source, "dataset": r.Scope + ":" + r.Dataset, "files": []object{file}}
+	started, ok := w.postOne(r.Account, "/v1/uploads", body, counted)
+	if ok && (started.URL == "" || started.Attempt == nil) {
+		w.nonsense("the start of an upload", started)
+	} else if ok && w.call("PUT", counted, toStore("PUT", started.URL, data), accepting(nil)) && w.finish(r, started, counted) {
+		w.seen.Uploads[number][3] = w.now()
+		if number%readBack == 0 {
+			w.lookUp(did{r.Scope, name}, []string{r.Source}, false, true)
+		}
+	}
+}
+
+// finish says whether the file became available.
+func (w *work) finish(r *rule, started item, counted bool) bool {
+	for {
+		answer, ok := w.postOne(r.Account, "/v1/uploads/finish", object{"attempts": []any{started.Attempt}}, counted)
+		switch {
+		case !ok:
+			return false
+		case answer.State == "available":
+			return true
+		case answer.State == "":
+			w.nonsense("the finish of an upload", answer)
+			return false
+		case w.now() > w.due+w.Oldest:
+			return false
+		}
+		w.pause(poll + (w.now()-w.due)/10)
+	}
+}
