@@ -40,7 +40,7 @@ async def test_failure_5_a_cache_evicts_the_least_used_and_no_more_than_it_must(
 
     async def slowly(*arguments):
         await asyncio.sleep(2)
-        await delete(*arguments)
+        return await delete(*arguments)
 
     monkeypatch.setattr(Driver, "delete", slowly)
     monkeypatch.setattr(space, "USE_PRECISION", timedelta(0))
