@@ -17,7 +17,7 @@ from tests.mutations.table import MUTATIONS, ROOT, Mutation
 def run_test(test: str, mutation: Mutation | None = None) -> subprocess.CompletedProcess[str]:
     with tempfile.TemporaryDirectory(prefix="kestrel-mutant-") as name:
         (copy := Path(name)).chmod(0o755)  # PostgreSQL runs as another user if we are root.
-        for folder in ("src", "tests"):
+        for folder in ("src", "tests", "benchmarks"):
             shutil.copytree(ROOT / folder, copy / folder, ignore=shutil.ignore_patterns("__pycache__"))
         shutil.copy(ROOT / "pyproject.toml", copy)
         if mutation:
