@@ -3,6 +3,7 @@
 import pytest
 
 from kestrel.catalogue.copies import lookups
+from kestrel.catalogue.grid import settings
 from kestrel.model.files import DidKind
 from tests.support.rig import did
 
@@ -44,3 +45,12 @@ async def test_each_file_names_the_collections_asked_for_that_hold_it(rig, top):
     await rig.attach("d3", "a", "k")
     listed = [(file.name, sorted(one.name for one in file.parents)) async for file in listing(rig, "top", "d3", "k")]
     assert sorted(listed) == [(name, ["d3", "top"] if name in "akz" else ["top"]) for name in "abcdefghijkz"]
+
+
+async def test_a_listing_goes_on_when_a_setting_has_just_changed(rig):
+    await rig.create("set")
+    await rig.upload("f", "A", dataset="set")
+    [found] = await rig.db.read(lambda tx: lookups.by_name(tx, [[did("set")]]))
+    await rig.db.run(lambda tx: settings.change(tx, {"erasure.window": "1h"}))
+    pages = [page async for _, page in lookups.pages(rig.db, found, with_replicas=False)]
+    assert [file.name for page in pages for file in page] == ["f"]

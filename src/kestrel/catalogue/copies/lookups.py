@@ -14,7 +14,7 @@ from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.model.files import ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
@@ -127,9 +127,9 @@ async def _windows(db: Database, tops: Mapping[int, Did]) -> AsyncIterator[_Wind
 
 
 async def _read_window(tx: Tx, tops: Mapping[int, Did], first: int, last: int) -> tuple[_Window, float, int | None]:
-    [(files, homes, room, following)] = await tx.last_rows(
-        SQL.window, list(tops), first, last, WINDOW, _WINDOW_A_DATASET
-    )
+    if not (rows := await tx.last_rows(SQL.window, list(tops), first, last, WINDOW, _WINDOW_A_DATASET)):
+        raise Retry("the stores or settings have changed")
+    [(files, homes, room, following)] = rows
     parents = defaultdict(list)
     if len(tops) > 1 and len(files) < room:
         for file, top in dict.fromkeys(zip(files, homes, strict=True)):
