@@ -5,6 +5,7 @@ It lacks 102 Processing, which granian cannot send, and a body is always read wh
 
 import asyncio
 from contextlib import aclosing
+from pathlib import Path
 from urllib.parse import unquote
 
 from granian.constants import HTTPModes, Interfaces
@@ -78,7 +79,9 @@ async def listen(context, answer, until, grace):
     config = context.config
     host, _, port = config.listen.rpartition(":")
     options = {"interface": Interfaces.RSGI, "http": HTTPModes.http1, "websockets": False, "backlog": 4096}
-    server = Server(application, host, int(port), ssl_cert=config.tls_cert, ssl_key=config.tls_key, **options)
+    server = Server(
+        application, host, int(port), ssl_cert=Path(config.tls_cert), ssl_key=Path(config.tls_key), **options
+    )
     await asyncio.gather(server.serve(), until())
 
 

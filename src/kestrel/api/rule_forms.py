@@ -2,14 +2,16 @@
 
 from typing import Any, Literal
 
+import msgspec
+
 from kestrel.api.call import Call
-from kestrel.api.inputs import refuse_options
+from kestrel.api.inputs import LARGEST_BODY, refuse_options
 from kestrel.api.table import Input
 from kestrel.catalogue.people import accounts
-from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.errors import RequestTooLarge, UnsupportedOperation
 from kestrel.model.names import Did
 from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, RuleRequest, Terms
-from kestrel.model.units import lifetime_of
+from kestrel.model.units import format_size, lifetime_of
 
 
 class RucioRule(Input, kw_only=True):
@@ -50,6 +52,11 @@ class RucioRule(Input, kw_only=True):
         )
 
     async def requests(self, call: Call, dids: list[Did]) -> list[RuleRequest]:
+        if len(dids) * len(msgspec.json.encode(self.terms())) > LARGEST_BODY:  # Each rule keeps a copy of its terms.
+            raise RequestTooLarge(
+                f"Written out for each of {len(dids):,} DIDs, these rules would pass {format_size(LARGEST_BODY)}. "
+                "State them in parts, or state one rule on a dataset."
+            )
         account, terms, lifetime = await payer(call, self.account), self.terms(), lifetime_of(self.lifetime)
         return [RuleRequest(did, account, terms, lifetime, actor=call.caller.person) for did in dids]
 

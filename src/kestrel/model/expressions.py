@@ -4,6 +4,7 @@ import operator
 import re
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import lru_cache
 
 from kestrel.model.errors import InvalidRSEExpression
 from kestrel.model.spelling import suggestion
@@ -11,6 +12,7 @@ from kestrel.model.stores import Store
 
 MAX_LENGTH = 20_000
 MAX_NESTING = 32
+_REMEMBERED = 10_000
 _TOKEN = re.compile(r"[A-Za-z0-9._-]+(?:(?:[<>]=?|=)[A-Za-z0-9._-]+)?|\S")
 _TERM = re.compile(r"([A-Za-z0-9._-]+)(?:([<>]=?|=)(.+))?")
 _NUMBER = re.compile(r"-?\d+(\.\d+)?")
@@ -50,22 +52,18 @@ class StoreIndex:
             for key, value in attributes_of(store).items():
                 self.values[key][_folded(key, value)].add(store.id)
         self.everything = frozenset(ids)
-        self._known: dict[str, StoreIds] = {}
+        self._found = lru_cache(_REMEMBERED)(lambda text, strict: _Evaluation(self, text, strict=strict).result())
 
     def checked(self, expression: str) -> StoreIds:
         """For what a user has just typed: an unknown name or key, or an empty result, is refused."""
-        found = _Evaluation(self, expression, strict=True).result()
+        found = self._found(expression, True)
         if not found:
             raise InvalidRSEExpression(f"No store matches {expression!r}.{self._hint(expression)}")
         return found
 
     def matching(self, expression: str) -> StoreIds:
         """For an expression that was accepted earlier, whose stores may since have changed or gone."""
-        if expression not in self._known:
-            if len(self._known) > 10_000:
-                self._known.clear()
-            self._known[expression] = _Evaluation(self, expression, strict=False).result()
-        return self._known[expression]
+        return self._found(expression, False)
 
     def _hint(self, expression: str) -> str:
         for token in _TOKEN.findall(expression):

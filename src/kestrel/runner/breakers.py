@@ -4,6 +4,7 @@ A store is down only if no mover reaches it. A process that alone misses a store
 """
 
 import asyncio
+import contextvars
 import logging
 import math
 import time
@@ -76,7 +77,7 @@ class Breakers:
         """Examines the store in the background. Whoever finds it down keeps an eye on it, in case no mover does."""
         chart = self._charts[store]
         if not chart.visit and time.monotonic() - chart.examined_at > TRUSTED_FOR:
-            chart.visit = asyncio.create_task(self._visit(store, chart))
+            chart.visit = asyncio.create_task(self._visit(store, chart), context=contextvars.Context())
 
     async def answers(self, store: Store) -> bool:
         """Pings the store now. If it does not answer, it is examined, however lately it passed."""

@@ -1,6 +1,5 @@
 """Reports that a replica is suspect, bad, out of reach or unwanted."""
 
-import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
@@ -10,7 +9,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.inputs import MANY
-from kestrel.api.merging import Merged, attempt, refusal_or_result, without_refusals
+from kestrel.api.merging import Merged, attempt, for_each, refusal_or_result, without_refusals
 from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named, rucio_date
 from kestrel.api.table import Input, Who, nothing, route
@@ -98,13 +97,16 @@ def _utc(moment: datetime) -> datetime:
 
 
 async def _reports(call: Call, named: Sequence[str | NamedReplica], reason: Reason) -> list[Report | KestrelError]:
-    async def report(one: str | NamedReplica) -> Report:
+    async def report(one: str | NamedReplica) -> Report | KestrelError:
         if isinstance(one, NamedReplica):
             return Report(one.did, one.rse, call.author, reason)
-        store, file, replica = await replica_at(call, one)
+        try:
+            store, file, replica = await replica_at(call, one)
+        except KestrelError as refusal:
+            return refusal_or_result(refusal)
         return Report(file.did, store.name, call.author, reason, replica.incarnation)
 
-    return [refusal_or_result(one) for one in await asyncio.gather(*map(report, named), return_exceptions=True)]
+    return await for_each(call, report, named)
 
 
 def _refused(named: Sequence[str | NamedReplica], outcomes: Sequence[KestrelError | None]) -> Refused:
