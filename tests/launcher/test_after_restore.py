@@ -9,7 +9,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from kestrel.catalogue.db import database
 from kestrel.catalogue.restoring import reprieves
+from kestrel.catalogue.views import feed
 from kestrel.launcher import restore
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import CannotAuthenticate, DataIdentifierNotFound, ServiceUnavailable
@@ -53,6 +55,11 @@ def names_in(cluster, dataset):
 
 def resume(cluster):
     return cluster.cli("deletion", "resume", check=False)
+
+
+def restore_here(cluster, folder):
+    """In this process, so that a test can step in."""
+    asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, folder))
 
 
 def owner_of(cluster, did):
@@ -126,7 +133,7 @@ def test_what_is_acknowledged_while_a_restore_runs_is_not_taken_back(cluster, tm
 
     monkeypatch.setattr(restore, "_take_over", and_then_call)
     with ThreadPoolExecutor(2) as threads:
-        asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
+        restore_here(cluster, tmp_path / "backup")
 
     assert [call.result().stderr for call in calls if call.result().returncode] == []
     assert cluster.json("erase", "--list") == []
@@ -145,7 +152,7 @@ def test_a_restore_that_freezes_before_the_swap_lets_the_cluster_go_on(cluster, 
 
     monkeypatch.setattr(restore, "_take_over", and_then_freeze)
     with pytest.raises(restore.LaunchError, match="Nothing was changed"):
-        asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
+        restore_here(cluster, tmp_path / "backup")
     assert names_in(cluster, "demo:meanwhile") == []
 
 
@@ -155,6 +162,20 @@ def test_a_long_transaction_does_not_hold_a_restore_up(cluster, tmp_path):
         reader.execute("SELECT FROM grid_version")
         cluster.cli("restore", tmp_path / "backup", "--yes")
         reader.execute("SELECT")
+
+
+def test_renumbering_a_long_history_has_no_time_limit(cluster, tmp_path, monkeypatch):
+    cluster.cli("backup", tmp_path / "backup")
+    restart = feed.restart
+
+    async def slowly(tx):
+        await tx.execute("SELECT pg_sleep(6)")
+        await restart(tx)
+
+    monkeypatch.setattr(feed, "restart", slowly)
+    monkeypatch.setattr(database, "LONG_DEADLINE", 5)
+    restore_here(cluster, tmp_path / "backup")
+    assert cluster.json("deletion", "status")["paused"]
 
 
 def test_deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished(cluster, tmp_path, monkeypatch):
@@ -169,7 +190,7 @@ def test_deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished(cl
     monkeypatch.setattr(reprieves, "repeat", die)
     for _ in range(2):  # The second replaces a catalogue that has not heard of the undo.
         with pytest.raises(ServiceUnavailable):
-            asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
+            restore_here(cluster, tmp_path / "backup")
     cluster.wait_until(lambda: "kestrel recover" in resume(cluster).stderr, every=1)
     cluster.cli("recover")
     assert cluster.json("erase", "--list") == []

@@ -124,6 +124,12 @@ MUTATIONS = {
         "await ledger.uncompared(tx)",
         f"{OF_RESTORE}deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished",
     ),
+    "restore-long-history": Mutation(
+        DATABASE,
+        "self._reaching(math.inf)",
+        "self._reaching(LONG_DEADLINE)",
+        f"{OF_RESTORE}renumbering_a_long_history_has_no_time_limit",
+    ),
     "dark-then-lost": Mutation(
         "catalogue/audit/dark.py",
         "await tx.execute(SQL.sight_again, lost)",

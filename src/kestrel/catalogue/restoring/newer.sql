@@ -19,7 +19,8 @@ UNION ALL SELECT 'store', name, '' FROM stores;
 -- name: replicas
 SELECT r.file, r.incarnation, r.path, s.name AS store, f.scope, f.name, f.bytes, f.adler32, f.md5, f.guid, a.name AS owner
 FROM replicas r JOIN dids f ON f.id = r.file JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
-WHERE (r.file, r.incarnation) > ($1, $2) AND r.state = 'available' AND r.verified_at > $3 AND f.state = 'registered'
+WHERE r.file >= $1 AND (r.file, r.incarnation) > ($1, $2)
+    AND r.state = 'available' AND r.verified_at > $3 AND f.state = 'registered'
 ORDER BY r.file, r.incarnation LIMIT $4;
 
 -- name: memberships
