@@ -1,7 +1,7 @@
 """A node that is sick but alive kills its own servers, and keeps them down until it is well.
 
 The other two then see a dead machine, which they survive in seconds and without losing a write. Nothing from the first
-slow sync to the kill touches the disk, since that may hang whoever does.
+slow sync to the failover waits for the disk.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ import psutil
 
 from kestrel.decisions.fitness import BEAT, DiskTrend, can_carry_on, flaw_of_primary
 from kestrel.launcher import roster
-from kestrel.launcher.ha.consensus import View
+from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.disk_probe import DiskProbe
 from kestrel.launcher.ha.node import Node, program_name
 from kestrel.launcher.ha.node_reports import NodeReports
@@ -24,11 +24,11 @@ from kestrel.launcher.ha.node_reports import NodeReports
 log = logging.getLogger(__name__)
 
 _SICK_DISK = "its disk has hung or slowed to a crawl"
-# These are in beats.
-_FAILOVER = int(10 / BEAT)  # If the other two have not settled after so long, a sick node is better than none.
-_FIRST_REST, _LONGEST_REST = int(5 / BEAT), int(120 / BEAT)  # For which the disk must be quick again.
-_FORGIVEN_AFTER = int(60 / BEAT)
-_CALLERS_DELAY = int(1 / BEAT)  # It takes so long to see that a caller has gone.
+_SECOND = int(1 / BEAT)  # These are all in beats.
+_FAILOVER = 10 * _SECOND  # If the other two have not settled after so long, a sick node is better than none.
+# For which the disk must be quick before the node returns. Its rewind would slow a new primary that is catching up.
+_FIRST_REST, _LONGEST_REST = 15 * _SECOND, 120 * _SECOND
+_FORGIVEN_AFTER = 60 * _SECOND
 
 
 async def wait_until_in(node: Node) -> None:
@@ -41,9 +41,9 @@ async def wait_until_in(node: Node) -> None:
 
 
 class SteppingOut:
-    def __init__(self, node: Node, patience: timedelta, view: Callable[[], View]) -> None:
-        self._node, self._view = node, view
-        self._patience = max(4, int(patience.total_seconds() / BEAT))
+    def __init__(self, node: Node, patience: timedelta, consensus: Consensus, view: Callable[[], View]) -> None:
+        self._node, self._consensus, self._view = node, consensus, view
+        self._patience = max(_SECOND, int(patience.total_seconds() / BEAT))
         self._probe, self._disk = DiskProbe(node.data), DiskTrend(self._patience)
         self._reports = NodeReports(node, lambda: self._disk.quick)
         self._processes: dict[str, psutil.Process | None] = {}
@@ -76,8 +76,11 @@ class SteppingOut:
                 for role, process in self._processes.items():
                     if process and (role != "etcd" or reason == _SICK_DISK):  # A slow leader holds up all of etcd.
                         roster.kill(process)
-                log.warning("%s steps out, because %s.", self._node.name, reason)
-                await (self._await_recovery(rest) if reason == _SICK_DISK else self._await_successor())
+                await asyncio.gather(
+                    asyncio.to_thread(log.warning, "%s steps out, because %s.", self._node.name, reason),
+                    self._give_up_lease(),
+                    self._rest(rest),
+                )
                 fcntl.flock(lock, fcntl.LOCK_UN)
                 log.warning("%s steps in again.", self._node.name)
                 back_at = self._beats
@@ -103,7 +106,7 @@ class SteppingOut:
                 continue
             if self._disk.sick:
                 return _SICK_DISK
-            if flaw and flawed >= max(self._patience - _CALLERS_DELAY, 2 * _CALLERS_DELAY):
+            if flaw and flawed >= max(self._patience - _SECOND, 2 * _SECOND):  # It takes a second to miss a caller.
                 return flaw
 
     def _flaw_as_primary(self, view: View) -> str | None:
@@ -113,17 +116,20 @@ class SteppingOut:
             return flaw_of_primary(own, successor, *reports.values())
         return None
 
-    async def _await_recovery(self, rest: int) -> None:
-        well = missed = 0
-        while well < rest and missed < _FAILOVER:
-            missed = 0 if await self._beat() and self._succeeded() else missed + 1
+    async def _give_up_lease(self) -> None:
+        """The standby would end it too, but later: a server that hangs in the kernel refuses no connections."""
+        if (view := self._view()).leader == self._node.name:
+            for _ in range(_FAILOVER):  # Our etcd member may have been the leader, so a request may be lost.
+                with suppress(Unanswered, TimeoutError):
+                    async with asyncio.timeout(2 * BEAT):
+                        await self._consensus.end_lease(view, futile=True)
+                    return
+                await asyncio.sleep(BEAT)
+
+    async def _rest(self, beats: int) -> None:
+        """It is cut short if the other two do not manage, and at once if they fail later and our disk is of use."""
+        well, missed, settled = 0, 0, False
+        while well < beats and missed < (_SECOND if settled and well else _FAILOVER):
+            managing = await self._beat() and self._view().leader not in (None, self._node.name)
+            settled, missed = settled or managing, 0 if managing else missed + 1
             well = well + 1 if self._disk.quick else 0
-
-    async def _await_successor(self) -> None:
-        for _ in range(_FAILOVER):
-            await self._beat()
-            if self._succeeded():
-                return
-
-    def _succeeded(self) -> bool:
-        return self._view().leader not in (None, self._node.name)

@@ -38,7 +38,7 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
             watchdog.step_down_when_full(),
-            SteppingOut(node, silence, lambda: watchdog.view).run(),
+            SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view).run(),
         )
 
 
