@@ -3,11 +3,15 @@
 import asyncio
 import time
 from contextlib import asynccontextmanager
+from types import SimpleNamespace
 
 import pytest
 
+from kestrel.api.claims import Claims
+from kestrel.catalogue.db.connections import BORROWER
 from kestrel.catalogue.queues import workers
 from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.model.errors import Conflict
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.runner.context import Context
@@ -107,3 +111,25 @@ async def test_the_machines_outvote_a_catalogue_whose_clock_is_wrong(start, monk
             patch.setattr(clock, "_origin", None)
             await rig.db.peek(lambda tx, id_=worker: workers.beat(tx, id_, "api", f"host-{id_}", 1, {}))
         assert clock.seconds() == pytest.approx(right() + 600, abs=60)
+
+
+async def test_an_api_process_that_misses_a_store_stops_asking_it_though_its_caller_has_gone(start):
+    rig, wire = await start(), Wire(silent=True)
+    wire.cut = ("https://",)
+    file, replica = await rig.start_upload("f", "A", b"physics")
+
+    def hung_up(_):
+        raise Conflict("The client has hung up.")
+
+    async def api(context):
+        BORROWER.set(hung_up)
+        assert await Claims(context).check(file, replica, "ada") is None
+        await rig.until_true(lambda: context.sightings.blind.get(context.worker))
+        with pytest.raises(StopIteration):  # It answers without waiting for anything.
+            Claims(context).check(file, replica, "ada").send(None)
+        done.set()
+
+    done = asyncio.Event()
+    async with rig.running(mover), behind(wire, rig, SimpleNamespace(__name__="api", main=api)):
+        await asyncio.wait_for(done.wait(), 30)
+    assert await rig.value(TRIPPED) is None
