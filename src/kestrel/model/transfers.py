@@ -19,6 +19,7 @@ class Ticket(Struct, array_like=True):
     blamed: int | None
     wait: float  # Seconds until it is due.
     files: list[int] | None  # None until they are needed, since a giant rule has millions.
+    known_since: float = 0.0  # To the mover, by its monotonic clock.
 
     def keep(self, files: list[int]) -> None:
         self.bytes = self.bytes * len(files) // max(self.size, 1)

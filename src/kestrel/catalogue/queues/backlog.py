@@ -11,6 +11,7 @@ from kestrel.model.transfers import Standing, Ticket
 
 SQL = statements_beside(__file__)
 
+_TICKET_COLUMNS = Ticket.__struct_fields__.index("known_since")
 Position = tuple[int, int, int]  # A store, a transaction and a task.
 
 
@@ -31,7 +32,7 @@ async def survey(tx: Tx, stores: Collection[int], after: Position, limit: int) -
 
 
 def _tickets(rows: list[asyncpg.Record]) -> list[Ticket]:
-    return msgspec.convert([tuple(row) for row in rows if row["id"]], list[Ticket])
+    return msgspec.convert([row[:_TICKET_COLUMNS] for row in rows if row["id"]], list[Ticket])
 
 
 async def files_of(tx: Tx, tasks: Iterable[int]) -> dict[int, list[int]]:

@@ -128,8 +128,10 @@ class Copier:
             blamed = lane.store if mishap.side is Side.DESTINATION else lane.source
             raise Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
         arrival = Observation(file.id, replica, Verdict.GOOD, f"from {grid.stores[lane.source].name}")
+        asked_at = time.monotonic()
         if not await books.record(arrival, pressing=pressing):
             raise Later("Another mover took this copy over.", delay=0.25)
+        self._backlog.note_present(replica.store, file.id, asked_at)
 
     async def _pull(self, copy: Copy, lane: Lane, file: File, source: Replica, replica: Replica) -> Mishap | None:
         """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""

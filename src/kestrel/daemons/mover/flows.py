@@ -26,6 +26,7 @@ from kestrel.runner.worker import remainder_of
 
 READ_AHEAD = 50  # Files that a flow keeps ready, beyond twice those in flight.
 SAMPLED = 20  # Tasks.
+MOST_SEEN = 200_000  # Replicas. Forgetting one only costs another look at its file.
 FIRST_REVIEW = 1.0
 UNSAVED_DELAY = 1.0  # After which a task whose result could not be saved is looked at again.
 REROUTED = Later("Its route has changed.", delay=0)
@@ -108,6 +109,7 @@ class Backlog:
         self._links: dict[tuple[int, int, int], Counter[int]] = defaultdict(Counter)  # By store, urgency and account.
         self._parts: Counter[tuple[int, int | None, int]] = Counter()  # Flows by store, rule and urgency.
         self._known: dict[int, Flow] = {}  # By task.
+        self._seen: dict[tuple[int, int], float] = {}  # By store and file: a time after which it was found there.
         self._postponed: list[tuple[float, int, Ticket]] = []
         self._settle = batched_writes(context.db, self._save, limit=2000, pace=0.1)
         self._restored_at = context.db.grid[RESTORED_AT]
@@ -143,6 +145,7 @@ class Backlog:
             key = FlowKey(ticket.store, ticket.rule, ticket.urgency, ticket.sources)
             flow = self._known[ticket.id] = self.flows.get(key) or self._new_flow(key, standings.get(key.rule or 0))
             flow.tickets += 1
+            ticket.known_since = time.monotonic()
             self._queue(flow, ticket)
             gained.add(flow)
         for flow in gained:
@@ -228,9 +231,21 @@ class Backlog:
         flow.opened.add(opened := Opened(flow, ticket, len(files), ticket.bytes))
         return opened
 
+    def note_present(self, store: int, file: int, asked_at: float) -> None:
+        """A transaction that began after `asked_at` has left the file verified at the store."""
+        if len(self._seen) >= MOST_SEEN:
+            self._seen = dict(islice(self._seen.items(), MOST_SEEN // 2, None))
+        self._seen[store, file] = asked_at
+
+    def is_done(self, ticket: Ticket, file: int) -> bool:
+        """Many rules may each have a task for one copy. If that is lost after it was found, new tasks are queued."""
+        return self._seen.get((ticket.store, file), 0.0) > ticket.known_since
+
     def make_ready(self, opened: Opened, file: int) -> None:
         flow = opened.flow
-        if flow.alive and flow.route.sources and (opened.on_finish or not flow.route.tape):
+        if self.is_done(opened.ticket, file):
+            self.finish(opened, file, None)
+        elif flow.alive and flow.route.sources and (opened.on_finish or not flow.route.tape):
             flow.ready.append((opened, file))
             self.on_ready(flow)
         else:

@@ -219,10 +219,14 @@ class Scheduler:
 
     def _start(self, lane: Lane, now: float) -> None:
         flow = lane.queue.head()
-        opened, file = flow.ready.popleft()
-        if leader := self.copies.get((lane.store, file)):
-            leader.followers.append(opened)
-        else:
+        while flow.ready:
+            opened, file = flow.ready.popleft()
+            if self._backlog.is_done(opened.ticket, file):
+                self._backlog.finish(opened, file, None)
+                continue
+            if leader := self.copies.get((lane.store, file)):
+                leader.followers.append(opened)
+                continue
             lane.queue.charge(cost_of(opened.ticket.bytes / opened.ticket.size))
             bulk = lane.urgency == Urgency.BULK
             desk = self._desks[ALL_BULK if bulk else flow.share]
@@ -232,6 +236,7 @@ class Scheduler:
             self.at_desk(copy, True)
             self._backlog.used_rules.add(flow.key.rule)
             self.on_start(copy)
+            break
         self._backlog.read_ahead(flow)
 
     def _occupy(self, copy: Copy, lane: Lane, now: float) -> None:

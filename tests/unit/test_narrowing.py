@@ -1,0 +1,45 @@
+from collections import Counter
+from datetime import UTC, datetime
+from unittest.mock import patch
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec import structs
+
+from kestrel.decisions import narrowing
+from kestrel.decisions.consequences import needs, tallies
+from kestrel.model.files import DidState, File, Lock, Replica, ReplicaState
+
+NOW = datetime(2027, 1, 1, tzinfo=UTC)
+STORES = st.integers(1, 4)
+STATES = st.sampled_from([*ReplicaState, *[ReplicaState.AVAILABLE] * 4])
+REPLICAS = st.lists(st.tuples(STORES, STATES, st.sampled_from([None, NOW])), max_size=5)
+LOCKS = st.dictionaries(st.tuples(st.integers(1, 6), STORES | st.integers(-2, -1)), st.booleans(), max_size=14)
+
+
+def difference(before, file):
+    counts = Counter(tallies(file))
+    counts.subtract(tallies(before))
+    return {key: count for key, count in counts.items() if count}, needs(file) - needs(before)
+
+
+def replicas_of(drawn):
+    return tuple(Replica(n, store, state, keep_until=until) for n, (store, state, until) in enumerate(drawn))
+
+
+@settings(max_examples=1000, deadline=None)
+@given(LOCKS, REPLICAS, REPLICAS)
+def test_a_narrowed_change_has_the_same_consequences(locks, old, new):
+    locks = frozenset(Lock(rule, store, rule % 2, leaving and store > 0) for (rule, store), leaving in locks.items())
+    before = File(1, "s", "f", 1, 1, 1, DidState.REGISTERED, NOW, replicas_of(old), locks, frozenset([9]))
+    file = structs.replace(before, replicas=replicas_of(new))
+    with patch.object(narrowing, "FEW", 0):
+        assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
+
+
+def test_beginning_a_copy_of_a_popular_file_looks_at_a_lock_for_each_store():
+    locks = frozenset(Lock(rule, 1 + rule % 4, 1) for rule in range(1000))
+    available = Replica(1, 1, ReplicaState.AVAILABLE)
+    before = File(1, "s", "f", 1, 1, 1, DidState.REGISTERED, NOW, (available,), locks)
+    file = structs.replace(before, replicas=(available, Replica(2, 2, ReplicaState.COPYING)))
+    assert [len(one.locks) for one in narrowing.narrowed(before, file)] == [4, 4]
