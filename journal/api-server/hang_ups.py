@@ -26,11 +26,12 @@ with (
 ):
     pid, tls = int(Path(folder, "api.pid").read_text()), ssl.create_default_context(cafile=root.ca_file)
     root.ok("POST", "/accounts/root/scopes/s")
+    headers = {"X-Rucio-Auth-Token": root.token, "Prefer": "wait=30"}
     for round_ in range(ROUNDS):
         with locked(url, "events") as await_waiter:  # The last thing that a transaction writes.
             clients = [HTTPSConnection(root.url.removeprefix("https://"), context=tls) for _ in range(AT_ONCE)]
             for n, client in enumerate(clients):
-                client.request("POST", f"/dids/s/d{round_}x{n}", DATASET, {"X-Rucio-Auth-Token": root.token})
+                client.request("POST", f"/dids/s/d{round_}x{n}", DATASET, headers)
             await_waiter()
             time.sleep(0.1)
             os.kill(pid, signal.SIGSTOP)

@@ -1,0 +1,112 @@
+"""One account's heavy calls leave room for others. A locked table stands in for slow work."""
+
+import json
+import resource
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import psutil
+import psycopg
+import pytest
+
+from benchmarks import background
+from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
+from kestrel.api import table
+from kestrel.api.loans import CONNECTIONS
+from tests.support.api import WAITING, locked, running_api
+from tests.support.cluster import wait_until
+from tests.support.database import fresh_database
+
+LOOK_UP = {"dids": names(1)}
+SLOW = Heavy("GET", "/rules")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def filled(root, catalogue_url):
+    root.ok("POST", "/v1/apply", {"grid": GRID + "".join(f"[accounts.greedy{n}]\n" for n in range(12))})
+    background.load(catalogue_url, "s", [BIG._replace(files=50_000)], jobs=1)
+
+
+@contextmanager
+def sent(http, heavy):
+    """Yields the connection, on which nothing has been read."""
+    with Caller(http).connect() as connection:
+        body = heavy.body and json.dumps(heavy.body)
+        connection.request(heavy.method, heavy.path, body, {"X-Rucio-Auth-Token": http.token})
+        yield connection
+
+
+def waiting(url):
+    with psycopg.connect(url) as connection:
+        return connection.execute(WAITING).fetchone()[0]
+
+
+def test_a_call_past_a_limit_is_refused_before_any_work_and_in_little_memory(catalogue_url, tmp_path):
+    with running_api(catalogue_url, tmp_path) as root:
+        heavy, api = root.acting_as("heavy"), psutil.Process(int((tmp_path / "api.pid").read_text()))
+        api.rlimit(resource.RLIMIT_DATA, (api.memory_info().data + 200_000_000,) * 2)
+        api.rlimit(resource.RLIMIT_CPU, (int(sum(api.cpu_times()[:2])) + 15,) * 2)
+        with locked(catalogue_url, "dids"):
+            for name, call in past_the_limits().items():
+                reply = heavy(call.method, call.path, data=json.dumps(call.body, separators=(",", ":")), timeout=15)
+                assert reply.status_code in (400, 413), name
+
+
+@pytest.mark.slow
+def test_a_call_at_the_limit_succeeds(root):
+    caller = Caller(root.acting_as("heavy"))
+    for name, heavy in within_the_limits().items():
+        if heavy.at_once == 1:
+            assert caller.call(heavy, json.dumps(heavy.body)) in (200, 201), name
+
+
+def test_slow_calls_leave_connections_for_others_and_stop_when_their_caller_goes(root, catalogue_url):
+    heavy, light = root.acting_as("heavy"), root.acting_as("light")
+    with locked(catalogue_url, "rules") as await_waiter:
+        with ExitStack() as calls:
+            for _ in range(30):
+                calls.enter_context(sent(heavy, SLOW))
+            await_waiter()
+            assert light.ok("GET", "/scopes", timeout=10) and heavy.ok("GET", "/scopes", timeout=10)
+            assert waiting(catalogue_url) <= 3
+        wait_until(lambda: not waiting(catalogue_url), 10)
+
+
+def test_slow_calls_of_many_accounts_hold_up_no_look_up_upload_or_health_check(root, catalogue_url):
+    greedy = [root.acting_as(f"greedy{n}") for n in range(12)]
+    with locked(catalogue_url, "subscriptions"), ExitStack() as calls:
+        for http in greedy:
+            calls.enter_context(sent(http, Heavy("GET", "/subscriptions")))
+        wait_until(lambda: waiting(catalogue_url) >= CONNECTIONS)
+        upload = {"store": "A", "files": [{"did": "s:new", "bytes": 1, "adler32": "1"}]}
+        assert root.ok("POST", "/replicas/list", LOOK_UP, timeout=10) and root.ok("GET", "/ready")
+        assert root.ok("POST", "/v1/uploads", upload, timeout=10)[0]["url"]
+
+
+def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres_server, tmp_path):
+    prelude = (
+        "from kestrel.catalogue.db import connections, database\n"
+        "connections.SESSION['transaction_timeout'], database.DEADLINE = '2s', 2.5"
+    )
+    with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root, locked(url, "scopes"):
+        for reply in (root("GET", "/scopes"), root("POST", "/accounts/root/scopes/new")):
+            assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
+
+
+def test_an_account_keeps_only_so_many_listings_open_and_its_next_waits_for_one_to_end(catalogue_url, tmp_path):
+    prelude = "from kestrel.api import admission as a\na.LISTINGS_AT_ONCE, a.LONGEST_WAIT_TO_LIST = 2, 3"
+    listing = Heavy("POST", "/replicas/list", {"dids": [{"scope": "s", "name": "big"}]})
+    with running_api(catalogue_url, tmp_path, prelude) as root, ThreadPoolExecutor() as threads:
+        heavy = root.acting_as("heavy")
+        with sent(heavy, listing) as unread:
+            assert (begun := unread.getresponse()).status == 200
+            assert "too many long listings" in heavy(*listing[:3]).text
+            assert heavy.ok("POST", "/replicas/list", LOOK_UP) and len(root.ok(*listing[:3])) == 50_000
+            following = threads.submit(heavy.ok, *listing[:3])
+            begun.close()
+        assert len(following.result()) == 50_000
+
+
+def test_a_route_that_may_add_work_must_say_how_much():
+    with pytest.raises(ValueError, match="must say what work it adds"):
+        table.route("POST", "/v1/novelty", table.Who.OWNER)
