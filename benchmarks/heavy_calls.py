@@ -4,13 +4,13 @@ python -m benchmarks.heavy_calls [NAME]...
 """
 
 import json
+import multiprocessing
 import ssl
 import tempfile
-import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -64,7 +64,9 @@ def members(prefix, datasets, each):
 def past_the_limits():
     return {
         "a long expression for many": Heavy("POST", "/rules", rule(rse_expression=LONG_EXPRESSION, dids=names())),
-        "a million keys": Heavy("POST", "/dids/s/big/meta", {"meta": dict.fromkeys(map(hex, range(MOST_VALUES)), 0)}),
+        "half a million keys": Heavy(
+            "POST", "/dids/s/big/meta", {"meta": dict.fromkeys(map(hex, range(MOST_VALUES)), 0)}
+        ),
         "too many keys for one": Heavy("POST", "/dids/s/big/meta", {"meta": keys(MOST_ITEMS)}),
         "100,000 rules with a dataset": Heavy("POST", "/dids/s/ruled", DATASET | {"rules": [rule()] * 100_000}),
         "400,000 members": Heavy("POST", "/dids/attachments", members("set", 16, MOST_ITEMS)),
@@ -132,26 +134,16 @@ class Caller:
             return self.send(connection, heavy, body)
 
 
-@contextmanager
-def looking_up(caller):
-    """Yields the list of their delays."""
-    look_up, delays, over = Heavy("POST", "/replicas/list", json.dumps({"dids": names(1)})), [], threading.Event()
-
-    def look():
-        with caller.connect() as connection:
-            while not over.wait(0.01):
-                began = time.monotonic()
-                assert caller.send(connection, look_up, look_up.body) == 200
-                delays.append(time.monotonic() - began)
-
-    with ThreadPoolExecutor(1) as thread:
-        looking = thread.submit(look)
-        try:
-            yield delays
-            time.sleep(0.5)
-        finally:
-            over.set()
-        looking.result()
+def look_up_until_told(http, pipe):
+    """In a process of its own, so that the heavy calls' threads do not delay it. Sends back the worst delay."""
+    caller, look_up, worst = Caller(http), Heavy("POST", "/replicas/list", json.dumps({"dids": names(1)})), 0
+    with caller.connect() as connection:
+        pipe.send(caller.send(connection, look_up, look_up.body))
+        while not pipe.poll(0.01):
+            began = time.monotonic()
+            assert caller.send(connection, look_up, look_up.body) == 200
+            worst = max(worst, time.monotonic() - began)
+    pipe.send(worst)
 
 
 def megabytes(pid, field):
@@ -162,19 +154,28 @@ def megabytes(pid, field):
 def measure(root, pid, heavy):
     caller = Caller(root.acting_as("heavy"))
     body = json.dumps(heavy.body, separators=(",", ":")).encode() if heavy.body else b""
-    before = megabytes(pid, "VmRSS")
-    with looking_up(Caller(root.acting_as("light"))) as delays, ThreadPoolExecutor(heavy.at_once) as threads:
-        began = time.monotonic()
+    here, there = multiprocessing.Pipe()
+    multiprocessing.get_context("fork").Process(
+        target=look_up_until_told, args=(root.acting_as("light"), there)
+    ).start()
+    there.close()
+    here.recv()
+    Path(f"/proc/{pid}/clear_refs").write_text("5")  # Forgets the peak so far.
+    before, began = megabytes(pid, "VmRSS"), time.monotonic()
+    with ThreadPoolExecutor(heavy.at_once) as threads:
         statuses = Counter(threads.map(lambda _: caller.call(heavy, body), range(heavy.at_once)))
-        took = time.monotonic() - began
-    grown = megabytes(pid, "VmHWM") - before
+    took = time.monotonic() - began
+    here.send("enough")
+    worst, grown = here.recv(), megabytes(pid, "VmHWM") - before
     answers = "/".join(map(str, statuses))
-    return f"{len(body) / 1e6:5.1f} MB {answers:>7} {took:6.1f} s {max(delays) * 1e3:7.0f} ms {grown:6.0f} MB"
+    return f"{len(body) / 1e6:5.1f} MB {answers:>7} {took:6.1f} s {worst * 1e3:7.0f} ms {grown:6.0f} MB"
 
 
 @click.command(help=__doc__)
 @click.argument("wanted", nargs=-1)
-def main(wanted):
+@click.option("--variant", type=click.File(), help="Python that the API runs as it starts.")
+def main(wanted, variant):
+    prelude = variant.read() if variant else ""
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         url = stack.enter_context(fresh_database(stack.enter_context(running_server(folder))))
@@ -184,7 +185,7 @@ def main(wanted):
         print(f"{'':32}    body  answer     took    look-up    memory")
         for name, heavy in (past_the_limits() | within_the_limits()).items():
             if not wanted or any(part in name for part in wanted):
-                with running_api(url, folder) as root:  # A new process has no memory to spare.
+                with running_api(url, folder, prelude) as root:  # A new process has no memory to spare.
                     print(f"{name:32}{measure(root, int((folder / 'api.pid').read_text()), heavy)}", flush=True)
 
 

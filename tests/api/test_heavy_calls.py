@@ -73,14 +73,14 @@ def test_slow_calls_leave_connections_for_others_and_stop_when_their_caller_goes
 
 
 def test_slow_calls_of_many_accounts_hold_up_no_look_up_upload_or_health_check(root, catalogue_url):
-    greedy = [root.acting_as(f"greedy{n}") for n in range(12)]
+    heavy, greedy = root.acting_as("heavy"), [root.acting_as(f"greedy{n}") for n in range(12)]
     with locked(catalogue_url, "subscriptions"), ExitStack() as calls:
         for http in greedy:
             calls.enter_context(sent(http, Heavy("GET", "/subscriptions")))
         wait_until(lambda: waiting(catalogue_url) >= CONNECTIONS)
         upload = {"store": "A", "files": [{"did": "s:new", "bytes": 1, "adler32": "1"}]}
         assert root.ok("POST", "/replicas/list", LOOK_UP, timeout=10) and root.ok("GET", "/ready")
-        assert root.ok("POST", "/v1/uploads", upload, timeout=10)[0]["url"]
+        assert heavy.ok("POST", "/v1/uploads", upload, timeout=10)[0]["url"]
 
 
 def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres_server, tmp_path):
@@ -99,7 +99,8 @@ def test_an_account_keeps_only_so_many_listings_open_and_its_next_waits_for_one_
     with running_api(catalogue_url, tmp_path, prelude) as root, ThreadPoolExecutor() as threads:
         heavy = root.acting_as("heavy")
         with sent(heavy, listing) as unread:
-            assert (begun := unread.getresponse()).status == 200
+            begun = unread.getresponse()
+            assert begun.status == 200
             assert "too many long listings" in heavy(*listing[:3]).text
             assert heavy.ok("POST", "/replicas/list", LOOK_UP) and len(root.ok(*listing[:3])) == 50_000
             following = threads.submit(heavy.ok, *listing[:3])

@@ -16,7 +16,7 @@ from kestrel.net.wire import Silent
 LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
 MOST_ITEMS = 25_000  # Files, DIDs, rules or keys in one call, however they are nested.
-MOST_VALUES = 1_000_000  # In a body. Decoded, each takes up to twenty times its text.
+MOST_VALUES = 500_000  # In a body. Decoded, each takes up to twenty times its text.
 _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 

@@ -76,7 +76,7 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     room = Room(await quotas.budgets(tx, payers, with_held=True), await planning.free_space(tx))
     new: dict[Did, Upload] = {}
     outcomes: dict[int, Attempt | KestrelError] = {}
-    for index, upload in enumerate(uploads):
+    async for index, upload in tx.paced(enumerate(uploads)):
         try:
             dids.check_scope(owners, upload.did.scope, upload.author)
             check(tx, upload, datasets, is_new=upload.did not in known)
@@ -90,7 +90,7 @@ async def start(tx: Tx, uploads: list[Upload]) -> list[Attempt | KestrelError]:
     async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
             held.add_new(file)
-        for index, upload in enumerate(uploads):
+        async for index, upload in tx.paced(enumerate(uploads)):
             if index in outcomes:
                 continue
             try:

@@ -1,10 +1,10 @@
 """One unit of work on the catalogue, and the bookkeeping that commits with it."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from datetime import datetime
 from enum import IntEnum
-from typing import Any
+from typing import Any, TypeVar
 
 import asyncpg
 
@@ -12,8 +12,10 @@ from kestrel.catalogue.db.statements import as_one, statements_beside
 from kestrel.model.counts import CounterKey
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
+from kestrel.net.pacing import paced
 
 SQL = statements_beside(__file__)
+T = TypeVar("T")
 
 
 class Retry(Exception):
@@ -69,6 +71,10 @@ class Tx:
 
     async def execute(self, statement: str, *arguments: object) -> None:
         await self.rows(statement, *arguments)
+
+    def paced(self, items: Iterable[T]) -> AsyncIterator[T]:
+        """For a loop that may be long. Its pauses also show the catalogue that this process has not frozen."""
+        return paced(items, lambda: self.connection.execute("SELECT"), turn=0.03)
 
     async def now(self) -> datetime:
         """The catalogue's clock, which is the only one that decisions use."""

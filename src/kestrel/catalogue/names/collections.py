@@ -27,6 +27,7 @@ from kestrel.model.names import Did
 SQL = statements_beside(__file__)
 
 MOST_CHILDREN = 25_000  # In one call.
+MOST_APART = 2000  # Collections in one call that each need statements of their own.
 
 
 class Attachment(NamedTuple):
@@ -36,14 +37,30 @@ class Attachment(NamedTuple):
     ignore_duplicates: bool = False
 
 
+class NewCollection(NamedTuple):
+    did: Did
+    kind: DidKind
+    author: Author
+    monotonic: bool = False
+
+
 async def create(tx: Tx, did: Did, kind: DidKind, author: Author, *, monotonic: bool = False) -> int:
-    dids.check_scope(await dids.scope_owners(tx, [did.scope]), did.scope, author)
-    id_: int | None = await tx.value(SQL.create, *did, kind, author.account, monotonic)
-    if id_ is None:
-        erased = "" if await dids.find(tx, [did]) else " It was erased, and a name is never used again."
-        raise DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
-    tx.events.append(Event(f"{kind}.created", id_, actor=author.person))
-    return id_
+    return (await create_many(tx, [NewCollection(did, kind, author, monotonic)]))[0]
+
+
+async def create_many(tx: Tx, wanted: Sequence[NewCollection]) -> list[int]:
+    """All are made, or the first refusal is raised."""
+    owners = await dids.scope_owners(tx, (one.did.scope for one in wanted))
+    for one in wanted:
+        dids.check_scope(owners, one.did.scope, one.author)
+    rows = await tx.for_all(SQL.create, ((*one.did, one.kind, one.author.account, one.monotonic) for one in wanted))
+    ids: dict[int, int] = {row["position"]: row["id"] for row in rows}
+    for position, (did, kind, author, _) in enumerate(wanted, start=1):
+        if position not in ids:
+            erased = "" if await dids.find(tx, [did]) else " It was erased, and a name is never used again."
+            raise DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
+        tx.events.append(Event(f"{kind}.created", ids[position], actor=author.person))
+    return [ids[position] for position in sorted(ids)]
 
 
 async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = None, monotonic: bool = False) -> None:
@@ -70,7 +87,9 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
         _check_count(request.children)
     parents = await dids.find_steady(tx, (request.parent for request in requests))
     named = (child for request in requests for child in request.children)
-    into_containers = any(parent.kind is DidKind.CONTAINER for parent in parents.values())
+    into_containers = sum(one.parent in parents and parents[one.parent].kind is DidKind.CONTAINER for one in requests)
+    if into_containers > MOST_APART:
+        raise RequestTooLarge(f"One call may attach to {MOST_APART:,} containers. Nothing was changed.")
     if into_containers:
         await tx.lock(Gate.LINKS, [0])  # Two links made at once could close a cycle that neither sees.
     children = await (dids.find_steady if into_containers else dids.find)(tx, named)
@@ -80,7 +99,7 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
     borrowers = {parents[request.parent].owner for request, ids in zip(requests, borrowed, strict=True) if ids}
     owing = await keepers.refusals(tx, borrowers)
     async with files.hold(tx, (child.id for child in children.values() if child.kind is DidKind.FILE)) as held:
-        for request, of_others in zip(requests, borrowed, strict=True):
+        async for request, of_others in tx.paced(zip(requests, borrowed, strict=True)):
             try:
                 parent = parents[request.parent]
                 members = _members_for(parent, request.children, children, request.author)

@@ -30,20 +30,21 @@ async def some_keys(tx: Tx, most: int) -> list[str]:
     return await tx.column(SQL.some_keys, most)
 
 
+def check_count(keys: int) -> None:
+    if keys > MOST_KEYS:
+        raise RequestTooLarge(f"A DID may have {MOST_KEYS} metadata keys. Nothing was changed.")
+
+
 async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author) -> None:
     """None removes a key. Subscriptions then look at the collection again."""
     entry.check_author(author)
     if not values:
         return
-    too_many = RequestTooLarge(f"A DID may have {MOST_KEYS} metadata keys. Nothing was changed.")
-    if len(values) > 2 * MOST_KEYS:  # All may be removed, and as many set.
-        raise too_many
     rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
     if removed := [key for key, value in values.items() if value is None]:
         await tx.execute(SQL.remove, entry.id, removed)
-    if await tx.value(SQL.count, entry.id) > MOST_KEYS:
-        raise too_many
+    check_count(await tx.value(SQL.count, entry.id))
     await tx.execute(SQL.offer, entry.id, False)
     detail = ", ".join(f"{key}={value}" for _, key, value in rows)
     tx.events.append(Event("metadata.changed", entry.id, detail=detail[:1000], actor=author.person))

@@ -109,7 +109,7 @@ async def add(
             request.account,
             columns_of(request.terms)[0],
         )
-        for request in requests
+        async for request in tx.paced(requests)
     ]
     found = [
         (key, row[0], row[1]) for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]
@@ -124,7 +124,7 @@ async def add(
     free = await planning.free_space(tx)
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
-    for request, key in zip(requests, keys, strict=True):
+    async for request, key in tx.paced(zip(requests, keys, strict=True)):
         try:
             target = targets[request.did]
             if request.did in gone:
@@ -190,7 +190,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             request.by_upload,
             rule_ids.digest(request),
         )
-        for request, target, plan in accepted
+        async for request, target, plan in tx.paced(accepted)
     ]
     ids = {row["uuid"]: row["id"] for row in await tx.for_all(SQL.add, rows)}
     if len(ids) < len(rows):

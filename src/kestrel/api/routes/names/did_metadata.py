@@ -114,8 +114,10 @@ async def show_metadata_of_many(call: Call, body: ManyNames) -> AsyncIterator[li
 
 async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) -> None:
     """Two of Rucio's keys are orders: `lifetime` schedules an erasure, and `is_new` wakes the subscriptions."""
+    own = {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}
+    metadata.check_count(sum(value is not None for value in own.values()))
     entry = (await dids.find(tx, [did]))[did]
-    await metadata.put(tx, entry, {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}, author)
+    await metadata.put(tx, entry, own, author)
     if values.get("is_new"):
         await metadata.offer_anew(tx, entry, author)
     if "lifetime" in values:
