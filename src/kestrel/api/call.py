@@ -21,6 +21,7 @@ from kestrel.model.stores import Store
 from kestrel.net.server import Request
 from kestrel.runner.batcher import Batcher, batched_reads
 from kestrel.runner.context import Context
+from kestrel.runner.pace import PROMPT
 
 T = TypeVar("T")
 _TRY = re.compile(r"([0-9a-f]{32})/([0-9]{1,9})")
@@ -32,7 +33,7 @@ def _current_grids(context: Context) -> Batcher[None, Grid]:
     async def grid_for_each(tx: Tx, calls: list[None]) -> list[Grid]:
         return [tx.grid] * len(calls)
 
-    return batched_reads(context.db, grid_for_each, eager=True, queue=False)
+    return batched_reads(context.db, grid_for_each, PROMPT, queue=False)
 
 
 class Call:

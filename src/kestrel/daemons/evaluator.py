@@ -119,9 +119,9 @@ async def main(context: Context) -> None:
         outlooks = latest
 
     await together(
-        poll(small, every=1, woken_by=listen(pending.QUEUE), pace=0.02),
-        poll(bulk, every=1, woken_by=listen(pending.QUEUE), pace=0.1),
-        poll(announce, every=1, woken_by=listen(progress.QUEUE), pace=0.1),
+        poll(small, every=1, woken_by=listen(pending.QUEUE)),
+        poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
+        poll(announce, every=1, woken_by=listen(progress.QUEUE)),
         poll(retry_shortfalls, every=2),
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),

@@ -69,7 +69,7 @@ async def main(context: Context) -> None:
     def repeated(step: Work[bool]) -> Coroutine[Any, Any, None]:
         wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is expire_rules else None
         run = partial(context.db.run, partial(unless_paused, step))
-        return poll(run, every=0.5, woken_by=wake, pace=0.02)
+        return poll(run, every=0.5, woken_by=wake)
 
     await together(
         *map(repeated, STEPS),

@@ -38,10 +38,10 @@ class Verifier:
         self._context = context
         self._look = looker(context)
         self._locality = Localities(context)
-        self._record = batched_writes(context.db, replicas.record, pace=0.02)
-        self._times_asked = batched_reads(context.db, probes.times_asked, pace=0.05, eager=True)
-        self._dismiss = batched_writes(context.db, probes.dismiss, pace=0.05)
-        self._note_failure = batched_writes(context.db, probes.note_failures, pace=0.05)
+        self._record = batched_writes(context.db, replicas.record)
+        self._times_asked = batched_reads(context.db, probes.times_asked)
+        self._dismiss = batched_writes(context.db, probes.dismiss)
+        self._note_failure = batched_writes(context.db, probes.note_failures)
         self._absences = Absences(context)
         self._unhurried: Counter[int] = Counter()
 
@@ -212,11 +212,11 @@ def _patience(task: Task, file: File) -> float:
 async def main(context: Context) -> None:
     verifier = Verifier(context)
     await together(
-        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000, pace=0.4).run(),
-        Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000, pace=0.1).run(),
+        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000).run(),
+        Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000).run(),
         Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
-        Worker(context, Job.RESCUE, verifier.rescue, room=100, pace=0.4).run(),
+        Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(lambda: context.db.run(scrubbing.step), every=2),

@@ -21,6 +21,7 @@ from kestrel.decisions.sightings import Sighting
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher
+from kestrel.runner.pace import Patience
 from kestrel.storage.errors import StorageError
 
 if TYPE_CHECKING:
@@ -59,7 +60,7 @@ class Breakers:
         self._ours: Collection[int] = ()
         self._questions: Collection[int] = ()
         self._swept_at = -math.inf
-        self._record = Batcher(self._save, pace=SAVE_EVERY)
+        self._record = Batcher(self._save, Patience(SAVE_EVERY, 1000))
         self.suspects: set[int] = set()  # They have missed one ping, and are being given another.
 
     def heard(self, store: int, now: float) -> None:

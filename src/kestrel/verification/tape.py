@@ -16,7 +16,7 @@ class Localities:
 
     async def __call__(self, file: File, replica: Replica) -> Locality:
         if replica.store not in self._batchers:
-            self._batchers[replica.store] = Batcher(partial(self._ask, replica.store), pace=0.05)
+            self._batchers[replica.store] = Batcher(partial(self._ask, replica.store))
         return await self._batchers[replica.store](file.path(replica))
 
     async def _ask(self, store: int, paths: list[str]) -> list[Locality | StorageError]:

@@ -23,13 +23,13 @@ from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
 from kestrel.model.units import format_size
 from kestrel.runner.batcher import Batcher, BatchWork, batched_writes, on_free_files
 from kestrel.runner.context import Context
+from kestrel.runner.pace import Patience
 from kestrel.runner.worker import outcome_of
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import MISSING, fault_of
 
 SMOOTHING = 0.2
-PLENTY_TO_BEGIN = 24  # A copy has a slot while it waits to begin, and a new link has few more than this.
-PLENTY_TO_RECORD = 64  # More than the least bulk window, so that work which must give way keeps to the pace.
+AT_THE_DESK = Patience(0.04, 4)  # A copy takes up a place while it waits to begin and to be recorded.
 WAIT_FOR_ROOM, LONGEST_WAIT_FOR_ROOM = 0.5, 30.0
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
@@ -37,7 +37,7 @@ SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 class _Books:
     """Heavy work has transactions of its own, so that a small rule's are short."""
 
-    def __init__(self, context: Context, recording_pace: float, delay: Delay) -> None:
+    def __init__(self, context: Context, delay: Delay) -> None:
         work: BatchWork[Request, Transfer | NoRoom | None] = on_free_files(
             lambda tx, requests: transfers.begin(tx, context.worker, requests), attrgetter("file")
         )
@@ -49,16 +49,16 @@ class _Books:
             finally:
                 delay.ended(began, time.monotonic())
 
-        self.begin: Batcher[Request, Transfer | NoRoom | None] = Batcher(begin, pace=0.03, plenty=PLENTY_TO_BEGIN)
+        self.begin: Batcher[Request, Transfer | NoRoom | None] = Batcher(begin, AT_THE_DESK)
         record = on_free_files(replicas.record, attrgetter("file"))
-        self.record = batched_writes(context.db, record, pace=recording_pace, plenty=PLENTY_TO_RECORD)
+        self.record = batched_writes(context.db, record, AT_THE_DESK)
 
 
 class Copier:
     def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
         self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
-        self._quick, self._heavy = _Books(context, 0.1, scheduler.delay), _Books(context, 0.06, Delay())
-        self._suspect = batched_writes(context.db, replicas.suspect, pace=0.05)
+        self._quick, self._heavy = _Books(context, scheduler.delay), _Books(context, Delay())
+        self._suspect = batched_writes(context.db, replicas.suspect)
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
         self.out_of_room = asyncio.Event()
@@ -76,15 +76,12 @@ class Copier:
     async def _move(self, copy: Copy) -> None:
         assert copy.lane
         books = self._heavy if copy.heavy else self._quick
-        pressing = bool(copy.lane.queue)  # Others wait for its slot or its place at the desk.
-        while transfer := await books.begin(
-            Request(copy.opened.ticket, copy.file, copy.lane.source), pressing=pressing
-        ):
+        while transfer := await books.begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
             if isinstance(transfer, NoRoom):
                 raise self._no_room(copy.opened, copy.file, transfer.bytes)
             file, replica, orphaned = transfer
             if not orphaned:
-                return await self._copy(copy, file, replica, books, pressing)
+                return await self._copy(copy, file, replica, books)
             self._scheduler.at_desk(copy, False)
             try:
                 fault = await fault_of(self._context, file, replica)
@@ -95,7 +92,7 @@ class Copier:
                 raise
             await books.record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.GOOD, "adopted"))
 
-    async def _copy(self, copy: Copy, file: File, replica: Replica, books: _Books, pressing: bool) -> None:
+    async def _copy(self, copy: Copy, file: File, replica: Replica, books: _Books) -> None:
         flow, grid = copy.opened.flow, self._context.db.grid
         copy.opened.bytes_left -= file.bytes
         if len(sources := file.holders) > 1:
@@ -129,7 +126,7 @@ class Copier:
             raise Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
         arrival = Observation(file.id, replica, Verdict.GOOD, f"from {grid.stores[lane.source].name}")
         asked_at = time.monotonic()
-        if not await books.record(arrival, pressing=pressing):
+        if not await books.record(arrival):
             raise Later("Another mover took this copy over.", delay=0.25)
         self._backlog.note_present(replica.store, file.id, asked_at)
 

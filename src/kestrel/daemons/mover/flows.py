@@ -111,7 +111,7 @@ class Backlog:
         self._known: dict[int, Flow] = {}  # By task.
         self._seen: dict[tuple[int, int], float] = {}  # By store and file: a time after which it was found there.
         self._postponed: list[tuple[float, int, Ticket]] = []
-        self._settle = batched_writes(context.db, self._save, limit=2000, pace=0.1)
+        self._settle = batched_writes(context.db, self._save)
         self._restored_at = context.db.grid[RESTORED_AT]
 
     def confirm(self, tx: Tx, flows: Iterable[Flow] = ()) -> None:
