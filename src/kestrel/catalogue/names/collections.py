@@ -44,23 +44,37 @@ class NewCollection(NamedTuple):
     monotonic: bool = False
 
 
-async def create(tx: Tx, did: Did, kind: DidKind, author: Author, *, monotonic: bool = False) -> int:
-    return (await create_many(tx, [NewCollection(did, kind, author, monotonic)]))[0]
-
-
-async def create_many(tx: Tx, wanted: Sequence[NewCollection]) -> list[int]:
-    """All are made, or the first refusal is raised."""
+async def create_each(tx: Tx, wanted: Sequence[NewCollection]) -> list[int | KestrelError]:
+    """Returns each one's id, or why it was refused."""
     owners = await dids.scope_owners(tx, (one.did.scope for one in wanted))
-    for one in wanted:
-        dids.check_scope(owners, one.did.scope, one.author)
-    rows = await tx.for_all(SQL.create, ((*one.did, one.kind, one.author.account, one.monotonic) for one in wanted))
-    ids: dict[int, int] = {row["position"]: row["id"] for row in rows}
-    for position, (did, kind, author, _) in enumerate(wanted, start=1):
-        if position not in ids:
-            erased = "" if await dids.find(tx, [did]) else " It was erased, and a name is never used again."
-            raise DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
-        tx.events.append(Event(f"{kind}.created", ids[position], actor=author.person))
-    return [ids[position] for position in sorted(ids)]
+    outcomes: dict[int, int | KestrelError] = {}
+    first: dict[Did, int] = {}
+    for index, one in enumerate(wanted):
+        try:
+            dids.check_scope(owners, one.did.scope, one.author)
+            first.setdefault(one.did, index)
+        except KestrelError as refusal:
+            outcomes[index] = refusal
+    rows = (
+        (*did, kind, author.account, monotonic)
+        for did, kind, author, monotonic in map(wanted.__getitem__, first.values())
+    )
+    for id_, *name in await tx.for_all(SQL.create, rows):
+        outcomes[index := first[Did(*name)]] = id_
+        tx.events.append(Event(f"{wanted[index].kind}.created", id_, actor=wanted[index].author.person))
+    taken = {index: one.did for index, one in enumerate(wanted) if index not in outcomes}
+    live = await dids.find(tx, taken.values()) if taken else ()
+    for index, did in taken.items():
+        erased = "" if did in live else " It was erased, and a name is never used again."
+        outcomes[index] = DataIdentifierAlreadyExists(f"The name {did} is taken.{erased}")
+    return [outcomes[index] for index in range(len(wanted))]
+
+
+async def create(tx: Tx, did: Did, kind: DidKind, author: Author, *, monotonic: bool = False) -> int:
+    [outcome] = await create_each(tx, [NewCollection(did, kind, author, monotonic)])
+    if isinstance(outcome, KestrelError):
+        raise outcome
+    return outcome
 
 
 async def set_status(tx: Tx, did: Did, author: Author, *, open: bool | None = None, monotonic: bool = False) -> None:

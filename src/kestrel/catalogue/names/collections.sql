@@ -1,20 +1,16 @@
 -- name: create
--- It gives the position of each name that was free. Names are taken in one order, so that two calls cannot deadlock.
+-- Names are taken in one order, so that two calls cannot deadlock.
 WITH wanted AS (
-    SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::int[], $5::bool[])
-    WITH ORDINALITY w (scope, name, kind, owner, monotonic, position)),
+    SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::int[], $5::bool[]) w (scope, name, kind, owner, monotonic)),
 new AS (
     INSERT INTO dids (scope, name, kind, owner, state)
     SELECT scope, name, kind::did_kind, owner, 'registered' FROM wanted ORDER BY scope, name
     ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id, scope, name),
-made AS (
-    SELECT max(id) AS id, bool_or(monotonic) AS monotonic, min(position) AS position
-    FROM (SELECT scope, name, id, NULL AS monotonic, NULL AS position FROM new
-          UNION ALL SELECT scope, name, NULL, monotonic, position FROM wanted) joined
-    GROUP BY scope, name HAVING max(id) IS NOT NULL),
 offered AS (INSERT INTO unmatched (did) SELECT id FROM new WHERE EXISTS (SELECT FROM subscriptions)),
-listed AS (INSERT INTO collections (id, monotonic) SELECT id, monotonic FROM made)
-SELECT position, id FROM made;
+made AS (
+    INSERT INTO collections (id, monotonic)
+    SELECT id, (scope, name) IN (SELECT scope, name FROM wanted WHERE monotonic) FROM new)
+SELECT * FROM new;
 
 -- name: set_status
 UPDATE collections SET open = coalesce($2, open), monotonic = monotonic OR $3 WHERE id = $1;

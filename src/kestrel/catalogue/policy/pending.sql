@@ -1,5 +1,6 @@
 -- name: add_walks
 -- Once an account has a second's worth of turns in the small lane, its further walks overflow into the bulk lane.
+-- The order has every turn worked out before a row is written. Each would else read past the rows before it.
 INSERT INTO pending (did, rule, releasing, size, bulk, account, turn)
 SELECT did, rule, releasing, size, bulk, account, next_turn(account, bulk) - length_of_turn(size)
     + sum(length_of_turn(size)) OVER (PARTITION BY account, bulk ORDER BY n)
@@ -9,7 +10,8 @@ FROM (
     FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::int[]) WITH ORDINALITY walk (did, rule, releasing, small, n),
         LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = did) content,
         LATERAL (SELECT coalesce((SELECT account FROM rules WHERE id = walk.rule),
-                                 (SELECT owner FROM dids WHERE id = walk.did)) AS account OFFSET 0) asker) walks;
+                                 (SELECT owner FROM dids WHERE id = walk.did)) AS account OFFSET 0) asker) walks
+ORDER BY n;
 
 -- name: add_files
 INSERT INTO pending (did, files, size, releasing, bulk)

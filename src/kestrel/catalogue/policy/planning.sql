@@ -1,10 +1,13 @@
 -- name: units
+-- The kind is tested apart from the look-up, or a plan made while there were few collections would read them all.
 SELECT top, d.id, coalesce(content.files, 0)::bigint, coalesce(content.bytes, 0)::bigint,
     ARRAY(SELECT (part, sum(bytes)::bigint) FROM counters WHERE kind = 'present' AND subject = d.id
           GROUP BY part HAVING sum(files) > 0),
     (SELECT pg_current_snapshot()::text)
-FROM unnest($1::bigint[]) top, beneath(top) b JOIN dids d ON d.id = b.did AND d.kind = 'dataset',
+FROM unnest($1::bigint[]) top, beneath(top) b,
+    LATERAL (SELECT id, kind FROM dids WHERE id = b.did OFFSET 0) d,
     LATERAL (SELECT sum(files) AS files, sum(bytes) AS bytes FROM counters WHERE kind = 'content' AND subject = d.id) content
+WHERE d.kind = 'dataset'
 UNION ALL
 SELECT id, id, 1, bytes,
     ARRAY(SELECT (store, f.bytes) FROM replicas WHERE file = f.id AND state IN ('uploading', 'archiving', 'available')),
