@@ -51,10 +51,10 @@ FROM unnest($1::bigint[]) WITH ORDINALITY wanted (id, n) JOIN rules r USING (id)
 -- name: collections
 SELECT d.scope || ':' || d.name, d.kind::text, (SELECT name FROM accounts WHERE id = d.owner), total.files, total.bytes
 FROM (
-    (SELECT d.* FROM collections c, LATERAL (SELECT * FROM names WHERE id = c.id OFFSET 0) d
+    (SELECT d.id, d.scope, d.name, d.kind, d.owner FROM collections c, LATERAL (SELECT * FROM names WHERE id = c.id OFFSET 0) d
      WHERE $1::text IS NULL AND d.name ILIKE $2 ORDER BY c.id DESC LIMIT $3)
     UNION ALL
-    (SELECT * FROM (SELECT * FROM dids WHERE scope = $1 AND kind <> 'file' AND name ILIKE $2 OFFSET 0) in_scope
+    (SELECT id, scope, name, kind, owner FROM (SELECT * FROM dids WHERE scope = $1 AND kind <> 'file' AND name ILIKE $2 OFFSET 0) in_scope
      WHERE state = 'registered' ORDER BY id DESC LIMIT $3)) d
 LEFT JOIN LATERAL (
     SELECT coalesce(sum(files), 0)::bigint AS files, coalesce(sum(bytes), 0)::bigint AS bytes
