@@ -7,6 +7,7 @@ import pytest
 
 from kestrel.catalogue.copies import replicas
 from kestrel.catalogue.erasure import pausing, restore
+from kestrel.catalogue.grid import settings
 from kestrel.daemons import reaper, verifier
 from kestrel.daemons.auditor.judging import judge
 from kestrel.model.files import ReplicaState
@@ -169,6 +170,18 @@ async def test_quiet_is_promised_only_once_no_store_honours_an_old_token(rig, do
     resume_after = (await rig.db.read(pausing.state)).resume_after
     assert 60 + seconds <= (resume_after - now).total_seconds() < 90 + seconds
     assert quiet_at - now >= timedelta(seconds=110 + seconds)
+
+
+async def test_an_import_neither_waits_for_a_stores_overrun_nor_cuts_short_a_restores_wait(rig, doubts):
+    async def wait_after(step):
+        await rig.db.run(step)
+        await rig.db.refresh_grid()
+        return (await rig.db.read(settings.old_tokens_left)).total_seconds()
+
+    await doubts.state_kind("A", None)
+    assert 0 < await wait_after(restore.finish_import) <= 60
+    assert await wait_after(restore.pause_deletion) > 600
+    assert await wait_after(restore.finish_import) > 600
 
 
 async def test_what_an_uploader_wrote_beneath_its_path_goes_with_the_upload(rig, doubts):

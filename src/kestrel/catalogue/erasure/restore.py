@@ -14,13 +14,25 @@ async def begin_import(tx: Tx) -> None:
     await settings.change(tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat()})
 
 
+async def finish_import(tx: Tx) -> None:
+    """Gives the other manager's last deletions time to land.
+
+    No store's overrun is added. That covers tokens that Kestrel signed and forgot, and an import forgets none.
+    """
+    await _pause_for(tx, tx.grid[DELETE_TOKEN_LIFE])
+
+
 async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> None:
     """Stops all expiry, erasure and deletion, at least until no DELETE that this catalogue does not know can land.
 
     Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
     """
+    await _pause_for(tx, max(old_token_life, tx.grid[DELETE_TOKEN_LIFE]) + longest_overrun(tx.grid.stores.values()))
+
+
+async def _pause_for(tx: Tx, least: timedelta) -> None:
     now = await tx.now()
-    safe = now + max(old_token_life, tx.grid[DELETE_TOKEN_LIFE]) + longest_overrun(tx.grid.stores.values())
+    safe = now + least
     safe = max(safe, tx.grid[RESUME_AFTER] or safe)
     await settings.change(
         tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat(), RESUME_AFTER.key: safe.isoformat()}

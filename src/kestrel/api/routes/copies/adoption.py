@@ -129,8 +129,8 @@ async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
 
 @route("POST", "/v1/import/pause", Who.ADMIN)
 async def pause_for_import(call: Call, body: Pause) -> None:
-    """Stops all expiry, erasure and deletion. Once the import has finished, as after a restore."""
-    await call.write(restore.pause_deletion if body.finished else restore.begin_import)
+    """Stops all expiry, erasure and deletion. Once the import has finished, for a delete token's life at least."""
+    await call.write(restore.finish_import if body.finished else restore.begin_import)
 
 
 @route("POST", "/v1/import/collections", Who.ADMIN)
