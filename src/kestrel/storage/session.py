@@ -1,9 +1,8 @@
 """Requests to stores: tokens, a bounded number at a time for each store, and errors that name the store."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from kestrel.model.stores import Store
@@ -31,24 +30,40 @@ class _Lane:
     def __init__(self, size: int) -> None:
         self.size = size
         self.slots = asyncio.Semaphore(size)
-        self.answered_at = 0.0
-        self.silent_at = 0.0
+        self.answers = 0
+        self.silences = 0  # Requests that timed out while no other was answered.
 
-    @asynccontextmanager
-    async def turn(self, store: Store, method: str, url: str) -> AsyncIterator[None]:
+    async def turn(self, store: Store, method: str, url: str) -> "_Turn":
         """The wait for a slot is not held against the store."""
-        queued = time.monotonic()
-        async with self.slots:
-            if self.silent_at > queued:  # Else a long queue at a hung store would time out one slotful at a time.
-                raise no_answer(store, method, url, Silent("it is answering no requests"))
-            started = time.monotonic()
-            try:
-                yield
-            except HttpError as error:
-                if isinstance(error, Silent) and self.answered_at < started:
-                    self.silent_at = time.monotonic()
-                raise no_answer(store, method, url, error) from None
-            self.answered_at = time.monotonic()
+        silences = self.silences
+        await self.slots.acquire()
+        if self.silences != silences:  # Else a long queue at a hung store would time out one slotful at a time.
+            self.slots.release()
+            raise no_answer(store, method, url, Silent("it is answering no requests"))
+        return _Turn(self, self.answers, store, method, url)
+
+
+@dataclass(slots=True)
+class _Turn:
+    """Use it in a `with` block, which frees the slot and makes errors name the store."""
+
+    lane: _Lane
+    earlier_answers: int
+    store: Store
+    method: str
+    url: str
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        lane = self.lane
+        lane.slots.release()
+        if error is None:
+            lane.answers += 1
+        elif isinstance(error, HttpError):
+            lane.silences += isinstance(error, Silent) and lane.answers == self.earlier_answers
+            raise no_answer(self.store, self.method, self.url, error) from None
 
 
 def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
@@ -62,6 +77,7 @@ def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
 class _SharedToken:
     def __init__(self) -> None:
         self.paths: list[str] = []
+        self.length = 0
         self.value = ""
 
 
@@ -94,9 +110,10 @@ class Session:
             path = nameable_folder(path)
         key = store.url, operation, int(expires), bearer.url
         shared = self._sharing.get(key)
-        if not shared or sum(map(len, shared.paths)) + len(path) > _SHARED_LENGTH:
+        if not shared or shared.length + len(path) > _SHARED_LENGTH:
             shared = self._sharing[key] = _SharedToken()
         shared.paths.append(path)
+        shared.length += len(path)
         try:
             await asyncio.sleep(0)
         finally:
@@ -124,14 +141,14 @@ class Session:
         not_after: float | None = None,
     ) -> Answer:
         """One request and its answer, which is cut off once it passes `longest` bytes."""
-        async with _lane_to(store, self._calls).turn(store, method, url):
+        with await _lane_to(store, self._calls).turn(store, method, url):
             if not_after is not None and clock.seconds() >= not_after:
                 raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
             with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
                 return Answer(reply.status, reply.header, await reply.read(longest))
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
-        async with _lane_to(store, self._downloads).turn(store, "GET", url):
+        with await _lane_to(store, self._downloads).turn(store, "GET", url):
             headers = {"Authorization": self.store_wide(store, "read")}
             with await self.http.send("GET", url, headers, timeout) as reply:
                 if reply.status != 200:
