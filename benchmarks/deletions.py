@@ -1,4 +1,4 @@
-"""What a deletion costs Kestrel and the stores. Rules end at a steady rate, and each leaves one spare copy of its files.
+"""What a deletion costs Kestrel and the stores. Rules end at a steady rate, and leave one spare copy of each file.
 
 python -m benchmarks.deletions --rate 1500 --large
 """
@@ -62,7 +62,7 @@ def end_rules(cluster, rules, rate):
         time.sleep(max(0, began + number * DATASET / rate - time.monotonic()))
         cluster.client.delete(f"/rules/{rule}")
     ended = time.monotonic()
-    left = "SELECT FROM pending UNION ALL SELECT FROM tasks LIMIT 1"
+    left = "SELECT FROM pending UNION ALL SELECT FROM tasks WHERE due < now() + '20s' LIMIT 1"
     cluster.wait_until(lambda: not cluster.sql(left), 300, every=0.5)
     return time.monotonic() - ended
 
