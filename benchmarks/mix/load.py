@@ -14,7 +14,7 @@ from benchmarks.mix.records import Seen
 from benchmarks.mix.scenario import LEAD, LOOKUPS, OLDEST, PAUPER, RULE_LIMIT, SCOPE, UPLOADS
 from kestrel.standin.spec import PREFIX
 
-PARTS_A_PROCESS = 4  # They wake together, and waking is much of their cost.
+K_A_PROCESS = 60  # It uses at most one core. Its parts wake together, and waking is much of their cost.
 
 
 class Load:
@@ -44,7 +44,7 @@ class Load:
 @contextmanager
 def running(run, start, parts, all_parts):
     with ExitStack() as stack, tempfile.NamedTemporaryFile() as file:
-        if count := math.ceil(len(parts) / PARTS_A_PROCESS):
+        if count := min(len(parts), math.ceil(run.scenario.shape.k * len(parts) / all_parts / K_A_PROCESS)):
             file.write(msgspec.json.encode(orders(run, all_parts)))
             file.flush()
         yield [Load(stack, file.name, start, parts[number::count]) for number in range(count)]

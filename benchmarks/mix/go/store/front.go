@@ -55,7 +55,7 @@ var statusByErrno = map[syscall.Errno]int{
 
 func (s *store) accept(listener net.Listener, serving *tls.Config) {
 	for {
-		go s.converse(wire.NewConn(tls.Server(must(listener.Accept()), serving)))
+		go s.converse(wire.NewConn(must(listener.Accept()), tls.Server, serving))
 	}
 }
 

@@ -43,7 +43,7 @@ func main() {
 		log.Fatal("Usage: store SPEC")
 	}
 	runtime.GOMAXPROCS(1) // Idle threads spin. A busy store gets several processes instead.
-	debug.SetGCPercent(400)
+	debug.SetGCPercent(800)
 	var given spec
 	check(json.Unmarshal(must(os.ReadFile(os.Args[1])), &given, json.MatchCaseInsensitiveNames(true)))
 	sources := &wire.Pools{TLS: wire.TLS(must(os.ReadFile(given.CaFile)))}
@@ -59,6 +59,7 @@ func main() {
 		one.faults = installSwitch(each.State)
 		go one.accept(listen(cmp.Or(given.Bind, given.Host), each), serving)
 	}
+	go serveBetweenNaps()
 	stop, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	<-stop.Done()
 }

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"net"
 	"net/http/httputil"
 	"os"
 	"slices"
@@ -23,13 +24,13 @@ const longestHead, longestBody = 1 << 20, 1 << 28
 
 var errMalformed = errors.New("the message is malformed or too long")
 
-// TLS trusts only this authority. It offers the key exchange that the Python stand-in does.
+// TLS trusts only this authority. Like the Python stand-in, it refuses P-384, which some systems prefer and is slow.
 func TLS(authority []byte) *tls.Config {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
 	return &tls.Config{
 		RootCAs:                     roots,
-		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384},
+		CurvePreferences:            []tls.CurveID{tls.X25519},
 		DynamicRecordSizingDisabled: true,
 		SessionTicketsDisabled:      true,
 	}
@@ -72,15 +73,21 @@ func (m *Message) Last() bool { return strings.EqualFold(m.Header("Connection"),
 
 type Conn struct {
 	*tls.Conn
+	socket  *socket
 	in      *bufio.Reader
 	buffer  []byte
 	message Message
 }
 
-func NewConn(secured *tls.Conn) *Conn { return &Conn{Conn: secured, in: bufio.NewReader(secured)} }
+// NewConn takes the side of tls.Client or of tls.Server.
+func NewConn(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *Conn {
+	plain := newSocket(tcp)
+	secured := side(plain, config)
+	return &Conn{Conn: secured, socket: plain, in: bufio.NewReader(secured)}
+}
 
 // Abort closes the connection with no farewell, which could block.
-func (c *Conn) Abort() { c.NetConn().Close() }
+func (c *Conn) Abort() { c.socket.Close() }
 
 // Silent says whether that time passes with nothing from the other side, not even its leaving.
 func (c *Conn) Silent(patience time.Duration) bool {

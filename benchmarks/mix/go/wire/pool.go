@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -54,7 +53,7 @@ func (p *Pool) Take(deadline time.Time) (*Conn, error) {
 	defer p.mutex.Unlock()
 	for len(p.idle) > 0 {
 		conn := p.idle[0]
-		if p.idle = p.idle[1:]; conn.established() {
+		if p.idle = p.idle[1:]; conn.socket.established() {
 			return conn, nil
 		}
 		conn.Abort()
@@ -118,21 +117,18 @@ func (p *Pool) grow() {
 
 func (p *Pool) connect() (*Conn, error) {
 	p.all.Opened.Add(1)
-	secured, err := tls.DialWithDialer(&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}, "tcp", p.host, p.all.TLS)
+	deadline := time.Now().Add(connectTimeout)
+	tcp, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", p.host)
 	if err != nil {
 		return nil, err
 	}
-	return NewConn(secured), nil
-}
-
-// established asks the kernel, since nothing reads an idle connection and would see the other side close it.
-func (c *Conn) established() (yes bool) {
-	const tcpEstablished = 1
-	if raw, err := c.NetConn().(syscall.Conn).SyscallConn(); err == nil {
-		raw.Control(func(socket uintptr) {
-			info, _ := syscall.GetsockoptInet4Addr(int(socket), syscall.IPPROTO_TCP, syscall.TCP_INFO)
-			yes = info[0] == tcpEstablished // The first of these four bytes is the state.
-		})
+	config := p.all.TLS.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(p.host)
+	conn := NewConn(tcp, tls.Client, config)
+	conn.SetDeadline(deadline)
+	if err = conn.Handshake(); err != nil {
+		conn.Abort()
+		return nil, err
 	}
-	return yes
+	return conn, conn.SetDeadline(time.Time{})
 }
