@@ -19,7 +19,8 @@ _REPORT = f"""SELECT coalesce(bool_or(application_name = '{_NAMES[True]}'), fals
     NOT pg_is_in_recovery() OR EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
     extract(epoch FROM now())::float8,
     coalesce(array_agg(DISTINCT application_name) FILTER (WHERE split_part(application_name, '@', 1) = ANY($1)
-        AND (state_change > now() - interval '1 s' OR state = 'active' AND wait_event_type IS DISTINCT FROM 'Client')
+        AND (state_change BETWEEN now() - interval '1 s' AND clock_timestamp()  -- The clock may have been set back.
+            OR state = 'active' AND wait_event_type IS DISTINCT FROM 'Client')
     ), '{{}}'),
     set_config('application_name', $2, false)
     FROM pg_stat_activity"""
