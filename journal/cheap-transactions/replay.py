@@ -75,7 +75,9 @@ async def populate(tx):
     await tx.execute("INSERT INTO accounts (name) VALUES ('root')")
     await tx.execute("INSERT INTO scopes SELECT name, id FROM accounts")
     await tx.execute("INSERT INTO limits SELECT id, '*', 1e13 FROM accounts")
-    await tx.execute("INSERT INTO stores (name, url, settling) SELECT s, 'https://' || s, '0' FROM unnest($1::text[]) s", STORES)
+    await tx.execute(
+        "INSERT INTO stores (name, url, settling) SELECT s, 'https://' || s, '0' FROM unnest($1::text[]) s", STORES
+    )
 
 
 async def begin(tx, pairs):
@@ -171,7 +173,10 @@ async def play(url, old, rounds):
                 if replica.store == at and not replica.keep_until
             ]
             warrants = await meter("decide deletions", held_first(deletion.commit, intents, lambda one: one.file.id))
-            gone = [Observation(i.file.id, w.replica, Verdict.GONE, "no rule wants it") for i, w in zip(intents, warrants, strict=True)]
+            gone = [
+                Observation(i.file.id, w.replica, Verdict.GONE, "no rule wants it")
+                for i, w in zip(intents, warrants, strict=True)
+            ]
             await meter("record deletions", held_first(replicas.record, gone, lambda one: one.file))
             meter.rounds[-1]["deleted"][0] += len(gone) / 1000
         for _ in range(100 * K_SECONDS // LOOKUPS):
@@ -190,7 +195,9 @@ async def play(url, old, rounds):
             text = " ".join(re.sub(r"--.*", "", text).split())
             if text.startswith("WITH write_0"):
                 text = "W " + " ".join(re.findall(r"(?:INSERT INTO|DELETE FROM|UPDATE) (?!SET)(\w+)", text))
-            print(f"{ms / rounds / K_SECONDS:6.2f} ms {calls / rounds:6.1f} calls {wal / rounds / K_SECONDS:7.0f} B  {text[:100]}")
+            print(
+                f"{ms / rounds / K_SECONDS:6.2f} ms {calls / rounds:6.1f} calls {wal / rounds / K_SECONDS:7.0f} B  {text[:100]}"
+            )
     wrong = [one for one in await check.check(Database(url)) if one.breaches and "queued" not in one.invariant]
     assert not wrong, wrong
 

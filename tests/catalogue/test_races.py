@@ -14,13 +14,15 @@ from kestrel.catalogue.copies.deletion import Intent, Warrant
 from kestrel.catalogue.copies.replicas import Observation, Verdict
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db import database
-from kestrel.catalogue.db.transaction import Retry
+from kestrel.catalogue.db.transaction import Gate, Retry
 from kestrel.catalogue.policy import evaluation, pending, progress, quotas, rules
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.runner.batcher import batched_writes, on_free_files
 from tests.support.rig import eventually, only
+
+WAITING = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database()"
 
 
 @asynccontextmanager
@@ -48,10 +50,9 @@ async def uncommitted(rig, work):
 async def blocked_or_done(rig, work):
     """Starts `work`, and returns once it waits for a lock or has ended."""
     task = asyncio.create_task(rig.db.run(work))
-    waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND datname = current_database()"
 
     async def settled():
-        return task.done() or await rig.db.peek(lambda tx: tx.value(waiting))
+        return task.done() or await rig.db.peek(lambda tx: tx.value(WAITING))
 
     await eventually(settled)
     return task
@@ -147,10 +148,23 @@ async def test_two_charges_that_each_fit_do_not_pass_the_limit_together(rig, fir
         await rig.evaluate()
         await rig.attach("set", "f")
         charge = partial(evaluation.evaluate, bulk=False)
-    async with uncommitted(rig, charge):
-        second = await blocked_or_done(rig, partial(rules.add, requests=[rig.request("g", "B")]))
+    async with uncommitted(rig, lambda tx: tx.lock(Gate.ACCOUNT, [1])):  # Both have planned when it lets go.
+        earlier = await blocked_or_done(rig, charge)
+        second = asyncio.create_task(rig.db.run(partial(rules.add, requests=[rig.request("g", "B")])))
+        await eventually(lambda: rig.db.peek(lambda tx: tx.value(f"SELECT ({WAITING}) = 2")))
+    await earlier
     assert isinstance((await second)[0], InsufficientAccountLimit)
     assert (await rig.db.read(partial(quotas.budgets, accounts=[1])))[1].room(rig.store("B").id) == 40
+
+
+@pytest.mark.parametrize("lowered", ["B", "A|B", "*"])
+async def test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits(rig, lowered):
+    await rig.set_quota("*", 1000)
+    await rig.set_quota("B", 100)
+    await rig.upload("f", "C", bytes(60))
+    async with uncommitted(rig, partial(rules.add, requests=[rig.request("f", "B")])) as charge:
+        await rig.set_quota(lowered, 59)
+    assert isinstance(charge.result()[0], InsufficientAccountLimit)
 
 
 async def test_a_rule_on_a_file_waits_for_the_file_before_it_takes_the_account(rig, monkeypatch):

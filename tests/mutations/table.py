@@ -142,9 +142,16 @@ MUTATIONS = {
         "()",
         "catalogue/test_payers.py::test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened",
     ),
-    "first-limit": skipping(
+    "limits-at-commit": Mutation(
         "catalogue/policy/quotas.py",
-        "len(limited) < len(charged)",
+        "tx.charges += relied_on.values()",
+        "pass",
+        "catalogue/test_races.py::test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits",
+    ),
+    "first-limit": Mutation(
+        "catalogue/policy/quotas.py",
+        "await planning.keep_grid(tx)",
+        "pass",
         "catalogue/test_payers.py::test_locks_that_were_planned_under_no_limit_do_not_pass_a_change_of_it",
     ),
     "migration-during-backup": Mutation(

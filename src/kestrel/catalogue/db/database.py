@@ -153,11 +153,12 @@ class Database:
                 try:
                     result = await work(tx)
                     await tx.flush()
+                    committing = True
+                    await connection.execute(f"{tx.last_checks()}; {FENCE}; COMMIT{reset}")
                 except (KestrelError, *CONFLICTS) as refusal:
+                    committing = False
                     await connection.execute(f"ROLLBACK; {FENCE}{reset}")
                     return refusal
-                committing = True
-                await connection.execute(f"{FENCE}; COMMIT{reset}")
         except ConnectionError as error:
             if committing:
                 raise ServiceUnavailable("The catalogue went away while saving. It is safe to try again.") from error

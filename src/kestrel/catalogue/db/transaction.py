@@ -7,6 +7,7 @@ from enum import IntEnum
 from typing import Any, TypeVar
 
 import asyncpg
+import msgspec
 
 from kestrel.catalogue.db.statements import as_one, statements_beside
 from kestrel.model.counts import CounterKey
@@ -49,6 +50,7 @@ class Tx:
         self.stirred: set[int] = set()  # Rules whose state may have changed.
         self.wakes: set[str] = set()  # Queues that have gained work.
         self.holds: set[int] = set()  # Files that `files.hold_free` has taken.
+        self.charges: list[dict[str, object]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 
     async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
@@ -104,10 +106,6 @@ class Tx:
         if keys := _keys(ids):
             await self.execute(SQL.lock_shared if shared else SQL.lock, gate, keys)
 
-    def defer_lock(self, gate: Gate, ids: Iterable[int]) -> None:
-        """Like `lock`, taken as the deferred writes are sent."""
-        self.defer(SQL.lock_each, ((gate, key) for key in _keys(ids)))
-
     async def try_lock(self, gate: Gate, id_: int) -> bool:
         return bool(await self.value(SQL.try_lock, gate, id_))
 
@@ -123,3 +121,10 @@ class Tx:
         self.counts.clear()
         self.events.clear()
         self.stirred.clear()
+
+    def last_checks(self) -> str:
+        """SQL that is sent with the commit, and so can have no parameters. As hexadecimal, users' text stays text."""
+        if not self.charges:
+            return ""
+        spelt = msgspec.json.encode(self.charges).hex()
+        return f"SELECT confirm_charges(convert_from(decode('{spelt}', 'hex'), 'UTF8')::jsonb)"

@@ -1,9 +1,6 @@
 -- name: lock
 SELECT count(pg_advisory_xact_lock($1::int, key)) FROM unnest($2::int[]) key;
 
--- name: lock_each
-SELECT pg_advisory_xact_lock(gate, key) FROM unnest($1::int[], $2::int[]) wanted (gate, key);
-
 -- name: lock_shared
 SELECT count(pg_advisory_xact_lock_shared($1::int, key)) FROM unnest($2::int[]) key;
 

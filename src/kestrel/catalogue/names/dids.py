@@ -52,10 +52,12 @@ async def find_steady(tx: Tx, names: Iterable[Did], *, exclusive: bool = False) 
 
     Any number of transactions may share this. Closing and erasing ask for it exclusively.
     """
-    first = await find(tx, names)
-    gated = [entry for entry in first.values() if entry.kind is not DidKind.FILE]
-    await tx.lock(Gate.COLLECTION, (entry.id for entry in gated), shared=not exclusive)
-    return await find(tx, first) if gated else first
+    if not (wanted := set(names)):
+        return Entries()
+    scopes, own_names = zip(*wanted, strict=True)
+    steady = set(await tx.value(SQL.steady, scopes, own_names, Gate.COLLECTION, exclusive))
+    found = (await find(tx, wanted)).items()
+    return Entries(item for item in found if item[1].kind is DidKind.FILE or item[1].id in steady)
 
 
 async def scope_owners(tx: Tx, scopes: Iterable[str]) -> dict[str, int]:

@@ -1,7 +1,7 @@
 """Quota: the bytes that an account pays for (`decisions.payers`) and its reservations, against its limits.
 
-A transaction plans on a reading that it takes without a lock. Only at its end, and only if it made a new charge
-under a finite limit, does it lock the account and read again.
+A transaction plans on a reading that it takes without a lock. Only as it commits, and only if it made a new
+charge under a finite limit, is the account locked and read again.
 """
 
 import math
@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
 from kestrel.catalogue.db.statements import statements_beside
-from kestrel.catalogue.db.transaction import Gate, Retry, Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.policy import planning
 from kestrel.decisions.budget import Budget, Limit
 from kestrel.decisions.locking import Purse
@@ -39,18 +39,24 @@ async def confirm(
 ) -> None:
     """Invariant: no transaction that charges an account at a store commits with a limit on that store exceeded.
 
-    Call it last, once the charges are written. The lock is held until the commit, so the next charger sees them.
+    The server locks the accounts and judges again as it commits. So the busiest account, which is in nearly every
+    batch, is never locked while a process thinks.
     """
-    limited = [(account, store) for account, store in charged if planned_on[account].room(store) < math.inf]
-    if len(limited) < len(charged):
-        await planning.keep_grid(tx)  # An account's first limit raises the grid's version.
-    if not limited:
-        return
-    tx.defer_lock(Gate.ACCOUNT, (account for account, _ in limited))
-    await tx.flush()
-    current = await budgets(tx, (account for account, _ in limited), with_held=with_held)
-    if any(current[account].room(store) < 0 for account, store in limited):
-        raise Retry("another change took the quota first")
+    relied_on = {}
+    for account, store in charged:
+        budget = planned_on[account]
+        if budget.room(store) == math.inf:
+            await planning.keep_grid(tx)  # An account's first limit raises the grid's version.
+            continue
+        for limit in budget.covering(store):
+            relied_on[account, limit.expression] = {
+                "account": account,
+                "expression": limit.expression,
+                "stores": None if limit.expression == "*" else limit.stores,
+                "with_held": with_held,
+                "known": [limit.expression for limit in budget.limits],
+            }
+    tx.charges += relied_on.values()
 
 
 async def reserve(tx: Tx, rule: int, account: int, plan: Plan) -> None:
