@@ -184,8 +184,7 @@ def test_giving_a_right_back_revives_no_token(root, issuer, taking):
         person.set_status(account, "ACTIVE")
     person.enrol()
     time.sleep(TAKES)
-    # Retirement forgets the OIDC identity, and whoever enrols it anew accepts what its issuer has signed.
-    assert working(root, tokens) & ended == ({"own oidc", "group oidc"} if taking == "retire" else set())
+    assert working(root, tokens) & ended == set()
     fresh = person.tokens()
     assert working(root, fresh) == fresh.keys()
 

@@ -20,7 +20,7 @@ from kestrel.runner.worker import Worker, looker
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.absences import Absences
+from kestrel.verification.absences import MAY_BE_AWAY, Absences, next_look
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.overlaps import Survey
@@ -52,7 +52,7 @@ class Verifier:
             locality = await self._locality(file, replica)
             if locality is Locality.DISK:
                 raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
-            fault = await self._fault_on_tape(file, replica, locality)
+            fault = await self._fault_on_tape(task, file, replica, locality)
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
@@ -105,10 +105,10 @@ class Verifier:
         if remains:
             raise Later("No good bytes are left here.", delay=_patience(task, file))
 
-    async def _fault_on_tape(self, file: File, replica: Replica, locality: Locality) -> str | None:
+    async def _fault_on_tape(self, task: Task, file: File, replica: Replica, locality: Locality) -> str | None:
         fault = await fault_of(self._context, file, replica)
         if fault == MISSING:
-            fault = await self._absences.second_opinion(file, replica)
+            fault = await self._absences.final_opinion(file, replica, task.since)
         return fault or _fault_at(locality)
 
     async def _believed_facts(self, file: File, replica: Replica) -> Facts | None:
@@ -119,15 +119,14 @@ class Verifier:
         facts = await facts_of(self._context, file, replica, from_disk=False)
         store = self._context.db.grid.stores[replica.store]
         if not facts and not trust_in(store).knows_absence:
-            await self._outlast(file, replica, "It is not found, but a data server may be away.")
+            await self._outlast(file, replica, MAY_BE_AWAY)
         return facts
 
     async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
         """For a trouble that may pass. Returns only once it has lasted for `verify.patience`."""
         failing = await self._note_failure((file.id, replica.store))
         if (left := self._context.db.grid[PATIENCE] - failing) > timedelta():
-            delay = min(LONGEST_RETRY, left.total_seconds(), max(1, failing.total_seconds() / 4))
-            raise Later(trouble, delay=delay)
+            raise Later(trouble, delay=next_look(failing, left))
 
     async def _unserved(self, file: File, replica: Replica, how: str) -> str:
         await self._outlast(file, replica, f"The store lists a replica and does not serve it: {how}")

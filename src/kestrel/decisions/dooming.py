@@ -4,9 +4,10 @@ from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.decisions.sparing import is_needed_source, needs_witness, spare
+from kestrel.decisions.sparing import is_needed_source, needs_witness, spare, would_meet
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETE_TOKEN_LIFE
 from kestrel.model.tasks import Later
 
@@ -29,6 +30,7 @@ class Wants(NamedTuple):
 
     pending: bool = False  # Work that could lock it.
     sources: frozenset[str | None] = frozenset()  # The source expressions of its unfinished copies.
+    unplaced: tuple[Clause, ...] = ()  # The clauses of its stuck rules.
 
 
 def doom(
@@ -61,6 +63,8 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later("An unfinished copy needs it as its source.")
+        if any(would_meet(file, replica, clause, grid) for clause in wants.unplaced):
+            return Later("A stuck rule will want it.", delay=60)
     if needs_witness(file):
         vouched = intent.witnesses and all(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses

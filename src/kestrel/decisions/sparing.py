@@ -7,6 +7,7 @@ from datetime import datetime, timedelta
 from kestrel.model.erasure import Undoable
 from kestrel.model.files import DISCARDED, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.rules import Clause
 from kestrel.model.settings import ERASURE_WINDOW
 from kestrel.model.stores import Store
 
@@ -48,7 +49,7 @@ def awaits_replacement(file: File, replica: Replica) -> bool:
 
 def _owed_to_stuck_rules(file: File) -> int:
     """A rule that could not place all its copies spares as many as it asks for, wherever they are."""
-    short = {lock.rule for lock in file.locks if lock.store < 0}
+    short = stuck_rules(file)
     asked = Counter(lock.rule for lock in file.locks if lock.rule in short and not lock.leaving) if short else {}
     return max(asked.values(), default=0)
 
@@ -73,6 +74,18 @@ def waiting_rules(file: File) -> set[int]:
     """The rules that are still owed a copy at a chosen store."""
     present = {replica.store for replica in file.available}
     return {lock.rule for lock in file.locks if lock.store > 0 and lock.store not in present}
+
+
+def stuck_rules(file: File) -> set[int]:
+    """The rules that have no store or no quota for one of its copies."""
+    return {lock.rule for lock in file.locks if lock.store < 0}
+
+
+def would_meet(file: File, replica: Replica, clause: Clause, grid: Grid) -> bool:
+    """Whether it is a tape copy that a stuck rule will want. Such a rule otherwise spares only a number of copies."""
+    store, allowed = grid.stores[replica.store], grid.index.matching(clause.expression)
+    serving = sum(other.store in allowed for other in file.available)
+    return store.tape and not store.draining and store.id in allowed and serving <= clause.copies
 
 
 def is_needed_source(file: File, replica: Replica, source_expression: str | None, grid: Grid) -> bool:

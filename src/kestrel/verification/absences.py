@@ -2,18 +2,27 @@
 
 import asyncio
 import random
+from datetime import datetime, timedelta
 from functools import partial
 
 from kestrel.catalogue.audit import lost_files
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import File, Replica
+from kestrel.model.settings import PATIENCE
 from kestrel.model.stores import Store
-from kestrel.model.tasks import Later
+from kestrel.model.tasks import LONGEST_RETRY, Later
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.verification.checks import fault_of
+from kestrel.verification.checks import MISSING, fault_of
 
 NEIGHBOURS = 10  # Replicas that are asked for at a store that has no marker, as one that was never writable.
+MAY_BE_AWAY = "It is not found, but a data server may be away."
+
+
+def next_look(lasted: timedelta, left: timedelta) -> float:
+    """Seconds until a trouble that may pass is looked at again."""
+    return min(LONGEST_RETRY, left.total_seconds(), max(1, lasted.total_seconds() / 4))
 
 
 class Absences:
@@ -25,6 +34,19 @@ class Absences:
         """The fault of a replica that was just not found. Raises unless its store looks sound."""
         await self.require_mount(file, replica)
         return await fault_of(self._context, file, replica)
+
+    async def final_opinion(self, file: File, replica: Replica, expected: datetime) -> str | None:
+        """The same for a new replica that should have been there since `expected`.
+
+        A file that has no other copy is given up with it, and its bytes are then deleted with no witness. So where a
+        data server may be away, that waits for `verify.patience`.
+        """
+        fault, grid = await self.second_opinion(file, replica), self._context.db.grid
+        if fault == MISSING and not file.available and not trust_in(grid.stores[replica.store]).knows_absence:
+            late = file.seen_at - expected
+            if (left := grid[PATIENCE] - late) > timedelta():
+                raise Later(MAY_BE_AWAY, delay=next_look(late, left))
+        return fault
 
     async def require_mount(self, file: File, replica: Replica) -> None:
         """The replica must be asked for again afterwards, since the mount may only just have come back."""

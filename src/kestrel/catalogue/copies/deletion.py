@@ -5,12 +5,13 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.policy import pending
 from kestrel.decisions.dooming import Intent, Wants, Warrant, doom
-from kestrel.decisions.sparing import spare, waiting_rules
+from kestrel.decisions.sparing import spare, stuck_rules, waiting_rules
 from kestrel.model.files import ReplicaState
+from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
 
-SOURCES = "SELECT id, source_expression FROM rules WHERE id = ANY($1::bigint[])"
+RULES = "SELECT id, source_expression, clauses FROM rules WHERE id = ANY($1::bigint[])"
 
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
@@ -19,9 +20,19 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
     async with files.hold(tx, (intent.file.id for intent in intents)) as held:
         awaited = await pending.could_lock(tx, {file.id: file.datasets for file in held.values()})
         waiting = {file.id: waiting_rules(file) for file in held.values()}
-        sources = dict(map(tuple, await tx.for_all(SOURCES, [(rule,) for rule in set().union(*waiting.values())])))
+        stuck = {file.id: stuck_rules(file) for file in held.values()}
+        rules = await tx.for_all(RULES, [(rule,) for rule in set().union(*waiting.values(), *stuck.values())])
+        sources = {id_: source for id_, source, _ in rules}
+        clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored in rules}
         await _keep_for_undo(tx, held, intents)
-        wants = {id_: Wants(id_ in awaited, frozenset(map(sources.get, rules))) for id_, rules in waiting.items()}
+        wants = {
+            id_: Wants(
+                id_ in awaited,
+                frozenset(map(sources.get, waiting[id_])),
+                tuple(clause for rule in stuck[id_] for clause in clauses.get(rule, ())),
+            )
+            for id_ in waiting
+        }
         return doom(tx.grid, held, intents, wants)
 
 

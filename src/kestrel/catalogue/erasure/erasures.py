@@ -206,7 +206,8 @@ async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
     if not (requests := [request for _, request in wanted]):
         return undone
     await tx.execute(SQL.free_rule_ids, [request.uuid for request in requests])
-    for (id_, request), outcome in zip(wanted, await rules.add(tx, requests), strict=True):
+    # A refusal would cost the copies that were kept for this. And the ended rules' locks may still use the quota.
+    for (id_, request), outcome in zip(wanted, await rules.add(tx, requests, anyhow=True), strict=True):
         if not isinstance(outcome, KestrelError):
             undone.restored_rules.append(outcome.uuid.hex)
         elif not isinstance(outcome, DuplicateRule):

@@ -39,7 +39,7 @@ HeldPage = tuple[dict[int, HeldFile], int | None]  # The files by id, and the id
 
 class Selection(NamedTuple):
     account: int
-    store: int | None = None
+    store: int | None = None  # Only the files that no other store has, since an erasure takes every copy.
     pattern: str = "*"  # For scope:name.
 
 
@@ -59,8 +59,8 @@ async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
     ids = sorted({*await files_of(tx, selection.account, after), *kept})[:PAGE]
     found = {
         id_: HeldFile(did, tx.grid.stores[store].name, *rest)
-        for id_, did, store, *rest in await tx.rows(SQL.held, ids, selection.account)
-        if selection.store in (None, store) and fnmatchcase(did, selection.pattern)
+        for id_, did, store, *rest in await tx.rows(SQL.held, ids, selection.account, selection.store)
+        if fnmatchcase(did, selection.pattern)
     }
     return found, ids[-1] if len(ids) == PAGE else None
 

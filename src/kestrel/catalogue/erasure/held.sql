@@ -10,13 +10,14 @@ ORDER BY owner, id LIMIT $3;
 SELECT id FROM dids WHERE keeper = $1 AND id > $2 ORDER BY keeper, id LIMIT $3;
 
 -- name: held
-SELECT f.id, f.scope || ':' || f.name, copies.store, f.bytes, f.created_at,
+SELECT f.id, f.scope || ':' || f.name, billed.store, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
     EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= now()))
 FROM dids f,
-    LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
-             ORDER BY keep_until IS NULL, store LIMIT 1) copies
+    LATERAL (SELECT store, count(*) OVER () AS copies FROM replicas WHERE file = f.id AND state = 'available'
+             ORDER BY keep_until IS NULL, store LIMIT 1) billed
 WHERE f.id = ANY($1::bigint[]) AND coalesce(f.keeper, f.owner) = $2
+    AND ($3::int IS NULL OR (billed.store = $3 AND billed.copies = 1))
     AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
 
 -- name: erase

@@ -99,7 +99,8 @@ WHERE i.name = n.name RETURNING i.id;
 
 -- name: add_memberships
 WITH added AS (
-    INSERT INTO memberships SELECT i.id, n.account, n.preferred
+    INSERT INTO memberships (identity, account, preferred, revoked_at)
+    SELECT i.id, n.account, n.preferred, (SELECT at FROM departures d WHERE (d.identity, d.account) = (n.name, n.account))
     FROM unnest($1::text[], $2::int[], $3::bool[]) n (name, account, preferred) JOIN identities i ON i.name = n.name
     ON CONFLICT DO NOTHING RETURNING identity, account)
 SELECT i.name, a.name FROM added JOIN identities i ON i.id = added.identity JOIN accounts a ON a.id = added.account;

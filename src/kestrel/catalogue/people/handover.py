@@ -95,7 +95,6 @@ async def shut_out(tx: Tx, who: Parties) -> list[Item]:
     for identity, name in memberships:
         await access.remove_member(tx, identity, name)
     await tx.execute(SQL.note_leavers, who.leaver.id, [who.leaver.name, *(identity for identity, _ in memberships)])
-    await tx.execute(SQL.revoke_tokens, who.leaver.id)
     tx.events.append(Event("account.retired", detail=f"{who.leaver.name}, to {who.heir.name}"))
     return [Item("membership", detail=f"{identity} in {name}") for identity, name in memberships]
 

@@ -120,6 +120,16 @@ def _for_the_whole(
     return refusal
 
 
+async def plan_anyhow(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> Plan:
+    """Gives a shortfall where `plan` would refuse."""
+    try:
+        return await plan(tx, subject, budget, placer)
+    except (InsufficientAccountLimit, InsufficientTargetRSEs):
+        if subject.grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
+            return Plan(budget)
+        return await plan_what_fits(tx, subject, budget, placer)
+
+
 async def plan_what_fits(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> Plan:
     """What cannot be placed keeps the stores that still fit."""
     _, grouping, units, _, _ = subject

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
+from functools import partial
 from typing import NamedTuple
 from uuid import UUID
 
@@ -93,11 +94,12 @@ def check_lifetime(lifetime: timedelta | None) -> None:
 
 
 async def add(
-    tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False, briefly: bool = False
+    tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False, briefly: bool = False, anyhow: bool = False
 ) -> list[Accepted | KestrelError]:
     """Invariant: an accepted rule has its stores, and quota reserved for every file that was beneath it.
 
     With `briefly`, a rule that has many datasets, or whose files must be counted, is turned down as Lengthy.
+    With `anyhow`, for rules that come back, one that lacks quota or stores is accepted and is stuck until it has them.
     """
     targets = await dids.find_steady(tx, (request.did for request in requests))
     async with files.hold(tx, (entry.id for entry in targets.values() if entry.kind is DidKind.FILE)) as held:
@@ -145,7 +147,8 @@ async def add(
                 request = replace(request, by_upload=True)
             placer = planning.placer_for(request.terms, tx.grid, free, seed=target.id)
             subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
-            plan = await planning.plan(tx, subject, budgets[request.account], placer, briefly=briefly)
+            planner = planning.plan_anyhow if anyhow else partial(planning.plan, briefly=briefly)
+            plan = await planner(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
             outcomes.append(refusal)
             continue
@@ -198,6 +201,9 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     for request, _, _ in accepted:
         if request.clause_lifetimes:
             await set_clause_lifetimes(tx, ids[request.uuid], request.clause_lifetimes)
+    await tx.for_all(
+        SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
+    )
     await put_placements(
         tx, ((ids[request.uuid], *placed) for request, _, plan in accepted for placed in plan.placements.items())
     )

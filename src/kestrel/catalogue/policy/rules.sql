@@ -25,6 +25,10 @@ FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::tex
 WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
+-- name: note_shortfall
+UPDATE rules r SET shortfall = new.shortfall FROM unnest($1::bigint[], $2::text[]) new (id, shortfall)
+WHERE r.id = new.id AND r.id = ANY($1);
+
 -- name: place
 INSERT INTO placements (rule, dataset, stores)
 SELECT rule, dataset, stores::int[] FROM unnest($1::bigint[], $2::bigint[], $3::text[]) new (rule, dataset, stores)

@@ -3,12 +3,12 @@ SELECT role, host, pid, started_at, (SELECT coalesce(sum(value::bigint), 0)::big
 FROM workers WHERE seen_at > now() - $1 * interval '1s' ORDER BY 1, 2, 3;
 
 -- name: queues
--- Work that is running, due or being retried. Work that is merely set for later is left out.
+-- Work that is running, due, being retried or waiting for tape. Work that is merely set for later is left out.
 SELECT 'evaluate', coalesce(sum(size), 0)::bigint, 0::bigint, coalesce(extract(epoch FROM now() - min(turn)), 0)::float8
 FROM pending
 UNION ALL
 SELECT job::text, sum(cardinality(files)), sum(bytes)::bigint, extract(epoch FROM now() - min(since))::float8
-FROM tasks WHERE due <= now() OR attempts > 0 OR holder IS NOT NULL GROUP BY job;
+FROM tasks WHERE due <= now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive' GROUP BY job;
 
 -- name: stuck_rules
 SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK' AND NOT ended;
@@ -23,9 +23,10 @@ SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk)
         SELECT min(expires_at) FROM rules WHERE expires_at IS NOT NULL AND NOT locked AND NOT ended))::float8;
 
 -- name: failing
--- Failing copies show as stuck rules, and fruitless rescues as lost files.
+-- Failing copies show as stuck rules, and fruitless rescues as lost files. What blames nobody only waits its turn.
 SELECT job::text, store, blamed, sum(cardinality(files)), min(error) FROM tasks
-WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue') GROUP BY 1, 2, 3;
+WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue')
+    AND (blamed IS NOT NULL OR error LIKE 'Internal error%') GROUP BY 1, 2, 3;
 
 -- name: unevaluated
 SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error) FROM pending

@@ -1,0 +1,205 @@
+"""Where erasures, uploads and the list of problems meet quotas, tape and stores that mislead."""
+
+import os
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.erasure import erasures, held
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.views import measures
+from kestrel.daemons import reaper, verifier
+from kestrel.decisions.problems import problems
+from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.files import DidKind, ReplicaState
+from kestrel.model.rules import Grouping
+from kestrel.model.tasks import STUCK_AFTER, Job, Later
+from kestrel.standin.faults import set_fault
+from kestrel.standin.spec import TapeSpec
+from tests.support.rig import did, eventually, running_rig
+from tests.support.rule_steps import change_store, expire, pass_time, settle, sql
+from tests.support.trust import Doubts
+
+DATA = b"physics"
+
+
+@pytest.fixture
+async def rig(database_url, tmp_path):
+    tapes = {"T": {"tape": TapeSpec(archive_delay=0.1)}, "U": {"tape": TapeSpec(archive_delay=0.1)}}
+    async with running_rig(
+        database_url, tmp_path, {"A": {}, "B": {}, **tapes, "SLOW": {"tape": TapeSpec(archive_delay=3600)}}
+    ) as rig:
+        await rig.set("upload.keep", "0s")
+        yield rig
+        assert await rig.breaches() == []
+
+
+async def listed(rig):
+    """The kinds of problem, but for the daemons that the test does not run."""
+
+    async def read(tx):
+        return problems(await measures.take(tx, await measures.survey(tx)))
+
+    return {problem.kind for problem in await rig.db.read(read)} - {"part_missing"}
+
+
+async def on_two_tapes(rig, target="set", **terms):
+    await rig.create("box", DidKind.CONTAINER)
+    await rig.create("set")
+    await rig.attach("box", "set")
+    await rig.upload("f", "A", DATA, "set")
+    rule = await rig.add_rule(target, "T|U", 2, **terms)
+    async with rig.running():
+        await rig.until_state(rule)
+        await rig.until_on_disk("f", "TU")
+    return rule
+
+
+async def erase(rig, name):
+    await rig.db.run(lambda tx: erasures.erase(tx, did(name), rig.author))
+
+
+async def undo(rig, name):
+    return await rig.db.run(lambda tx: erasures.undo(tx, did(name), rig.author))
+
+
+async def reap(rig):
+    async with rig.running(reaper):
+        await rig.until_idle()
+
+
+@pytest.mark.parametrize(("target", "grouping"), [("set", "DATASET"), ("box", "DATASET"), ("set", "NONE")])
+async def test_an_undo_at_once_needs_no_quota_beside_that_of_the_ended_rule(rig, target, grouping):
+    await rig.set_quota("*", 3 * len(DATA))
+    rule = await on_two_tapes(rig, target, grouping=Grouping[grouping])
+    await erase(rig, target)
+    assert (await undo(rig, target)).restored_rules == [rule.hex]
+    async with rig.running():
+        await rig.until_state(rule)
+        await rig.until_idle()
+    assert set(rig.on_disk("f")) == {"T", "U"}
+
+
+@pytest.mark.parametrize("obstacle", ["quota", "drain"])
+async def test_an_erasure_that_lapses_gives_back_a_rule_that_no_longer_fits(rig, obstacle):
+    rule = await on_two_tapes(rig)
+    await erase(rig, "set")
+    await settle(rig)
+    if obstacle == "quota":
+        await rig.set_quota("*", 1)
+    else:
+        await change_store(rig, "T", draining=True)
+    await rig.db.run(lambda tx: accounts.change(tx, "ada", status="suspended"))
+    await pass_time(rig, 2)
+    await expire(rig)
+    await settle(rig)
+    assert (await rig.progress(rule)).state == "STUCK"
+    await reap(rig)
+    assert set(rig.on_disk("f")) == {"T", "U"}
+    await rig.set_quota("*", None)
+    await change_store(rig, "T", draining=False)
+    async with rig.running():
+        await rig.until_state(rule)
+
+
+async def test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it(rig):
+    rule = await on_two_tapes(rig)
+    await erase(rig, "set")
+    await settle(rig)
+    await rig.upload("f", "A", DATA)
+    await rig.add_rule("f", "A")
+    await settle(rig)
+    await rig.set_quota("*", len(DATA))
+    await undo(rig, "set")
+    await settle(rig)
+    assert (await rig.progress(rule)).state == "STUCK"
+    await reap(rig)
+    assert set(rig.on_disk("f")) == {"A", "T", "U"}
+
+
+async def test_erasing_the_held_copies_at_one_store_takes_no_file_that_another_has(rig):
+    for name, store in (("alone", "A"), ("twice", "A"), ("twice", "B")):
+        await rig.upload(name, store)
+    found, _ = await rig.db.run(lambda tx: held.erase(tx, held.Selection(1, rig.store("A").id), 0, rig.author))
+    assert [file.did for file in found.values()] == ["t:alone"]
+
+
+async def overdue_upload(rig, store):
+    await Doubts(rig).state_kind(store, "xrootd-cluster")
+    await rig.set("upload.window", "0s")
+    return await rig.start_upload("f", store, DATA)
+
+
+async def test_an_unverified_upload_outlasts_a_data_server_that_is_away(rig):
+    file, replica = await overdue_upload(rig, "A")
+    rig.sites["A"].plant(file.path(replica), DATA)
+    set_fault(rig.sites["A"].state, "server-away")
+    task = Doubts(rig).task(Job.UPLOAD, "A", file)
+    with pytest.raises(Later, match="may be away"):
+        await rig.checker.unclaimed(task, file.id)
+    set_fault(rig.sites["A"].state, "ok")
+    await rig.checker.unclaimed(task, file.id)
+    assert (await rig.file("f")).available
+
+
+async def test_an_upload_that_stays_missing_for_the_patience_is_given_up(rig):
+    await rig.set("verify.patience", "0s")
+    file, _ = await overdue_upload(rig, "A")
+    await rig.checker.unclaimed(Doubts(rig).task(Job.UPLOAD, "A", file), file.id)
+    with pytest.raises(DataIdentifierNotFound):
+        await rig.file("f")
+
+
+async def test_an_owner_replaces_a_missing_upload_without_waiting_for_the_patience(rig):
+    file, _ = await overdue_upload(rig, "A")
+    assert await rig.checker.give_up(file, None)
+
+
+async def test_an_upload_on_its_way_to_tape_outlasts_a_data_server_that_is_away(rig):
+    await Doubts(rig).state_kind("T", None)
+    file = await rig.upload("f", "T")
+    os.utime(rig.on_disk("f")["T"], (1, 1))  # To a stand-in, it has reached tape.
+    set_fault(rig.sites["T"].state, "server-away")
+    task, checker = Doubts(rig).task(Job.ARCHIVE, "T", file), verifier.Verifier(rig.context)
+    with pytest.raises(Later, match="may be away"):
+        await checker.confirm_on_tape(task, file.id)
+    set_fault(rig.sites["T"].state, "ok")
+    await checker.confirm_on_tape(task, file.id)
+    assert [replica.state for replica in (await rig.file("f")).replicas] == [ReplicaState.AVAILABLE]
+
+
+@pytest.mark.parametrize(("kind", "fault"), [(None, "server-away"), ("dcache", "dead-disks")])
+async def test_a_replica_that_cannot_be_read_is_a_problem_before_it_is_lost(rig, kind, fault):
+    doubts = Doubts(rig)
+    await doubts.state_kind("A", kind)
+    await rig.upload("f", "A")
+    set_fault(rig.sites["A"].state, fault)
+    await doubts.report("f", "A")
+
+    async def all_is_well():
+        return not await listed(rig)
+
+    async with rig.running(verifier):
+        assert await doubts.obstacle("probe", "f")
+        assert "audit_waiting" in await listed(rig)
+        set_fault(rig.sites["A"].state, "ok")
+        await eventually(all_is_well)
+
+
+async def test_a_file_that_a_store_never_puts_on_tape_is_a_problem(rig):
+    await rig.upload("f", "SLOW")
+    await sql(
+        rig, "UPDATE tasks SET since = since - $1::interval, due = now() WHERE job = 'archive'", timedelta(days=2)
+    )
+    async with rig.running(verifier):
+        assert "waiting for tape" in await Doubts(rig).obstacle("archive", "f")
+    assert await listed(rig) == {"queue_old"}
+
+
+async def test_a_deletion_that_waits_for_its_witness_to_be_read_is_no_problem(rig):
+    await rig.set("verify.read_directly", "1B")
+    await rig.set("deletion.witness_freshness", "0s")
+    await Doubts(rig).leave_spare("f", "A", keep="B")
+    async with rig.running(reaper):
+        await eventually(lambda: sql(rig, "SELECT id FROM tasks WHERE attempts >= $1", STUCK_AFTER))
+    assert await listed(rig) == set()
