@@ -55,6 +55,10 @@ paths, so `kestrel recover` asks it first, and checks every replica at its store
 own because the newer files may be the very mistake that the restore undoes. Rules are listed and not made again, for the same
 reason. Replicas come before memberships, or a rule in the backup would make the copies that are already there.
 
+A recovered file comes back without its own rules. If its dataset had a lifetime, recovery so put it in the way of an erasure
+that it had been safe from, and its last copy went. The files of threatened datasets are therefore compared once more, after all
+memberships are back.
+
 ## Dark first, lost later
 
 Dumps arrive in any order. A file that had moved since the backup was seen as dark at its new store while the catalogue still

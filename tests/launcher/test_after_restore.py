@@ -254,3 +254,53 @@ def test_without_the_replaced_catalogue_dark_files_go_to_the_owners_of_their_sco
     cluster.wait_until(lambda: len(cluster.sql("SELECT FROM dark_files WHERE state = 'suspected'")) == 5)
     assert cluster.json("recover")["replicas"] == 5
     assert_recovered_in_place(cluster)
+
+
+def test_a_recovered_file_that_its_own_rule_had_saved_outlives_its_dataset(cluster, tmp_path):
+    upload(cluster.client, tmp_path, "demo:set", "older")
+    cluster.cli("dataset", "lifetime", "demo:set", "1d")
+    cluster.cli("backup", tmp_path / "backup")
+    upload(cluster.client, tmp_path, "demo:set", "ruled", "unwanted")
+    cluster.client.add_rule("demo:ruled", where="A")
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    notes = cluster.json("recover")["notes"]
+    cluster.cli("settings", "set", "erasure.window=0s")
+    cluster.sql("UPDATE erasures SET due = now()")
+    cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM erasures") and not on_disk(cluster, "unwanted"))
+
+    cluster.client.download("demo:ruled", to=tmp_path / "back")
+    assert [names_in(cluster, note.split()[0]) for note in notes] == [["demo:ruled"]]
+
+
+def test_a_clause_whose_life_was_extended_keeps_the_later_end(cluster, tmp_path):
+    upload(cluster.client, tmp_path, "demo:set", "file")
+    sentence = "one copy at A for {} days, one at B for {} days and one on tape"
+    rule = cluster.json("rule", "add", "demo:set", sentence.format(1, 20))["id"]
+
+    def ends():
+        return cluster.sql("SELECT clause_ends FROM rules WHERE uuid = %s", [rule])[0]["clause_ends"]
+
+    _, second, _ = ends()
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.client.put(f"/v1/rules/{rule}", {"sentence": sentence.format(30, 10)})
+    first, _, _ = ends()
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    assert ends() == [first, second, None]
+
+
+def test_a_reservation_that_a_backup_holds_pays_for_its_files(cluster, tmp_path):
+    upload(cluster.client, tmp_path, "demo:set", "first", "second")
+    cluster.cli("quota", "set", "ada", "*", "2000B")
+    cluster.sql("ALTER TABLE pending ALTER not_before SET DEFAULT 'infinity'")
+    cluster.sql("CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.bulk = true; RETURN NEW; END'")
+    cluster.sql("CREATE TRIGGER slow BEFORE INSERT ON pending FOR EACH ROW EXECUTE FUNCTION slow()")
+    with cluster.client_as("ada", "first") as ada:
+        rule = ada.add_rule("demo:set", where="B").id
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    assert cluster.sql("SELECT bytes FROM reservations WHERE counted IS NOT NULL") == [{"bytes": 2000}]
+    cluster.sql("ALTER TABLE pending ALTER not_before DROP DEFAULT")
+    cluster.sql("UPDATE pending SET not_before = NULL")
+    assert cluster.client.wait(rule, timeout=60).state == "OK"
+    assert cluster.sql("SELECT FROM events WHERE kind = 'rule.stuck'") == []

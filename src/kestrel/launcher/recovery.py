@@ -13,7 +13,7 @@ from kestrel.catalogue.copies.uploads import Upload
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring import ledger, newer, replaced
+from kestrel.catalogue.restoring import ledger, newer, replaced, reprieves
 from kestrel.catalogue.restoring.ledger import Restore
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable
 from kestrel.launcher.errors import LaunchError
@@ -36,6 +36,7 @@ class Recovered:
     attached: int = 0  # Files that were put back in a dataset.
     unnamed: int = 0  # Dark files whose paths do not say what they are.
     failed: dict[str, str] = field(default_factory=dict)
+    notes: list[str] = field(default_factory=list)
 
 
 async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
@@ -85,6 +86,8 @@ class _Recovery:
                     )
                 except KestrelError as refusal:
                     self.result.failed[str(dataset)] = refusal.message
+        # A file comes back without its own rules, which may be all that kept it from its dataset's erasure.
+        self.result.notes += await reprieves.keep_saved(self._db, old, self._restore)
 
     async def from_dark_files(self, old: Replaced | None) -> None:
         """Only a path says whose such a file is, so it goes to the owner of its scope."""

@@ -11,7 +11,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, subjects
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, members
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.restoring.ledger import Restore
 from kestrel.catalogue.restoring.newer import fill
@@ -28,27 +28,32 @@ PAGE = 500
 async def repeat(db: Database, replaced: Replaced, restore: Restore) -> list[str]:
     """Returns what it has changed, in words."""
     notes: list[str] = []
-    threatened = await db.run(lambda tx: tx.column(SQL.threatened), long=True)
-    pages = [threatened[start : start + PAGE] for start in range(0, len(threatened), PAGE)]
-    for ids in pages:
-        older = await db.read(partial(_threatened, ids=ids))
+    threatened = await _all_threatened(db)
+    for start in range(0, len(threatened), PAGE):
+        older = await db.read(partial(_threatened, ids=threatened[start : start + PAGE]))
         newer = await replaced.read(partial(_namesakes, names=older))
         for name, (subject, threats) in older.items():
             for threat in threats:
                 if not threat.final and not still_stands(threat, subject, newer.get(name)):
                     notes += await db.run(partial(_call_off, did=parse_did(name), threat=threat))
     notes += await _prolong_rules(db, replaced, restore)  # Also those that have just been disarmed, or stated again.
+    return notes + await keep_saved(db, replaced, restore)
+
+
+async def _all_threatened(db: Database) -> list[int]:
+    return await db.run(lambda tx: tx.column(SQL.threatened), long=True)
+
+
+async def keep_saved(db: Database, replaced: Replaced, restore: Restore) -> list[str]:
+    """For the files of threatened datasets. Whoever puts newer files back in those must call it again."""
     kept: Counter[Did] = Counter()
-    for ids in pages:
-        after = (0, 0)
-        while members := await db.read(partial(_members, datasets=ids, after=after)):
-            exposed = await db.read(partial(_exposed, ids={file for _, file in members}))
-            newer = await replaced.read(partial(_namesakes, names=[file.name for file, _ in exposed]))
-            alive = {name: one.subject for name, one in newer.items()}
-            if saved := [file.id for file, threats in exposed if was_saved(file, alive.get(file.name), threats)]:
-                kept += await db.run(partial(_keep, ids=saved, restore=restore))
-            after = members[-1]
-    return notes + [
+    async for ids in members.pages(db, await _all_threatened(db), PAGE):
+        exposed = await db.read(partial(_exposed, ids=set(ids)))
+        newer = await replaced.read(partial(_namesakes, names=[file.name for file, _ in exposed]))
+        alive = {name: one.subject for name, one in newer.items()}
+        if saved := [file.id for file, threats in exposed if was_saved(file, alive.get(file.name), threats)]:
+            kept += await db.run(partial(_keep, ids=saved, restore=restore))
+    return [
         f"{dataset} now keeps the files that were saved from an erasure since the backup: {count:,}."
         for dataset, count in kept.items()
     ]
@@ -92,12 +97,6 @@ async def _call_off(tx: Tx, did: Did, threat: Threat) -> list[str]:
         f"{did} was spared since the backup, so it is no longer to be erased.",
         *(f"{did} could not get back its rule for {refusal}" for refusal in undone.refused_rules),
     ]
-
-
-async def _members(tx: Tx, datasets: list[int], after: tuple[int, int]) -> list[tuple[int, int]]:
-    """Of those datasets that are still threatened."""
-    standing = list(await _threats(tx, datasets))
-    return [(dataset, file) for dataset, file in await tx.rows(SQL.members, standing, *after, PAGE)]
 
 
 async def _exposed(tx: Tx, ids: set[int]) -> list[tuple[Subject, list[tuple[int, Threat]]]]:

@@ -12,16 +12,24 @@ FROM rules WHERE did = ANY($1) AND erases AND NOT ended;
 UPDATE rules SET erases = false WHERE uuid = $1;
 
 -- name: later_ends
-SELECT id, uuid, expires_at FROM rules WHERE id > $1 AND updated_at > $2 AND NOT ended ORDER BY id LIMIT $3;
+SELECT id, uuid, expires_at, clauses::text, clause_ends::text FROM rules
+WHERE id > $1 AND updated_at > $2 AND NOT ended ORDER BY id LIMIT $3;
 
 -- name: prolong
-UPDATE rules r SET expires_at = new.expires_at FROM unnest($1::uuid[], $2::timestamptz[]) new (uuid, expires_at)
-WHERE r.uuid = new.uuid AND NOT r.ended AND NOT r.erases AND r.expires_at < coalesce(new.expires_at, 'infinity')
-RETURNING r.id;
-
--- name: members
-SELECT dataset, file FROM contents WHERE dataset = ANY($1::bigint[]) AND (dataset, file) > ($2, $3)
-ORDER BY dataset, file LIMIT $4;
+-- NULL is the latest end. A rule that still erases keeps its date, and only the same clauses are compared.
+UPDATE rules SET expires_at = later.expires_at, clause_ends = later.clause_ends
+FROM (
+    SELECT r.id, CASE WHEN r.erases OR r.expires_at IS NULL OR r.expires_at > new.expires_at THEN r.expires_at
+                      ELSE new.expires_at END AS expires_at,
+        CASE WHEN r.clauses <> new.clauses::jsonb THEN r.clause_ends ELSE (
+            SELECT array_agg(CASE WHEN was > became THEN was WHEN was <= became THEN became END ORDER BY n)
+            FROM unnest(r.clause_ends, new.clause_ends::timestamptz[]) WITH ORDINALITY ends (was, became, n)
+            HAVING count(was - became) > 0) END AS clause_ends
+    FROM unnest($1::uuid[], $2::timestamptz[], $3::text[], $4::text[]) new (uuid, expires_at, clauses, clause_ends)
+    JOIN rules r USING (uuid) WHERE NOT r.ended) later
+WHERE rules.id = later.id
+    AND (rules.expires_at, rules.clause_ends) IS DISTINCT FROM (later.expires_at, later.clause_ends)
+RETURNING rules.id;
 
 -- name: datasets_of
 SELECT file, dataset FROM contents WHERE file = ANY($1::bigint[]);

@@ -63,6 +63,9 @@ def recover(directory: Directory) -> None:
     for note in comparison.notes:
         output.warn(note)
     done = in_catalogue(recover(config, output.warn))
+    for note in done.notes:
+        output.warn(note)
+    comparison.notes.extend(done.notes)
     unnamed = f"\n{output.plural(done.unnamed, 'dark file')} could not be named. See: kestrel audit manifest STORE"
     output.show(
         asdict(done) | comparison._asdict(),
