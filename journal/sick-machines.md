@@ -49,7 +49,7 @@ would have tripped a breaker just after it. And pings queued behind the process'
 ## One time of day
 - **The catalogue's clock for all** is simplest, but then a wrong clock at the primary stops every copy, where it had stopped only deletions.
 - **Each store's `Date` header** is what tokens are really judged by, but does nothing for downtimes, and a store could move it.
-- **Chosen:** the median of the machines and the catalogue. Between heartbeats it runs on the monotonic clock. The linter refuses `time.time()` in server code.
+- **Chosen:** the median of the machines and the catalogue. Between heartbeats it runs on the time since boot. The monotonic clock stops while a machine sleeps, and a reaper that woke would have sent a DELETE long after its time. The linter refuses `time.time()` in server code.
 
 SQL still reads the primary's own clock. A primary whose clock both standbys contradict steps out, which bounds that error to some seconds, but what was stamped
 in those seconds keeps its wrong date.

@@ -2,7 +2,7 @@ import time
 
 import pytest
 
-from kestrel.net.clock import CONVINCING, Clock, median_skew
+from kestrel.net.clock import CONVINCING, Clock, median_skew, steady
 
 
 @pytest.mark.parametrize(
@@ -13,7 +13,7 @@ def test_a_clock_needs_a_majority_to_overrule_the_catalogues(skews, agreed):
 
 
 def read(clock, error=0.0, took=0.0):
-    clock.note(time.time() + error - took, time.monotonic() - took, time.monotonic())
+    clock.note(time.time() + error - took, steady() - took, steady())
     return round(clock.seconds() - time.time(), -1)
 
 
@@ -33,3 +33,13 @@ def test_setting_the_machines_clock_changes_nothing_even_before_the_next_reading
     read(clock)
     monkeypatch.setattr(time, "time", lambda: right() + 600)
     assert clock.seconds() == pytest.approx(right(), abs=60)
+
+
+@pytest.mark.skipif(not hasattr(time, "CLOCK_BOOTTIME"), reason="Only Linux has a clock that stops during sleep.")
+def test_a_machine_that_wakes_knows_the_time_before_its_next_reading(monkeypatch):
+    """Or it would send a DELETE whose time is long over."""
+    clock, wall, of_kind = Clock(), time.time, time.clock_gettime
+    read(clock)
+    monkeypatch.setattr(time, "time", lambda: wall() + 600)
+    monkeypatch.setattr(time, "clock_gettime", lambda kind: of_kind(kind) + 600 * (kind != time.CLOCK_MONOTONIC))
+    assert clock.seconds() == pytest.approx(wall() + 600, abs=60)

@@ -1,7 +1,7 @@
 """The time of day for server processes: the cluster's, so that one machine's wrong clock changes nothing.
 
 It is the median of the clocks of the catalogue and of the machines that run processes, as heartbeats report it.
-Between heartbeats it runs on the monotonic clock, which nobody can set.
+Between heartbeats it runs on `steady`.
 """
 
 import time
@@ -10,6 +10,12 @@ from datetime import UTC, datetime
 
 TOLERANCE = 2.0  # Seconds. A machine whose clock is this close to the cluster's uses its own.
 CONVINCING = 4  # Readings in a row. When the catalogue's clock leaps, the machines' votes are stale for one heartbeat.
+_STEADY = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+
+
+def steady() -> float:
+    """A clock that nobody can set. Unlike `time.monotonic`, it goes on while the machine sleeps."""
+    return time.clock_gettime(_STEADY)
 
 
 def median_skew(skews: Iterable[float]) -> float:
@@ -20,14 +26,14 @@ def median_skew(skews: Iterable[float]) -> float:
 
 class Clock:
     def __init__(self) -> None:
-        self._origin: float | None = None  # The cluster's time when the monotonic clock read zero.
+        self._origin: float | None = None  # The cluster's time when `steady` read zero.
         self._contradicted = 0
 
     def seconds(self) -> float:
         own = time.time()
         if self._origin is None:
             return own
-        agreed = self._origin + time.monotonic()
+        agreed = self._origin + steady()
         return own if abs(own - agreed) < TOLERANCE else agreed
 
     def now(self) -> datetime:
@@ -38,10 +44,10 @@ class Clock:
         return abs(self.seconds() - time.time())
 
     def note(self, reading: float, asked: float, answered: float) -> None:
-        """The cluster's time was `reading` at some moment between these two of the monotonic clock."""
+        """The cluster's time was `reading` at some moment between these two readings of `steady`."""
         least, most = reading - answered, reading - asked
         if self._origin is None:
-            self._origin = time.time() - time.monotonic()
+            self._origin = time.time() - steady()
             self._contradicted = CONVINCING
         nearest = min(max(self._origin, least), most)
         self._contradicted += 1

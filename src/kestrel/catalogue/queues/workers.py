@@ -10,7 +10,7 @@ import msgspec
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.sightings import Report, Sighting
-from kestrel.net.clock import clock, median_skew
+from kestrel.net.clock import clock, median_skew, steady
 
 SQL = statements_beside(__file__)
 
@@ -36,11 +36,11 @@ async def beat(
     sightings: Mapping[int, Sighting] | None = None,
 ) -> Pulse:
     """It also sets this process's `clock`."""
-    asked, own_time = time.monotonic(), time.time()  # noqa: TID251 (this machine's vote)
+    asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews)] = await tx.rows(
         SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time
     )
-    clock.note(now.timestamp() + median_skew(skews), asked, time.monotonic())
+    clock.note(now.timestamp() + median_skew(skews), asked, steady())
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
     return Pulse(latest_event, now, dict(worst), by_worker)
 
