@@ -61,12 +61,21 @@ keeps only the copies that its ended rules could want, and none holds up a drain
 ## Moving a rule off a draining store
 Placement prefers stores that have the data, so a widened rule settled for another rule's copy. Merely preferring other stores
 would fall back to that silently. The rule's new expression leaves out the stores that other rules use, and the drain is blocked
-if none is left. They are found from five files of each dataset, so a rule on one other file can be missed.
+if none is left. They were first found from five files of each dataset, which missed a rule on any other file. Now every file
+beneath the rule is read, in each pass for as long as the rule is blocked. The datasets' totals would be cheaper, but count cached and
+spare copies too, and so would block moves that are sound. Two expirers could each look before the other had moved its rule, and both
+choose one store. So a drain counts the rules that it has moved, and another drain's look is void once that count has changed.
 
 ## A closed dataset and an upload that never arrives
 Keeping the file in the dataset as a permanent gap would need a new state for files in every counter. Refusing to close needs none,
 and tells the user while they can still upload it. A file that is verified in a tape buffer does not block closing, since that can
-take a day. If it then fails, the dataset does shrink, and its history names the file.
+take a day. If it then failed, the closed dataset shrank and its rules were OK. Such a file was verified and acknowledged, so it now
+becomes an ordinary lost file, which needs no new state. Doing that only for closed datasets would race with the closing.
+
+## Writing off while a store is away
+A store that did not answer counted as having nothing, so declaring its replicas lost and writing them off ended good files. Refusing
+until it answers would be for ever at a burnt store, or at one that fails every request for that path. So silence is believed at once
+if the store is being drained as dead, and otherwise a day after the loss.
 
 ## The model test
 A seeded history of 220 calls is compared, after each, with a model that was written from the manual and shares no code.

@@ -26,6 +26,10 @@ What costs no quota must take no room, or it fills stores for free: a file can h
 leaves its declared size behind. So repeats and the remains of files that were never verified are `Occupancy.UNPAID`,
 which is not subtracted from a store's capacity. A store may therefore hold a little more than Kestrel reckons.
 
+At first that missed failed uploads of a file that has a good copy: nine of them, with one byte sent each, took 90% of a store. They
+cannot be told from failed copies by their state, and those do have bytes. A new state would touch every reader, so a replica that
+Kestrel wrote or verified has a `read_at` or a `verified_at`, and a discarded one with neither takes no room.
+
 A batch confirms its charges under the account's lock, as rules do. Done plainly that is two more round trips, and one more
 for the grid's version if there is no limit. Deferred writes can now carry a `SELECT` for its effect, so the lock and the
 version travel with the writes that go anyway. Statements for a batch of 200 uploads into a dataset, without `BEGIN` and

@@ -83,6 +83,21 @@ async def test_repeated_and_failed_uploads_take_no_room_from_others(rig):
     assert await rig.db.read(planning.free_space) == {rig.store("A").id: 90}
 
 
+@pytest.mark.parametrize("verified", ["before", "afterwards"])
+async def test_failed_uploads_of_a_file_that_has_a_good_copy_take_no_room_either(rig, verified):
+    await change_store(rig, "B", capacity=100)
+    await rig.set_quota("*", 30)
+    await (rig.upload if verified == "before" else rig.start_upload)("f", "A", TEN)
+    for _ in range(9):
+        file, replica = await rig.start_upload("f", "B", TEN)
+        rig.sites["B"].plant(file.path(replica), b"x")
+        with pytest.raises(FileConsistencyMismatch):
+            await rig.checker.claimed(file, replica, None)
+    await rig.upload("f", "A", TEN)
+    assert await rig.db.read(planning.free_space) == {rig.store("B").id: 100}
+    assert await rig.breaches() == []
+
+
 async def test_an_upload_that_is_given_up_during_its_check_is_not_called_a_success(rig):
     file, replica = await rig.start_upload("f", "A", TEN)
     rig.sites["A"].plant(file.path(replica), TEN)

@@ -13,6 +13,7 @@ def test_open_uploads_second_copies_and_kept_files_are_charged(tmp_path):
             ("demo:twice", "A", b"x" * 10, b"x" * 10),
             ("demo:twice", "B", b"x" * 10, b"x" * 10),
             ("demo:kept", "A", b"x" * 100, b"x" * 100),
+            ("demo:kept", "B", b"x" * 100, b"y"),
             ("demo:wrong", "A", b"x" * 1000, b"y"),
         ]:
             put(cluster, ticket := start(root, name, data, store), sent)

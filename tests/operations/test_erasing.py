@@ -56,6 +56,15 @@ def test_not_even_an_administrator_writes_off_a_file_whose_bytes_are_sound(site,
     site.wait_until(lambda: path.exists() == bool(refusal))
 
 
+@pytest.mark.parametrize("fault", ["down", "unmounted"])
+def test_a_file_is_not_written_off_while_its_store_cannot_be_asked(site, upload, fault):
+    [name] = upload("HOME", 1).files
+    with site.faulty("HOME", fault):
+        site.client.post(route("v1", "audit", "HOME", "declare-lost"), {"names": [name], "reason": "it is away"})
+        [answer] = site.client.post("/v1/lost/write-off", {"dids": [name]})
+    assert answer["error"] and "does not answer" in answer["error"]["ExceptionMessage"]
+
+
 def test_a_large_file_that_its_store_still_shows_is_not_written_off_unread(site, upload):
     [name] = upload("HOME", 1).files
     site.cli("settings", "set", "verify.read_directly=1B")

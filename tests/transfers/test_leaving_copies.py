@@ -1,5 +1,7 @@
 """Copies that an erasure or a drain must not cost."""
 
+import asyncio
+
 import pytest
 
 from kestrel.catalogue.erasure import erasures
@@ -7,7 +9,7 @@ from kestrel.catalogue.grid import drain_reports, draining
 from kestrel.catalogue.policy import rules
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import did, eventually
-from tests.support.rule_steps import add_as, new_account, pass_time
+from tests.support.rule_steps import add_as, new_account, pass_time, settle
 
 TAPE = {"tape": TapeSpec(archive_delay=0.05, mount_delay=0.05)}
 
@@ -63,12 +65,51 @@ async def test_a_moved_rule_does_not_settle_for_another_rules_copy(start):
         await rig.until_on_disk("f", "BCD")
 
 
+async def test_a_moved_rule_does_not_settle_for_the_copy_of_any_one_file(start, monkeypatch):
+    monkeypatch.setattr(draining, "FILES_A_STEP", 3)
+    rig = await with_a_file(await start())
+    for name in "ghijklm":
+        await rig.upload(name, "A", dataset="set")
+    async with rig.running():
+        await rig.place("set", "A")
+        await rig.place("m", "B")
+        await drain(rig, "A", "B")
+        await until_blocked(rig, "A", "would leave one fewer")
+    assert set(rig.on_disk("m")) == set("AB")
+
+
 async def test_two_drains_do_not_move_two_copies_to_one_store(start):
     rig = await with_a_file(await start(D={}))
     async with rig.running():
         await rig.place("set", "A", "B")
         await drain(rig, "A", "C|D")
         await drain(rig, "B", "C|D")
+        await rig.until_on_disk("f", "CD")
+
+
+async def test_nor_do_they_if_two_expirers_look_at_the_same_moment(start, monkeypatch):
+    rig = await with_a_file(await start(D={}))
+    async with rig.running():
+        await rig.place("set", "A", "B")
+    for store in "AB":
+        await drain(rig, store, "C|D")
+    await settle(rig)
+    taken, both_looked = draining._taken, asyncio.Barrier(2)
+
+    async def look_together(*arguments):
+        found = await taken(*arguments)
+        await both_looked.wait()
+        return found
+
+    async def move_off(name):
+        store = rig.store(name).id
+        pinned = await rig.db.read(lambda tx: draining._pinned_rules(tx, store))
+        await draining._move_rules(rig.db, draining.Drain(store, "C|D", True, 1), pinned)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(draining, "_taken", look_together)
+        await asyncio.wait_for(asyncio.gather(*map(move_off, "AB")), 30)
+    async with rig.running():
         await rig.until_on_disk("f", "CD")
 
 

@@ -1,4 +1,4 @@
-"""A lost file whose only bytes are on tape, at a path that was handed to deletion."""
+"""Lost files whose only bytes were at a tape store: at a path that was handed to deletion, or in its buffer."""
 
 import asyncio
 
@@ -6,12 +6,13 @@ import pytest
 
 from kestrel.catalogue.copies import files, replicas
 from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.catalogue.names import collections
 from kestrel.daemons import verifier
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Job
 from kestrel.runner.worker import Worker
 from kestrel.standin.spec import TapeSpec
-from tests.support.rig import eventually
+from tests.support.rig import did, eventually
 
 
 async def until_available(rig):
@@ -62,3 +63,21 @@ async def test_they_are_rescued_again_if_the_new_copy_never_reaches_tape(start):
     assert await rig.value("SELECT count(*) FROM tasks WHERE job = 'rescue'") == 1
     async with rig.running():
         await until_available(rig)
+
+
+async def test_an_upload_that_the_buffer_loses_stays_in_its_closed_dataset_as_a_lost_file(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=3600)})
+    await rig.create("set")
+    file = await rig.upload("f", "T", b"physics", "set")
+    await rig.db.run(lambda tx: collections.set_status(tx, did("set"), rig.author, open=False))
+    rule = await rig.add_rule("set", "A")
+    (rig.sites["T"].root / file.path(file.replicas[0])).unlink()
+    await rig.db.run(lambda tx: replicas.record(tx, [Observation(file.id, file.replicas[0], Verdict.FAULTY)]))
+    await rig.evaluate()
+
+    assert (await rig.progress(rule)).state == "STUCK"
+    assert (await rig.file("f")).lost
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'file.lost'") == 1
+    assert await rig.breaches() == []
+    await rig.upload("f", "A", b"physics")
+    assert (await rig.progress(rule)).state == "OK"

@@ -65,7 +65,13 @@ def test_no_order_outlives_the_right_to_give_it(cause):
 
 @pytest.mark.parametrize(
     ("remains", "hours", "allowed"),
-    [(Remains.SOUND, 999, False), (Remains.UNREAD, 0.5, False), (Remains.UNREAD, 2, True)],
+    [
+        (Remains.SOUND, 999, False),
+        (Remains.UNREAD, 0.5, False),
+        (Remains.UNREAD, 2, True),
+        (Remains.UNSEEN, 23, False),
+        (Remains.UNSEEN, 25, True),
+    ],
 )
 def test_bytes_that_may_be_good_are_not_written_off(remains, hours, allowed):
     subject = MINE._replace(remains=remains, lost_at=NOW - timedelta(hours=hours))

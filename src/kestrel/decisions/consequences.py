@@ -32,12 +32,22 @@ class Need(Struct, frozen=True, gc=False):
 
 def pattern(before: File, file: File) -> Hashable:
     """All that `tallies` and `needs` depend on. Files that change together mostly share it, and are judged once."""
-    old = [(r.store, r.state, r.keep_until, not r.cached_at) for r in before.replicas]
+    old = [(r.store, r.state, r.keep_until, not r.cached_at, not (r.read_at or r.verified_at)) for r in before.replicas]
     new = None
     if file.replicas is not before.replicas:
         place = {r.incarnation: n for n, r in enumerate(before.replicas)}
         new = tuple(
-            [(r.store, r.state, r.keep_until, not r.cached_at, place.get(r.incarnation)) for r in file.replicas]
+            [
+                (
+                    r.store,
+                    r.state,
+                    r.keep_until,
+                    not r.cached_at,
+                    not (r.read_at or r.verified_at),
+                    place.get(r.incarnation),
+                )
+                for r in file.replicas
+            ]
         )
     payers = file.owner, before.keeper, file.keeper
     return payers, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
@@ -75,7 +85,7 @@ def _stored(file: File) -> list[CounterKey]:
     opened = set()
     keys: list[CounterKey] = []
     for replica in file.replicas:
-        unpaid = never_verified and replica.state in DISCARDED
+        unpaid = replica.state in DISCARDED and (never_verified or not (replica.read_at or replica.verified_at))
         if replica.state is ReplicaState.UPLOADING:
             unpaid = replica.store in opened
             opened.add(replica.store)

@@ -15,6 +15,7 @@ from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
 
 # The time that the verifier gets to read the remains of a lost file, besides what their size needs.
 SECOND_LOOK = timedelta(hours=1)
+SILENCE_BELIEVED = timedelta(days=1)  # After a loss. Some stores never answer for a file that they have lost.
 
 
 class Cause(StrEnum):
@@ -70,8 +71,9 @@ class Parent(NamedTuple):
 class Remains(IntEnum):
     """What the stores have of a file that is listed as lost."""
 
-    NONE_SOUND = auto()  # As far as they can be asked.
+    NONE_SOUND = auto()
     UNREAD = auto()  # A store shows bytes of the right size, which could not be read at once.
+    UNSEEN = auto()  # A store could not be asked, and nobody has said that it is dead.
     SOUND = auto()
 
 
@@ -185,6 +187,11 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
     unread_for = file.seen_at - (subject.lost_at or file.seen_at)
     if subject.remains is Remains.UNREAD and unread_for < SECOND_LOOK + time_to_write(file):
         return f"{subject.name} may not be lost: a store still shows it, and the verifier has yet to read it"
+    if subject.remains is Remains.UNSEEN and unread_for < SILENCE_BELIEVED + time_to_write(file):
+        return (
+            f"{subject.name} may not be lost: a store that had it does not answer, has had less than a day to come "
+            "back, and is not being drained with --dead"
+        )
     return None
 
 

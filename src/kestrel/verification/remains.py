@@ -5,12 +5,15 @@ from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 
+from kestrel.catalogue.grid import draining
 from kestrel.decisions.ending import Remains
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import READ_DIRECTLY
+from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
+from kestrel.verification.absences import Absences
 from kestrel.verification.checks import facts_of, fault_of, worth_reading
 from kestrel.verification.tape import Localities
 
@@ -19,24 +22,29 @@ SILENCE = 10.0  # Seconds after which a store is taken to be away.
 
 
 async def remains_of(context: Context, lost: Collection[File]) -> dict[int, Remains]:
-    """The best that was seen of each. A store that is away shows nothing, since it may never come back."""
-    localities = Localities(context)
-    seen: dict[tuple[int, int], Remains] = {}  # By file and incarnation.
+    """The best that each may have."""
+    localities, absences = Localities(context), Absences(context)
+    dead = await context.db.read(draining.dead_stores)
+    seen = {(file.id, r.incarnation): Remains.UNSEEN for file in lost for r in file.replicas if r.store not in dead}
 
     async def look(file: File, replica: Replica) -> None:
-        if not worth_reading(file, await facts_of(context, file, replica, from_disk=False)):
-            return
         key, tape = (file.id, replica.incarnation), context.db.grid.stores[replica.store].tape
+        if not (facts := await facts_of(context, file, replica, from_disk=False)):
+            await absences.require_mount(file, replica)
+            facts = await facts_of(context, file, replica, from_disk=False)
+        if not worth_reading(file, facts):
+            seen[key] = Remains.NONE_SOUND
+            return
         seen[key] = Remains.UNREAD
         if tape and await localities(file, replica) is Locality.LOST:
-            del seen[key]
+            seen[key] = Remains.NONE_SOUND
         elif not tape and file.bytes <= context.db.grid[READ_DIRECTLY]:
             seen[key] = Remains.NONE_SOUND if await fault_of(context, file, replica, read=True) else Remains.SOUND
 
     async def work_through(queue: list[tuple[File, Replica]]) -> None:
         with suppress(TimeoutError):
             while queue:
-                with suppress(StorageError):
+                with suppress(StorageError, Later):
                     async with asyncio.timeout(SILENCE):
                         await look(*queue.pop())
 

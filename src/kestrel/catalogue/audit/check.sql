@@ -8,7 +8,8 @@ SELECT id FROM cuts WHERE id IS NOT NULL
 -- Stands before each statement below, and narrows its per-file tables to the ids from $1 up to $2.
 WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id >= $1::bigint AND id < $2::bigint),
 replicas AS (
-    SELECT file, incarnation, store, state, verified_at, keep_until, cached_at FROM replicas WHERE file >= $1 AND file < $2),
+    SELECT file, incarnation, store, state, verified_at, read_at, keep_until, cached_at FROM replicas
+    WHERE file >= $1 AND file < $2),
 locks AS (SELECT * FROM locks WHERE file >= $1 AND file < $2),
 contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file >= $1 AND file < $2),
 queued AS NOT MATERIALIZED (
@@ -25,7 +26,8 @@ direct AS (
 -- name: surpluses
 -- The counters whose subjects are in the range, less what the range's files add to any counter.
 WITH placed AS MATERIALIZED (
-    SELECT file, store, r.state, keep_until, bytes, f.state IN ('provisional', 'abandoned') AS never_verified
+    SELECT file, store, r.state, keep_until, bytes,
+        f.state IN ('provisional', 'abandoned') OR coalesce(read_at, verified_at) IS NULL AS unwritten
     FROM replicas r JOIN files f ON f.id = r.file),
 present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
 summary AS MATERIALIZED (
@@ -54,8 +56,8 @@ recount (kind, subject, part, files, bytes) AS (
     SELECT 'content', dataset, 0, count(*), sum(bytes) FROM contents JOIN summary USING (file) GROUP BY dataset
     UNION ALL SELECT 'present', dataset, store, count(*), sum(bytes) FROM contents JOIN present USING (file) GROUP BY 2, 3
     UNION ALL SELECT 'stored', store,
-        CASE WHEN state = 'available' THEN 0 WHEN state IN ('copying', 'archiving') THEN 1 WHEN never_verified THEN 3 ELSE 2 END,
-        count(*), sum(bytes) FROM placed WHERE state <> 'uploading' GROUP BY store, state, never_verified
+        CASE WHEN state = 'available' THEN 0 WHEN state IN ('copying', 'archiving') THEN 1 WHEN unwritten THEN 3 ELSE 2 END,
+        count(*), sum(bytes) FROM placed WHERE state <> 'uploading' GROUP BY store, state, unwritten
     UNION ALL SELECT 'stored', store, 1, 1, bytes FROM opened
     UNION ALL SELECT 'stored', store, 3, repeats, repeats * bytes FROM opened
     UNION ALL SELECT 'rule', rule, status, files, bytes FROM locked

@@ -68,6 +68,8 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
             file.change(replica, read_at=file.seen_at)
         return None
     if verdict is Verdict.FAULTY:
+        if transitions.lose_if_acknowledged(file, replica):
+            return "replica.bad"
         transitions.discard(file, replica)
         return None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None

@@ -5,7 +5,7 @@ gives each last copy a rule of its own for a while, and lifts the marks that kee
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import stores
+from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import limits, pending, revision, rules
 from kestrel.decisions import draining
@@ -38,7 +39,6 @@ ACCOUNT = "kestrel-drain"  # Owns the rules that carry last copies away. Nobody 
 IDS_A_STEP = 200_000  # No index leads from a store to its replicas, so a pass reads them all, in ranges.
 FILES_A_STEP = 500
 MOVES_A_STEP = 2000
-SAMPLE = 5  # Files of each dataset that show where other rules have it. Most rules keep a dataset together.
 
 
 class Drain(NamedTuple):
@@ -51,7 +51,7 @@ class Drain(NamedTuple):
 class Step(NamedTuple):
     drain: Drain
     last_copies: list[File]  # Those that have no rule of the drain's yet.
-    pinned_rules: dict[int, set[int]]  # Each with the stores to which it must not move.
+    pinned_rules: dict[int, int]  # Each with its DID.
 
 
 async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool, dead: bool) -> None:
@@ -76,6 +76,11 @@ async def cancel(tx: Tx, name: str) -> None:
     await tx.execute(SQL.cancel, (await stores.change(tx, name, draining=False)).id)
 
 
+async def dead_stores(tx: Tx) -> set[int]:
+    """Those that an administrator has said will never answer again."""
+    return set(await tx.column(SQL.dead))
+
+
 async def advance(db: Database) -> bool:
     """Takes each drain one step further. What a crash leaves undone is met again in the next pass."""
     stepped = False
@@ -85,13 +90,8 @@ async def advance(db: Database) -> bool:
             stepped = True
             if step.last_copies:
                 await db.run(partial(_carry_away, drain=step.drain, last_copies=step.last_copies))
-            for rule, taken in step.pinned_rules.items():
-                try:
-                    await db.run(partial(_redirect, drain=step.drain, id_=rule, taken=taken))
-                except ServiceUnavailable:
-                    raise
-                except KestrelError as refusal:
-                    await db.run(partial(_note_refusal, drain=step.drain, of=Remainder(Cause.RULE, rule), why=refusal))
+            if step.pinned_rules:
+                await _move_rules(db, step.drain, step.pinned_rules)
     return stepped
 
 
@@ -126,19 +126,45 @@ async def _step(tx: Tx, store: int) -> Step | None:
     return Step(drain, last_copies, {})
 
 
-async def _pinned_rules(tx: Tx, store: int) -> dict[int, set[int]]:
-    """Not found through the files, since such a rule may have none at the store.
+async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:
+    """Not found through the files, since such a rule may have none at the store."""
+    return {
+        id_: did
+        for id_, did, clauses in await tx.rows(SQL.short_rules)
+        if any(draining.pins(one["expression"], store, tx.grid) for one in clauses)
+    }
 
-    One is left for a later pass while other rules may be about to lock its files somewhere.
-    """
-    pinned = {}
-    for id_, did, clauses in await tx.rows(SQL.short_rules):
-        if any(draining.pins(one["expression"], store, tx.grid) for one in clauses):
-            sample = {row[0]: row[1] for row in await tx.rows(SQL.sample, did, SAMPLE, files.MOST_HELD)}
-            if not await pending.could_lock(tx, sample):
-                found = await files.look(tx, sample)
-                pinned[id_] = draining.taken(found.values(), id_, store)
-    return pinned
+
+async def _move_rules(db: Database, drain: Drain, pinned: Mapping[int, int]) -> None:
+    """All are looked at before any moves, since rules that share a copy may go on sharing one."""
+    others_moved = await db.read(lambda tx: tx.value(SQL.others_redirects, drain.store))
+    takens = {rule: await _taken(db, drain.store, rule, did) for rule, did in pinned.items()}
+    for rule, taken in takens.items():
+        try:
+            if taken is not None:
+                await db.run(partial(_redirect, drain=drain, id_=rule, taken=taken, others_moved=others_moved))
+        except ServiceUnavailable:
+            raise
+        except KestrelError as refusal:
+            await db.run(partial(_note_refusal, drain=drain, of=Remainder(Cause.RULE, rule), why=refusal))
+
+
+async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | None:
+    """The stores to which the rule must not move. None while other rules may be about to lock its files somewhere."""
+
+    async def among(tx: Tx, ids: list[int]) -> set[int] | None:
+        datasets = {id_: file.datasets for id_, file in (await files.look(tx, ids)).items()}
+        if await pending.could_lock(tx, datasets):
+            return None
+        return draining.taken((await files.look(tx, ids)).values(), rule, store)  # With what that work has just done.
+
+    if (taken := await db.read(partial(among, ids=[did]))) is None:  # It may be a file itself.
+        return None
+    async for ids in members.pages(db, await db.read(lambda tx: tx.column(SQL.beneath, did)), FILES_A_STEP):
+        if (more := await db.read(partial(among, ids=ids))) is None:
+            return None
+        taken |= more
+    return taken
 
 
 async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
@@ -178,7 +204,7 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
         await _note_refusal(tx, drain, Remainder(Cause.LAST_COPY), refusals[0])
 
 
-async def _redirect(tx: Tx, drain: Drain, id_: int, taken: set[int]) -> None:
+async def _redirect(tx: Tx, drain: Drain, id_: int, taken: set[int], others_moved: int) -> None:
     """Points the clauses that allow nothing but draining stores at the destination."""
 
     def redirected(clause: Clause) -> Clause:
@@ -186,7 +212,9 @@ async def _redirect(tx: Tx, drain: Drain, id_: int, taken: set[int]) -> None:
             return clause
         return replace(clause, expression=draining.elsewhere(drain.destination, taken, tx.grid))
 
-    if rule := await revision.take(tx, id_):
+    await tx.execute(SQL.take_all)
+    if await tx.value(SQL.others_redirects, drain.store) == others_moved and (rule := await revision.take(tx, id_)):
+        await tx.execute(SQL.note_redirect, drain.store)
         await revision.revise(tx, rule, replace(rule.terms, clauses=tuple(map(redirected, rule.terms.clauses))))
 
 

@@ -8,6 +8,9 @@ WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 -- name: cancel
 DELETE FROM drains WHERE store = $1;
 
+-- name: dead
+SELECT store FROM drains WHERE dead;
+
 -- name: end_rests
 -- The rest after a long pass ends early once the store is empty.
 UPDATE drains d SET pass_from = now() WHERE pass_from > now() + '1 second' AND NOT emptied
@@ -69,9 +72,14 @@ LEFT JOIN rules r ON r.id = m.rule LEFT JOIN drains d ON d.store = m.store ORDER
 DELETE FROM drain_moves m USING unnest($1::bigint[], $2::bigint[]) over (file, rule)
 WHERE (m.file, m.rule) = (over.file, over.rule);
 
--- name: sample
-SELECT file, ARRAY(SELECT dataset FROM contents c WHERE c.file = drawn.file) FROM (
-    SELECT id FROM dids WHERE id = $1 AND kind = 'file'
-    UNION ALL
-    SELECT file FROM beneath($1) b, LATERAL (SELECT file FROM contents WHERE dataset = b.did ORDER BY dataset, file LIMIT $2) c
-    LIMIT $3) drawn (file);
+-- name: beneath
+SELECT did FROM beneath($1);
+
+-- name: take_all
+SELECT FROM drains ORDER BY store FOR NO KEY UPDATE;
+
+-- name: others_redirects
+SELECT coalesce(sum(redirects), 0)::bigint FROM drains WHERE store <> $1;
+
+-- name: note_redirect
+UPDATE drains SET redirects = redirects + 1 WHERE store = $1;
