@@ -42,7 +42,7 @@ class _Pool:
     """The connections to one host. Idle ones take turns, which spreads requests over the processes that share a port.
 
     It grows without limit, but by few handshakes at a time: each costs as much as thirty requests, so one for every
-    waiting request would turn a short stall into a collapse of the load process itself.
+    waiting request would turn a short stall into a collapse of the caller itself.
     """
 
     def __init__(self, connect):

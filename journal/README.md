@@ -75,6 +75,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 ## Measuring
 
 - [Measuring K without fooling ourselves](mix-benchmark.md)
+- [Stores and a load in Go](instruments-in-go.md)
 - [Following the bottleneck of the daily mix](the-mix.md)
 - [The one row in which Rucio was faster](rucio-comparison.md)
 - [What timing every interface found](breadth.md)

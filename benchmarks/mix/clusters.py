@@ -15,7 +15,7 @@ from benchmarks.mix.staging import K_A_CORE, K_A_PROCESS
 from tests.support.cluster import Cluster
 
 CONTINENTS = ("europe", "north-america", "asia", "south-america")
-K_A_STANDIN = 40  # A process of the stores uses at most one core.
+K_A_STANDIN = 30  # A process of the stores uses at most one core.
 K_A_PART = 17  # Each part of the load polls for its own rules, over its own connections.
 IN_FLIGHT = 1000  # Copies at a store. The default of 200 caps the busiest store at about 800 a second.
 

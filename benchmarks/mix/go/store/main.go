@@ -59,7 +59,6 @@ func main() {
 		one.faults = installSwitch(each.State)
 		go one.accept(listen(cmp.Or(given.Bind, given.Host), each), serving)
 	}
-	go serveBetweenNaps()
 	stop, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
 	<-stop.Done()
 }
