@@ -121,6 +121,7 @@ def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp
     [kept_rule] = cluster.json("erase", "demo:undone-set", "--undo")["restored_rules"]
     cluster.cli("dataset", "lifetime", "demo:put-off-set", "100d")
     cluster.cli("rule", "update", extended, "--lifetime", "100d")
+    later_end = cluster.client.rule(extended).expires_at
     cluster.client.add_rule("demo:claimed-set", where="B")
     restored = cluster.json("restore", tmp_path / "backup", "--yes")
 
@@ -128,7 +129,10 @@ def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp
     assert erasures == {"demo:erased-set", "demo:scheduled-set", "demo:waiting-set"}
     assert [cluster.client.rule(id_).erases for id_ in (extended, dated)] == [False, True]
     assert cluster.client.wait(kept_rule, timeout=60).state == "OK"
-    assert sorted(note.split()[0] for note in restored["notes"]) == sorted(f"demo:{name}-set" for name in called_off)
+    *spared, prolonged = restored["notes"]
+    assert sorted(note.split()[0] for note in spared) == sorted(f"demo:{name}-set" for name in called_off)
+    assert prolonged == "Rules that keep the longer life they were given since the backup: 1."
+    assert cluster.client.rule(extended).expires_at == later_end
     cluster.check()
 
 
