@@ -47,7 +47,7 @@ class World(copier.Copier):
         super().__init__(context, self.scheduler, self.backlog, Stub(advanced=ignore, succeeded=ignore))
         self.scheduler.on_start, self.backlog.on_ready = self.start, self.scheduler.offer
         self.backlog.stores, self.backlog.finish = {HUB}, self._finish
-        self._quick = self._heavy = Stub(begin=self._begin, record=lambda seen, pressing: asyncio.sleep(0.05, True))
+        self._quick = self._heavy = Stub(begin=self._begin, record=lambda seen: asyncio.sleep(0.05, True))
         self.files, self.unfinished, self._marker_seconds = [], set(), marker_seconds
         self.failures = []
         self._streams = {source: {} for source in RATES}
@@ -70,7 +70,7 @@ class World(copier.Copier):
         self.unfinished.remove(file)
         self.failures += filter(None, [later])
 
-    async def _begin(self, request, pressing):
+    async def _begin(self, request):
         await asyncio.sleep(0.03 - time.monotonic() % 0.03 + 0.005)
         return self.files[request.file], Stub(store=HUB), False
 
