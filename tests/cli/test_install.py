@@ -46,7 +46,7 @@ def user():
         user, source = User(Path(name)), Path(name) / "source"
         shutil.copytree(CHECKOUT / "src", source / "src", ignore=shutil.ignore_patterns("__pycache__"))
         for file in CHECKOUT.glob("*"):
-            if file.is_file():
+            if file.is_file() and file.name != ".git":  # In a linked work tree it would lead git to the real one.
                 shutil.copy(file, source)
         user.take_home()
         user.run("cd source && git init -q && git add . && git -c user.name=u -c user.email=u@u commit -qm all")
