@@ -16,6 +16,9 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
 - [The event feed's cursor](event-feed.md)
 - [Packed rows and shards](packed-and-sharded.md)
+- [A thousand rules on one dataset](crowds.md)
+- [One row a file](one-row.md)
+- [Fewer and cheaper transactions](cheap-transactions.md)
 
 ## Deleting
 

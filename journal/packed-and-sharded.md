@@ -1,5 +1,7 @@
 # Packed rows and shards
 
+**Status:** its choice of plain rows was [reversed](one-row.md). Shards are not built.
+
 **Problem.** On separate machines an 8-core primary ends K at about 120, and the goal was 300
 ([thousand-stores.md](thousand-stores.md)). [The first prototypes](schema.md) had timed packed rows only on large batches of
 one kind of work, and shards never.

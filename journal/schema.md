@@ -1,5 +1,7 @@
 # The schema: plain rows, one entrance
 
+**Status:** replicas and locks are now [packed in one row](one-row.md). The rest stands.
+
 ## The problem
 The catalogue must hold 900 million files, later 9 billion, each with a few replicas and locks, and complete 3,500
 verified copies a second in bursts. Rucio manages 60 to 300, because each copy costs it several statements. Whatever

@@ -1,5 +1,7 @@
 # Pauses that start from nothing
 
+**Status:** replaced by [one rule for all pauses](cheap-transactions.md).
+
 ## The problem
 Every daemon loop and every batcher pauses between rounds, for 10 to 200 ms, so that the daily mix makes large batches.
 A burst on an idle system paid each of those pauses in turn and gained nothing. An expiry passes through the API's
