@@ -156,6 +156,14 @@ REFUSED = [
     "one at CERN or two at FNAL",
     "one in -Europe",
     "another on disk",
+    "three copies on disk and one on tape, two in Europe and one in Asia",
+    "one on disk and one on tape, one in Europe and one in Asia",
+    "keep one on tape, keep one on disk, for 30 days",
+    "one on tape, and keep one on disk, delete after 30 days",
+    "three copies at two different sites",
+    "one permanent copy on tape for 30 days",
+    "one permanent copy on tape and one on disk, delete after 30 days",
+    "replicate to CERN and Lyon",
 ]
 
 

@@ -19,6 +19,7 @@ from kestrel.model.sentences.words import Words, ambiguous
 LONGEST = 2000
 
 _JOINTS = (", and", "; and", ", plus", "; plus", "and", "plus", ",", ";", ":")
+_OPENINGS = ("i want", "we want", "i need", "we need", "make", "create", "store", "put")
 
 
 class Sentence(NamedTuple):
@@ -35,8 +36,7 @@ def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) ->
     if not wishes:
         raise InvalidObject('The sentence asks for no copies. Start it like "two copies on disk".')
     for before, wish in pairwise(wishes):
-        stands_alone = wish.joint.startswith(";") or wish.joint.endswith("keep")
-        if wish.span not in (None, Span(FOREVER)) and not before.span and not stands_alone:
+        if wish.span not in (None, Span(FOREVER)) and not before.span and not wish.stands_alone:
             raise ambiguous(
                 f"{before.said} ... {wish.said}",
                 'If the lifetime is for all, put it last, after a comma. If not, say "forever" for the other copies.',
@@ -62,6 +62,8 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
     places = places_of(index)
     reader, wishes = ClauseReader(words, places, now), list[Wish]()
     overall, leading, joint = None, False, ""
+    words.take("please")
+    words.take(*_OPENINGS)
     while True:
         start = words.position
         keep = words.take("keep")
@@ -71,7 +73,8 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             if overall:
                 raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
             overall, leading = span, not wishes
-            parted = any(wish.joint in (";", "; keep") for wish in wishes) and not joint.startswith(";")
+            apart = any(wish.stands_alone and not wish.joint.endswith(("and", "plus")) for wish in wishes)
+            parted = apart and not joint.startswith(";")
             if wishes and (words or parted or (not joint and len(wishes) > 1)):
                 raise ambiguous(
                     words.since(start),

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.rules import Clause
-from kestrel.model.sentences.lifetimes import DATA, Span, read_span
+from kestrel.model.sentences.lifetimes import DATA, FOREVER, Span, read_span
 from kestrel.model.sentences.places import MEDIA, MEDIUM, STORE, Place, Places, medium
 from kestrel.model.sentences.words import Words, ambiguous
 
@@ -14,8 +14,10 @@ _PREPOSITIONS = ("on", "in", "at", "with")
 _COPIES = ("copy", "copies", "replica", "replicas")
 _ANOTHER = ("another one", "another", "one more", "a second", "the other")
 _EXCEPT = ("but not", "and not", "not", "except for", "except", "excluding", "outside of", "outside")
-_APART = tuple(f"{preposition} different" for preposition in _PREPOSITIONS)
-_EACH_APART = tuple(f"each {preposition} a different" for preposition in _PREPOSITIONS)
+_DIFFERENT = ("different", "separate", "distinct")
+_APART = tuple(f"{preposition} {word}" for preposition in _PREPOSITIONS for word in _DIFFERENT)
+_EACH_APART = tuple(f"each {preposition} a {word}" for preposition in _PREPOSITIONS for word in _DIFFERENT)
+_SEND = ("replicate to", "copy to", "archive to")
 
 
 @dataclass
@@ -58,6 +60,11 @@ class Wish:
     unwanted: list[Condition] = field(default_factory=list)
     apart_by: str | None = None
     span: Span | None = None
+
+    @property
+    def stands_alone(self) -> bool:
+        """It is said as a sentence of its own, so a lifetime at its end does not plainly reach the clauses before."""
+        return self.joint.startswith(";") or self.joint.endswith("keep")
 
     @property
     def media(self) -> list[Condition]:
@@ -112,7 +119,10 @@ class ClauseReader:
 
     def read(self, joint: str, *, first: bool) -> Wish:
         start = self._words.position
-        wish = self._count(joint, first=first)
+        if first and self._words.take(*_SEND):
+            self._included(wish := Wish(1, says_copies=True))
+        else:
+            wish = self._count(joint, first=first)
         closed = False  # After "not on tape", a further "in Asia" could be either inside the "not" or outside it.
         while True:
             # After a later clause, what follows a comma could be meant for them all.
@@ -144,6 +154,8 @@ class ClauseReader:
         if (copies := 1 if another else words.number()) is None:
             raise words.unexpected('a number of copies (as in "two copies on disk"), "for" or "delete after"')
         wish = Wish(copies, joint, another=another, at_least=at_least)
+        if words.take("permanent"):
+            wish.span = Span(FOREVER)
         if phrase := words.take(*(f"{word} {noun}" for word in MEDIA for noun in _COPIES)):
             wish.wanted.append(Condition([medium(phrase.split()[0])]))
         wish.says_copies = bool(phrase or words.take(*_COPIES))
@@ -152,15 +164,23 @@ class ClauseReader:
         return wish
 
     def _apart(self, wish: Wish) -> bool:
-        if wish.apart_by or not (phrase := self._words.take(*_APART, *_EACH_APART)):
+        if wish.apart_by or not (phrase := self._words.take(*_APART, *_EACH_APART) or self._as_many(wish)):
             return False
-        wish.apart_by = self._places.attribute(self._words, plural=phrase in _APART)
+        wish.apart_by = self._places.attribute(self._words, plural=phrase not in _EACH_APART)
         if wish.copies == 1:
             raise InvalidObject(
                 f'"{phrase}" keeps the copies of one clause apart, and this clause has one copy. To keep clauses '
                 'apart, give each its place: "one on tape in Europe, one on disk in Asia".'
             )
         return True
+
+    def _as_many(self, wish: Wish) -> str | None:
+        """The "at two different" of two copies. Another number would let some share a site."""
+        words, start = self._words, self._words.position
+        if words.take(*_PREPOSITIONS) and words.number() == wish.copies and words.take(*_DIFFERENT):
+            return words.since(start)
+        words.position = start
+        return None
 
     def _span(self, wish: Wish) -> bool:
         if wish.span:

@@ -27,7 +27,7 @@ FOREVER = timedelta.max
 def read_span(words: Words, now: datetime) -> Span | None:
     if words.take(*_FOREVER):
         return Span(FOREVER)
-    if words.take("for"):
+    if words.take("for", "with a lifetime of", "lifetime of", "lifetime"):
         return Span(_duration(words))
     if words.take("until"):
         return Span(_time_until(words.take_any("a date such as 2027-12-31"), now))

@@ -31,6 +31,11 @@ def resolved(wishes: list[Wish], index: StoreIndex) -> list[Wish]:
         whole += [_within(head, part) for part in parts] or [head]
     if len(whole) > 1 and not all(wish.says_where or wish.anywhere for wish in whole):
         raise InvalidObject('The clauses of a sentence add up, so each must say where: "one anywhere, one on tape".')
+    for position, (before, wish) in enumerate(pairwise(whole), start=1):
+        # An "and" has closed the list, so what follows a comma may say where those same copies go.
+        goes_over_them = before.joint.endswith("and") and wish.joint == ","
+        if goes_over_them and any(_may_share(earlier, wish, index) for earlier in whole[:position]):
+            raise ambiguous(f"{before.said}, {wish.said}", f"Give each clause its medium and its place. {_ADD_UP}")
     for wish, other in permutations(whole, 2):
         if wish.at_least and _may_share(wish, other, index):  # "Two on disk and at least one in Asia".
             raise ambiguous(f"{wish.said} ... {other.said}", f'Leave out "at least". {_ADD_UP}')
