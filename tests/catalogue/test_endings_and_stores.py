@@ -6,6 +6,7 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.erasure import erasures, held
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.views import measures
 from kestrel.daemons import reaper, verifier
@@ -43,12 +44,12 @@ async def listed(rig):
     return {problem.kind for problem in await rig.db.read(read)} - {"part_missing"}
 
 
-async def on_two_tapes(rig, target="set", **terms):
+async def on_two_tapes(rig, target="set", where="T|U", **terms):
     await rig.create("box", DidKind.CONTAINER)
     await rig.create("set")
     await rig.attach("box", "set")
     await rig.upload("f", "A", DATA, "set")
-    rule = await rig.add_rule(target, "T|U", 2, **terms)
+    rule = await rig.add_rule(target, where, 2, **terms)
     async with rig.running():
         await rig.until_state(rule)
         await rig.until_on_disk("f", "TU")
@@ -100,6 +101,15 @@ async def test_an_erasure_that_lapses_gives_back_a_rule_that_no_longer_fits(rig,
     await change_store(rig, "T", draining=False)
     async with rig.running():
         await rig.until_state(rule)
+
+
+async def test_an_undo_gives_back_a_rule_that_names_a_store_which_has_gone(rig):
+    rule = await on_two_tapes(rig, where="(T|U)\\B")
+    await erase(rig, "set")
+    await settle(rig)
+    await store_removal.remove(rig.db, "B", "root")
+    await rig.db.refresh_grid()
+    assert (await undo(rig, "set")).restored_rules == [rule.hex]
 
 
 async def test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it(rig):

@@ -40,6 +40,28 @@ async def test_a_refused_rule_is_reported_and_made_once_there_is_room(rig):
     assert list(await ruled(rig)) == ["raw1"]
 
 
+@pytest.mark.parametrize(
+    ("other", "own", "rules_made"),
+    [
+        ("one at B for 30 days", "one at B", 2),
+        ("one at B for 30 days", "one at B for 1 year", 2),
+        ("one at B for 30 days, one at C", "one at B, one at C", 2),
+        ("one at B for 30 days", "one at B for 30 days", 1),
+        ("one at B", "one at B for 30 days", 1),
+    ],
+)
+async def test_a_like_rule_stands_in_only_if_it_lasts_as_long(rig, other, own, rules_made):
+    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "other", filter={"pattern": "raw"}, rules=[Template(other)]))
+    await rig.create("raw1")
+    await ruled(rig)
+    await subscribe(rig, rules=[Template(own)], retroactive=True)
+    await ruled(rig)
+    entry = (await rig.db.read(partial(dids.find, names=[did("raw1")])))[did("raw1")]
+    await rig.db.run(lambda tx: metadata.offer_anew(tx, entry, rig.author))
+    await ruled(rig)
+    assert await sql(rig, "SELECT count(*) FROM rules") == [(rules_made,)]
+
+
 async def test_a_wrong_clock_does_not_decide_what_is_new(rig):
     await rig.create("raw1")
     await subscribe(rig)

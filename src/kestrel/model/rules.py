@@ -1,6 +1,6 @@
 """A rule: an account's wish for copies of everything beneath a DID."""
 
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from datetime import datetime, timedelta
 from enum import StrEnum
 from itertools import repeat
@@ -93,7 +93,13 @@ class Terms:
             return self.clauses[0].expression
         return "|".join(f"({clause.expression})" for clause in self.clauses)
 
+    def reworded(self) -> "Terms":
+        """The same in other words. Duplicates are told by their text, and two that end apart must both live."""
+        first, *others = self.clauses
+        return replace(self, clauses=(replace(first, expression=f"{first.expression}&*"), *others))
 
+
+SAME_END = timedelta(hours=1)  # Rules of one lifetime, made one after the other, end within this.
 OPTIONS = tuple(one.name for one in fields(Terms) if one.name != "clauses")  # They are columns of `rules` too.
 
 
@@ -134,6 +140,12 @@ class Rule:
     def wish(self) -> str:
         ends = (f" until {end:%F %R} UTC" if end else "" for end in self.clause_ends or repeat(None))
         return ", ".join(clause.wish + end for clause, end in zip(self.terms.clauses, ends, strict=False))
+
+    def ends_before(self, request: RuleRequest, now: datetime) -> bool:
+        """Whether some clause ends sooner than it would in this request for the same ones."""
+        ends = [end or self.expires_at for end in self.clause_ends or [None] * len(self.terms.clauses)]
+        wanted = [own or request.lifetime for own in request.clause_lifetimes or [None] * len(ends)]
+        return any(end and (own is None or end + SAME_END < now + own) for end, own in zip(ends, wanted, strict=True))
 
     @property
     def each_file_alone(self) -> bool:

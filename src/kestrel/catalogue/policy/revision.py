@@ -71,9 +71,7 @@ async def end_clauses(tx: Tx) -> bool:
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
     terms = changed(rule.terms, clauses=tuple(clause for clause, _ in left))
     while await tx.value(SQL.twin, rule.id, rule.did, rule.account, rules.columns_of(terms)[0]):
-        # Both rules must live on, since they may end at different times. Twins are told by their text.
-        first, *others = terms.clauses
-        terms = changed(terms, clauses=(changed(first, expression=f"{first.expression}&*"), *others))
+        terms = terms.reworded()
     await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
     await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
     await _place_again(tx, rule, new, best_effort=True)

@@ -137,7 +137,7 @@ async def add(
                 continue
             if twin := twins.get(key[1:]):
                 raise DuplicateRule(f"The account already has this rule on {request.did}: {twin.hex}.", rule=twin.hex)
-            check_terms(request.terms, tx.grid)
+            check_terms(request.terms, tx.grid, request.terms if anyhow else None)
             check_lifetime(request.lifetime)
             if target.id in too_wide:
                 raise (Lengthy if briefly else RequestTooLarge)(
