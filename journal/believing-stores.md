@@ -33,6 +33,10 @@ The price is that a real loss at a cluster, or at a store of no stated kind, is 
 declares it. A server that is away for longer is still taken for lost; its replicas are then copied again, and nothing
 that is needed is deleted. If sites find the day too long or too short, build the third option.
 
+New files at first got no patience. But an upload may have been acknowledged before it is verified, or before it is on tape, and
+giving it up deletes its only bytes. So that waits too, counted from when the file was due, which needs no stored state. The
+gap is a file that has been in a tape buffer for longer than the patience, and is then not found for a moment.
+
 ## A witness serves a byte
 The plain way is a HEAD for the checksum and a GET for a byte, which doubles the calls of each deletion. One GET of the
 last byte with `Want-Digest` gives both, and the whole size in `Content-Range`. An answer that lacks one of them costs

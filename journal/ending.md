@@ -58,6 +58,12 @@ They stay until the erasure is final, by the mark that keeps fresh uploads, so t
 over and over. An erasure can wait for years, and anyone can start one on a dataset of other people's files. So a waiting one
 keeps only the copies that its ended rules could want, and none holds up a drain.
 
+Keeping them was in vain while an undo could be refused its rules, and that was the usual case for an account over half
+full: an ended rule's locks use quota until the evaluator has released them, so an undo at once asked for it twice. A lapse did
+the same with nobody to tell. Letting an undo pass the limit would make erasing and undoing a way round any quota. So the rule
+comes back stuck. A stuck rule spared only a number of copies, and the reaper then took the tape one, so it now also spares
+the tape copies that would meet it.
+
 ## Moving a rule off a draining store
 Placement prefers stores that have the data, so a widened rule settled for another rule's copy. Merely preferring other stores
 would fall back to that silently. The rule's new expression leaves out the stores that other rules use, and the drain is blocked

@@ -37,3 +37,9 @@ one on disk, keep for 30 days" ended the tape copies. So more such cases probabl
 
 "One on disk and one on tape at different sites" has one clear meaning and is refused, because a rule cannot bind two clauses
 to stay apart. Giving the terms such a bond would reopen it.
+
+## Sentences written without the grammar at hand
+`tests/unit/test_typed_sentences.py` has 84, model-labelled before their writer read any of it. None was misread, but only 33 of the
+46 plain ones were accepted. Openings, "separate", "permanent", "lifetime" and "replicate to" brought that to 41, which is no
+longer a blind figure. Another 69, aimed at the grammar after reading it, found two wrong readings: "three on disk and one on tape,
+two in Europe and one in Asia" made seven copies, and a lifetime after a second "keep" ended the first clause too. Both are refused.

@@ -93,7 +93,9 @@ MAY_BE_REFUSED = {
     "one copy on tape at Geneva and a second one elsewhere": "1 tape geneva; 1 tape !geneva",
     "one copy on disk at Geneva and two more in Asia": "1 disk geneva; 2 disk asia",
     "one copy on disk for 1 year 6 months": "1 disk life=545",
-    "one copy on tape at Geneva or Chicago and one on disk at Lyon or Tokyo": "1 tape geneva/chicago; 1 disk lyon/tokyo",
+    "one copy on tape at Geneva or Chicago and one on disk at Lyon or Tokyo": (
+        "1 tape geneva/chicago; 1 disk lyon/tokyo"
+    ),
     "one copy on disk at Geneva or tape at Chicago": "1 GENEVA_DISK/CHICAGO_TAPE",
     "one copy on disk in Europe but not Lyon": "1 disk europe !lyon",
 }
