@@ -27,6 +27,12 @@ ALL_IDS = -(2**63), 2**63 - 1
 FIELDS = ("kind", "subject", "part", "files_too_many", "bytes_too_many")
 WRONG_COUNTERS = """SELECT kind, subject, part, sum(files), sum(bytes) FROM surpluses
     GROUP BY 1, 2, 3 HAVING sum(files) <> 0 OR sum(bytes) <> 0"""
+# All in one statement, so that a range's replicas and locks are unpacked once.
+BREACHES = SQL.in_range + " UNION ALL ".join(
+    f"""(WITH breach AS MATERIALIZED ({statement})
+    SELECT '{name}', count(*), ARRAY(SELECT to_json(breach)::text FROM breach LIMIT {SAMPLES}) FROM breach)"""
+    for name, statement in INVARIANTS.items()
+)
 STOP_IF_DROPPED = "SET LOCAL client_connection_check_interval = '1s'"
 # A range that is newer than the statistics looks empty, and a nested loop over it would be quadratic.
 TUNING = """SET LOCAL work_mem = '32MB'; SET LOCAL max_parallel_workers_per_gather = 0;
@@ -95,8 +101,5 @@ async def _examine(tx: Tx, ranges: Iterator[tuple[int, int]], findings: _Finding
     await tx.connection.execute(f"{STOP_IF_DROPPED}; {TUNING}")
     for ids in ranges:
         await findings.add_surpluses(await tx.rows(f"{SQL.in_range} SELECT * FROM ({SQL.surpluses}) s", *ids))
-        for name, statement in INVARIANTS.items():
-            found = f"{SQL.in_range}, breach AS MATERIALIZED ({statement})"
-            listed = f"{found} SELECT count(*) OVER (), to_json(breach)::text FROM breach LIMIT {SAMPLES}"
-            if rows := await tx.rows(listed, *ids):
-                findings.add(name, rows[0][0], [row[1] for row in rows])
+        for name, count, samples in await tx.rows(BREACHES, *ids):
+            findings.add(name, count, samples)

@@ -6,6 +6,7 @@ SELECT id FROM cuts WHERE id IS NOT NULL
 
 -- name: in_range
 -- Stands before each statement below, and narrows its per-file tables to the ids from $1 up to $2.
+-- `replicas` and `locks` have no index, so an EXISTS on them must not stand under an OR, where it cannot be a join.
 WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id >= $1::bigint AND id < $2::bigint),
 replicas AS (
     SELECT file, incarnation, store, state, verified_at, read_at, keep_until, cached_at FROM replicas
@@ -146,14 +147,15 @@ WITH unmet AS MATERIALIZED (
         SELECT FROM replicas r WHERE (r.file, r.store) = (l.file, l.store) AND r.state = 'available')),
 unwanted AS (
     SELECT file, store, incarnation FROM replicas WHERE state IN ('leftover', 'deleting')
-    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad' AND (
-        NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
-        OR EXISTS (SELECT FROM replicas n WHERE (n.file, n.store) = (r.file, r.store) AND n.state = 'available'))
+    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad'
+        AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
+    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad'
+        AND EXISTS (SELECT FROM replicas n WHERE (n.file, n.store) = (r.file, r.store) AND n.state = 'available')
     UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND cached_at IS NULL
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM unmet u WHERE u.file = r.file))
-SELECT file, store FROM unwanted r JOIN files f ON f.id = r.file
-WHERE f.state IN ('erased', 'abandoned') OR EXISTS (
+SELECT file, store FROM unwanted r JOIN files f ON f.id = r.file WHERE f.state IN ('erased', 'abandoned')
+UNION SELECT file, store FROM unwanted r WHERE EXISTS (
     SELECT FROM replicas o WHERE o.file = r.file AND o.incarnation <> r.incarnation AND o.state = 'available')
 EXCEPT SELECT file, store FROM queued WHERE job = 'reap'
 
