@@ -18,13 +18,13 @@ quotas = { "*" = "1TB" }
 [accounts.modest]
 quotas = { "*" = "1TB" }
 """
-SLOWED_WRITES = {"evaluator": "locks", "mover": "replicas"}
 SLOW_DOWN = """
 CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1); RETURN NULL; END';
-CREATE TRIGGER slow AFTER INSERT ON {} EXECUTE FUNCTION dawdle()"""
+CREATE TRIGGER slow AFTER UPDATE ON file_states WHEN (starts_with(current_setting('application_name'), '{}@'))
+EXECUTE FUNCTION dawdle()"""
 
 
-@pytest.mark.parametrize("daemon", SLOWED_WRITES)
+@pytest.mark.parametrize("daemon", ["evaluator", "mover"])
 def test_the_busiest_account_is_slowed_and_all_that_was_accepted_gets_done(start_cluster, daemon):
     cluster = start_cluster({"standin.synthetic": "true", "standin.sync": "false"}, grid=GRID)
     sets = [Dataset(f"set{number}", 50, ("A",), "busy") for number in range(2000)]
@@ -38,7 +38,7 @@ def test_the_busiest_account_is_slowed_and_all_that_was_accepted_gets_done(start
     def arrears():
         return max(row["arrears"] for row in root.ok("GET", "/v1/status")["workers"] if row["role"] == daemon)
 
-    cluster.sql(SLOW_DOWN.format(SLOWED_WRITES[daemon]))
+    cluster.sql(SLOW_DOWN.format(daemon))
     accepted = []
     while (reply := ask(busy)).ok:
         accepted.append(reply.json()[0]["id"])
@@ -68,7 +68,7 @@ def test_the_stock_client_is_made_to_wait_since_it_gives_up_when_refused(start_c
     def take(count):
         return [{"scope": "demo", "name": sets.pop().name} for _ in range(count)]
 
-    cluster.sql(SLOW_DOWN.format("locks"))
+    cluster.sql(SLOW_DOWN.format("evaluator"))
     while busy("POST", "/rules", {"dids": take(1), "copies": 1, "rse_expression": "B"}).ok:
         pass
     with Rucio(tmp_path, cluster.url, cluster.ca_file, "root", *login) as stock:
