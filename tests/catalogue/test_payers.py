@@ -18,7 +18,7 @@ from kestrel.model.errors import (
 )
 from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import did, only
-from tests.support.rule_steps import change_store, new_account
+from tests.support.rule_steps import change_store, new_account, retire
 
 TEN = b"0123456789"
 
@@ -95,6 +95,15 @@ async def test_failed_uploads_of_a_file_that_has_a_good_copy_take_no_room_either
             await rig.checker.claimed(file, replica, None)
     await rig.upload("f", "A", TEN)
     assert await rig.db.read(planning.free_space) == {rig.store("B").id: 100}
+    assert await rig.breaches() == []
+
+
+async def test_an_heir_gets_the_uploads_that_are_under_way_and_pays_for_them(rig):
+    heir = await new_account(rig, "heir", {"*": 100})
+    await rig.start_upload("f", "A", TEN)
+    await retire(rig, "ada", "heir")
+    assert (await rig.file("f")).owner == heir
+    assert (await bill(rig), await bill(rig, heir)) == ((0, 0), (0, 10))
     assert await rig.breaches() == []
 
 

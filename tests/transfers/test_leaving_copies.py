@@ -90,7 +90,8 @@ async def test_two_drains_do_not_move_two_copies_to_one_store(start):
 async def test_nor_do_they_if_two_expirers_look_at_the_same_moment(start, monkeypatch):
     rig = await with_a_file(await start(D={}))
     async with rig.running():
-        await rig.place("set", "A", "B")
+        await rig.place("set", "A")
+        await rig.until_state(await add_as(rig, await new_account(rig, "bob", {"*": None}), "set", "B"))
     for store in "AB":
         await drain(rig, store, "C|D")
     await settle(rig)

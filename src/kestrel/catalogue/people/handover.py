@@ -73,9 +73,13 @@ async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[lis
     while page := await db.read(partial(_rules_after, account=leaver, after=after)):
         yield [await _give_rule(db, id_, uuid, who, actor) for id_, uuid in page]
         after = page[-1][0]
+    # Before the registered files, since an upload may become one of those at any moment.
+    arriving = await db.run(lambda tx: tx.column(SQL.arriving, leaver), long=True)
+    for start in range(0, len(arriving), files.MOST_HELD):
+        yield [await db.run(partial(_give_files, who=who, ids=arriving[start : start + files.MOST_HELD]))]
     after = 0
-    while ids := await db.run(partial(_give_files, who=who, after=after)):
-        yield [Item("files", len(ids))]
+    while ids := await db.read(partial(files_of, account=leaver, after=after)):
+        yield [await db.run(partial(_give_files, who=who, ids=ids))]
         after = ids[-1]
     await db.run(lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
 
@@ -152,12 +156,11 @@ async def _give_rule(db: Database, id_: int, uuid: str, who: Parties, actor: str
         return Item("refused", detail=f"Rule {uuid}: {refusal.message}")
 
 
-async def _give_files(tx: Tx, who: Parties, after: int) -> list[int]:
+async def _give_files(tx: Tx, who: Parties, ids: list[int]) -> Item:
     """Under the hold, so that held copies and lost files move to the heir's totals."""
-    ids = await files_of(tx, who.leaver.id, after)
     async with files.hold(tx, ids) as held:
         theirs = [file for file in held.values() if file.owner == who.leaver.id]
         for file in theirs:
             file.owner = who.heir.id
         await tx.execute(SQL.set_owner, [file.id for file in theirs], who.heir.id)
-    return ids
+    return Item("files", len(theirs))

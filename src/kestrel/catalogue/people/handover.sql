@@ -23,6 +23,14 @@ WITH given AS (UPDATE dids SET owner = $2 WHERE kind <> 'file' AND owner = $1 RE
 kept AS (INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1)
 SELECT count(*) FROM given;
 
+-- name: arriving
+-- Files that are being uploaded or are on their way to tape have no index by owner, but each is queued.
+SELECT queued.id FROM (
+    SELECT unnest(files) FROM tasks WHERE job IN ('upload', 'archive') AND holder IS NULL
+    UNION SELECT unnest(files) FROM tasks WHERE job IN ('upload', 'archive') AND holder IS NOT NULL) queued (id),
+    LATERAL (SELECT owner, state FROM dids WHERE id = queued.id OFFSET 0) f
+WHERE owner = $1 AND state = 'provisional';
+
 -- name: set_owner
 UPDATE dids SET owner = $2 WHERE id = ANY($1::bigint[]);
 
