@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import pytest
 
@@ -134,3 +134,37 @@ async def test_the_connections_of_a_burst_are_closed_but_for_two(monkeypatch):
         last.cancel()
         await asyncio.wait([last])
         await http.close()
+
+
+async def connections_for_a_burst(delay, starved):
+    """How many connections a burst opens, at a server that takes `delay` seconds over each."""
+    writers, http = [], Http(None)
+
+    async def serve(reader, writer):
+        writers.append(writer)
+        with suppress(asyncio.IncompleteReadError, ConnectionError):
+            while await reader.readuntil(b"\r\n\r\n"):
+                await asyncio.sleep(delay)
+                writer.write(HELLO)
+        writer.close()
+
+    async def fetch():
+        with await http.send("GET", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/", {}, 30) as reply:
+            assert await reply.read(5) == b"hello"
+
+    async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
+        burst = asyncio.gather(*(fetch() for _ in range(30)))
+        while starved and not burst.done():
+            time.sleep(0.04)  # noqa: ASYNC251
+            await asyncio.sleep(0)
+        await burst
+        await http.close()
+    return len(writers)
+
+
+async def test_a_process_that_gets_no_cpu_does_not_take_that_for_a_slow_server():
+    assert await connections_for_a_burst(0, starved=True) <= 10
+
+
+async def test_a_slow_server_gets_many_connections():
+    assert await connections_for_a_burst(1, starved=False) > 20
