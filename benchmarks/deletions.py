@@ -62,7 +62,8 @@ def end_rules(cluster, rules, rate):
         time.sleep(max(0, began + number * DATASET / rate - time.monotonic()))
         cluster.client.delete(f"/rules/{rule}")
     ended = time.monotonic()
-    left = "SELECT FROM pending UNION ALL SELECT FROM tasks WHERE due < now() + '20s' LIMIT 1"
+    # The tasks that would clean up scratch copies after a crash are due later.
+    left = "SELECT FROM pending UNION ALL SELECT FROM tasks WHERE due < since + '40s' LIMIT 1"
     cluster.wait_until(lambda: not cluster.sql(left), 300, every=0.5)
     return time.monotonic() - ended
 

@@ -10,6 +10,7 @@ from kestrel.catalogue.copies import replicas, reports
 from kestrel.daemons import reaper, verifier
 from kestrel.model.errors import InvalidObject
 from kestrel.standin.log import read_log
+from kestrel.verification import scratch
 from tests.support.audit import Audit
 from tests.support.rig import did, eventually, running_rig
 
@@ -50,7 +51,7 @@ async def test_a_list_of_reports_that_is_too_long_is_refused_and_not_cut(rig, mo
 
 async def test_a_slow_scratch_copy_is_deleted_only_when_it_has_ended(database_url, tmp_path, monkeypatch):
     """A store that shows a file only once it is whole would answer an earlier DELETE with 404, and then keep it."""
-    monkeypatch.setattr(verifier, "SCRATCH_TIME", timedelta(seconds=3))
+    monkeypatch.setattr(scratch, "SCRATCH_TIME", timedelta(seconds=3))
     async with running_rig(database_url, tmp_path, {"A": {"rate": 20e3}}) as rig:
         await rig.set("verify.read_directly", "1kB")
         file = await rig.upload("f", "A", bytes(160_000))

@@ -155,7 +155,7 @@ async def connections_for_a_burst(delay, starved):
     async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
         burst = asyncio.gather(*(fetch() for _ in range(30)))
         while starved and not burst.done():
-            time.sleep(0.04)  # noqa: ASYNC251
+            time.sleep(0.04)
             await asyncio.sleep(0)
         await burst
         await http.close()

@@ -1,14 +1,12 @@
 """The verifier: checks uploads, confirms arrival on tape, probes suspects, scrubs, and rescues lost files."""
 
-import asyncio
 from collections import Counter
 from datetime import timedelta
 
 from kestrel.catalogue.audit import probes, scrubbing
-from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.copies import replicas, uploads
 from kestrel.catalogue.copies.replicas import Observation, Verdict
 from kestrel.decisions.store_kinds import trust_in
-from kestrel.decisions.transitions import time_to_write
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE, READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task, Urgency
@@ -24,11 +22,10 @@ from kestrel.verification.absences import MAY_BE_AWAY, Absences, next_look
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.overlaps import Survey
+from kestrel.verification.scratch import Scratches
 from kestrel.verification.tape import Localities
 from kestrel.verification.uploads import UploadChecker
 
-# A copy that was cut short is cleaned up after this, and the time that its bytes may take.
-SCRATCH_TIME = timedelta(seconds=45)
 # Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
 UNHURRIED_READINGS = 8
 
@@ -43,6 +40,7 @@ class Verifier:
         self._dismiss = batched_writes(context.db, probes.dismiss)
         self._note_failure = batched_writes(context.db, probes.note_failures)
         self._absences = Absences(context)
+        self._scratches = Scratches(context)
         self._unhurried: Counter[int] = Counter()
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
@@ -98,7 +96,7 @@ class Verifier:
                     return
                 await self._recall(file, replica)
             # A late DELETE may still land on a path that was handed to deletion, so those bytes get a new one.
-            found = await self._copy_aside(file, replica) if replica.state is ReplicaState.DELETING else replica
+            found = await self._scratches.copy(file, replica) if replica.state is ReplicaState.DELETING else replica
             if not await fault_of(self._context, file, found, read=True):
                 await self._record(Observation(id_, found, Verdict.READ, "its bytes were found and verified"))
                 return
@@ -164,39 +162,16 @@ class Verifier:
     async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
         """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""
         grid = self._context.db.grid
-        if file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].writable(file.seen_at):
-            try:
-                scratch = await self._copy_aside(file, replica)
-                sound = not await fault_of(self._context, file, scratch)
-                await self._context.db.run(lambda tx: replicas.keep_scratch(tx, file.id, scratch, None))
-            except StorageError:
-                sound = False
-            if sound:
-                return None
+        by_copy = file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].writable(file.seen_at)
+        if by_copy and (scratch := await self._scratches.proof_of(file, replica)):
+            await self._scratches.release(file, scratch)
+            return None
         # A bad copy may be the fault of the write, so only the bytes themselves condemn a replica.
         try:
             fault = await fault_of(self._context, file, replica, read=True)
         except StorageError as error:
             return await self._unserved(file, replica, str(error))
         return await self._unserved(file, replica, "it is not found") if fault == MISSING else fault
-
-    async def _copy_aside(self, file: File, replica: Replica) -> Replica:
-        db, store = self._context.db, self._context.db.grid.stores[replica.store]
-        keep_for = SCRATCH_TIME + time_to_write(file)
-        scratch = await db.run(lambda tx: replicas.begin_scratch(tx, file.id, store.id, keep_for))
-        assert scratch
-        copying = asyncio.create_task(self._context.driver.copy(store, file.path(replica), store, file.path(scratch)))
-        try:
-            # The copy must not outlast its row, or its bytes would be dark. If the row cannot be kept, it is stopped.
-            while not (await asyncio.wait([copying], timeout=keep_for.total_seconds() / 3))[0]:
-                async with asyncio.timeout(keep_for.total_seconds() / 3):
-                    await db.run(lambda tx: replicas.keep_scratch(tx, file.id, scratch, keep_for))
-            await copying
-        except TimeoutError:
-            raise Later("The catalogue was away during a copy within the store.", delay=1) from None
-        finally:
-            copying.cancel()
-        return scratch
 
 
 def _fault_at(locality: Locality) -> str | None:
@@ -211,7 +186,7 @@ def _patience(task: Task, file: File) -> float:
 async def main(context: Context) -> None:
     verifier = Verifier(context)
     await together(
-        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000).run(),
+        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000, sift=uploads.still_open).run(),
         Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000).run(),
         Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),

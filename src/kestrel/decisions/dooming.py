@@ -18,11 +18,13 @@ class Intent(NamedTuple):
     file: File  # As it was seen before the witnesses were checked.
     replica: Replica
     witnesses: tuple[Replica, ...]  # Those that passed. The deletion rests on them all.
+    scratch: Replica | None = None  # A copy that was made to read the one witness, and is to go as well.
 
 
 class Warrant(NamedTuple):
     replica: Replica
     expires: datetime  # The end of the delete token's life.
+    scratch: Replica | None = None
 
 
 class Wants(NamedTuple):
@@ -41,10 +43,28 @@ def doom(
     None means that the replica is no longer spare; the change that makes it so again will queue it again.
     """
     witnessing: set[tuple[int, int]] = set()
-    return [
-        _decide(grid, file, intent, wants[file.id], witnessing) if (file := files.get(intent.file.id)) else None
-        for intent in intents
-    ]
+    outcomes: list[Warrant | Later | None] = []
+    for intent in intents:
+        outcome = None
+        if file := files.get(intent.file.id):
+            outcome = _decide(grid, file, intent, wants[file.id], witnessing)
+            if intent.scratch:
+                scratch = _end_reading(grid, file, intent.witnesses[0], intent.scratch, isinstance(outcome, Warrant))
+                outcome = outcome._replace(scratch=scratch) if isinstance(outcome, Warrant) else outcome
+        outcomes.append(outcome)
+    return outcomes
+
+
+def _end_reading(grid: Grid, file: File, witness: Replica, scratch: Replica, vouched: bool) -> Replica | None:
+    """Dooms the scratch copy if its original has `vouched` for a deletion. Otherwise it is queued like any leftover."""
+    if read := file.still(witness):
+        file.change(read, read_at=file.seen_at)
+    if not (found := file.still(scratch)):
+        return None
+    if vouched and grid.stores[found.store].open_for_deletion(file.seen_at):
+        return file.change(found, state=ReplicaState.DELETING)  # It keeps its date, and so its task, for a crash.
+    file.change(found, keep_until=None)
+    return None
 
 
 def _decide(

@@ -31,6 +31,13 @@ class Observation(NamedTuple):
     verdict: Verdict
     detail: str | None = None
     person: str | None = None
+    source: Replica | None = None  # On disk. A copy that is good has read it whole, and found it sound.
+
+
+class Scratch(NamedTuple):
+    file: int
+    store: int
+    keep_for: timedelta
 
 
 async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
@@ -45,6 +52,8 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
                 tx.events.append(Event(kind, file.id, None, replica.store, observation.detail, observation.person))
                 if kind == "replica.bad":
                     condemned.append((file, replica.store, observation.detail or "it failed its check"))
+            if file and observation.source and (source := file.still(observation.source)):
+                file.change(source, read_at=file.seen_at)
             applied.append(replica is not None)
         abandoned = [file.id for file in held.values() if ending.abandon_if_hopeless(file)]
     await losses.note(tx, condemned)
@@ -107,15 +116,21 @@ async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]], *, afresh: bool = Tr
     return [None] * len(pairs)
 
 
-async def begin_scratch(tx: Tx, id_: int, store: int, keep_for: timedelta) -> Replica | None:
-    """Records a path for a copy that no lock asks for. It is a leftover from birth, so a crash leaves nothing dark."""
-    async with files.hold(tx, [id_]) as held:
-        if not (file := held.get(id_)):
-            return None
-        return transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=file.seen_at + keep_for)
+async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
+    """Records paths for copies that no lock asks for. Each is a leftover from birth, so a crash leaves nothing dark."""
+    async with files.hold(tx, (one.file for one in wanted)) as held:
+        return [
+            transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=file.seen_at + keep_for)
+            if (file := held.get(id_))
+            else None
+            for id_, store, keep_for in wanted
+        ]
 
 
-async def keep_scratch(tx: Tx, id_: int, leftover: Replica, keep_for: timedelta | None) -> None:
-    async with files.hold(tx, [id_]) as held:
-        if (file := held.get(id_)) and (replica := file.still(leftover)):
-            file.change(replica, keep_until=file.seen_at + keep_for if keep_for else None)
+async def keep_scratch(tx: Tx, terms: list[tuple[int, Replica, timedelta | None]]) -> list[None]:
+    """Each is a file, its scratch copy, and for how much longer that must stay."""
+    async with files.hold(tx, (id_ for id_, _, _ in terms)) as held:
+        for id_, scratch, keep_for in terms:
+            if (file := held.get(id_)) and (replica := file.still(scratch)):
+                file.change(replica, keep_until=file.seen_at + keep_for if keep_for else None)
+    return [None] * len(terms)

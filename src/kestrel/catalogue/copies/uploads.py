@@ -228,6 +228,11 @@ async def conclude(tx: Tx, findings: list[Finding]) -> list[File | None]:
     return [held.get(finding.file) for finding in findings]
 
 
+async def still_open(tx: Tx, ids: list[int]) -> list[int]:
+    """Those of the files that have an open upload."""
+    return await tx.column(SQL.still_open, ids)
+
+
 def deadline(file: File, replica: Replica) -> datetime:
     """When an upload that began at the last moment should have ended."""
     return (replica.keep_until or file.seen_at) + transitions.time_to_write(file)

@@ -9,3 +9,6 @@ FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6
     new (id, scope, name, bytes, adler32, owner, md5, guid)
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
 RETURNING id, scope, name, bytes, adler32, owner, statement_timestamp() AS seen_at;
+
+-- name: still_open
+SELECT file FROM replicas WHERE file = ANY($1::bigint[]) AND state = 'uploading';

@@ -1,0 +1,123 @@
+"""A large file goes down to one copy on disk only after that copy was really read."""
+
+import asyncio
+import os
+
+import pytest
+
+from kestrel.daemons import reaper
+from kestrel.model.files import ReplicaState
+from kestrel.model.tasks import Later
+from kestrel.standin.faults import set_fault
+from kestrel.standin.log import read_log
+from kestrel.verification import scratch
+from tests.support.rig import eventually
+from tests.support.trust import Doubts
+
+LARGE = os.urandom(3000)
+
+
+@pytest.fixture
+async def doubts(rig):
+    await rig.set("verify.read_directly", "1kB")
+    return Doubts(rig)
+
+
+@pytest.fixture
+def calls(rig, monkeypatch):
+    http, sent = rig.context.driver.session.http, []
+    send = http.send
+
+    async def noted(method, *arguments):
+        sent.append(method)
+        return await send(method, *arguments)
+
+    monkeypatch.setattr(http, "send", noted)
+    return sent
+
+
+async def reap(rig, doubts, file):
+    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+
+
+def rot(path):
+    before = path.stat()
+    path.write_bytes(bytes(before.st_size))
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def copies_made(rig, store):
+    return sum(event.op == "copy" for event in read_log(rig.sites[store].state))
+
+
+async def test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one(rig, doubts, audit, calls):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    calls.clear()
+    await reap(rig, doubts, file)
+    assert calls == ["COPY", "HEAD", "DELETE", "DELETE"]
+    [kept] = (await rig.file("f")).replicas
+    assert kept.read_at > file.seen_at
+    assert (audit.paths("A"), audit.paths("B")) == ([], [file.path(kept)])
+
+
+async def test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier(rig, doubts, audit):
+    await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    rot(rig.on_disk("f")["B"])
+    async with rig.running(reaper):
+        await eventually(lambda: audit.sql("SELECT FROM tasks WHERE job = 'reap' AND attempts > 1"))
+    assert rig.on_disk("f")["A"].read_bytes() == LARGE
+    assert copies_made(rig, "B") == 1
+    assert len(await audit.sql("SELECT FROM tasks WHERE job = 'probe'")) == 1
+
+
+async def test_a_reading_is_not_repeated_when_its_deletion_is_put_off(rig, doubts, audit):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    await rig.add_rule("f", "C")
+    await audit.sql("UPDATE stores SET can_delete = false WHERE name = 'A'")
+    with pytest.raises(Later, match="not open for deletion"):
+        await reap(rig, doubts, file)
+    await audit.sql("UPDATE stores SET can_delete = true WHERE name = 'A'")
+    await rig.evaluate()
+    async with rig.running(reaper):
+        await doubts.until_listed("f", "B")
+    assert copies_made(rig, "B") == 1
+    assert len(audit.paths("B")) == 1
+
+
+async def test_a_store_that_is_closed_to_deletion_keeps_the_scratch_copy(rig, doubts, audit):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    await audit.sql("UPDATE stores SET can_delete = false WHERE name = 'B'")
+    await reap(rig, doubts, file)
+    assert [replica.state for replica in (await rig.file("f")).replicas] == ["available", "leftover"]
+    assert len(audit.paths("B")) == 2
+
+
+async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, doubts, monkeypatch):
+    monkeypatch.setattr(scratch, "FILES_IN_HAND", 1)
+    first, second = [await doubts.leave_spare(name, "A", keep="B", data=LARGE) for name in "fg"]
+    other = await doubts.leave_spare("h", "A", keep="C", data=LARGE)
+    set_fault(rig.sites["B"].state, "hang")
+    one = reaper.Reaper(rig.context)
+    hung = asyncio.create_task(one.reap(doubts.task("reap", "A", first), first.id))
+
+    async def begun():
+        return (await rig.file("f")).at(rig.store("B").id, ReplicaState.LEFTOVER)
+
+    await eventually(begun)
+    with pytest.raises(Later, match="its turn"):
+        await one.reap(doubts.task("reap", "A", second), second.id)
+    await one.reap(doubts.task("reap", "A", other), other.id)
+    assert set(rig.on_disk("h")) == {"C"}
+    assert not hung.done()
+    hung.cancel()
+    await asyncio.wait([hung])
+
+
+@pytest.mark.parametrize(("earlier", "copies"), [("30min", 1), ("2h", 0)])
+async def test_an_operator_may_let_an_earlier_reading_count(rig, doubts, audit, earlier, copies):
+    await rig.set("deletion.earlier_reading", earlier)
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    await audit.sql("UPDATE replicas SET read_at = read_at - interval '1h'")
+    await reap(rig, doubts, file)
+    assert set(rig.on_disk("f")) == {"B"}
+    assert copies_made(rig, "B") == copies
