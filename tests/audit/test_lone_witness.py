@@ -121,3 +121,11 @@ async def test_an_operator_may_let_an_earlier_reading_count(rig, doubts, audit, 
     await reap(rig, doubts, file)
     assert set(rig.on_disk("f")) == {"B"}
     assert copies_made(rig, "B") == copies
+
+
+async def test_two_tasks_for_one_replica_make_one_copy(rig, doubts):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    one, task = reaper.Reaper(rig.context), doubts.task("reap", "A", file)
+    await asyncio.gather(one.reap(task, file.id), one.reap(task, file.id), return_exceptions=True)
+    assert set(rig.on_disk("f")) == {"B"}
+    assert copies_made(rig, "B") == 1

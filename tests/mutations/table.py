@@ -88,6 +88,20 @@ MUTATIONS = {
         "self._least_age(file, witness)) > 1e9:",
         "catalogue/test_settling.py::test_a_spare_copy_goes_once_its_witness_has_settled",
     ),
+    "witness-copy-checked": Mutation(
+        "verification/scratch.py",
+        "not await fault_of(self._context, file, scratch)",
+        "True",
+        "audit/test_lone_witness.py::test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier",
+    ),
+    "witness-read-since-queued": skipping(
+        "daemons/reaper.py",
+        "doomed.state is ReplicaState.AVAILABLE",
+        "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
+    ),
+    "scratch-without-witness": Mutation(
+        DOOMING, "if vouched and grid", "if grid", f"{OF_DOOMING}a_scratch_copy_is_doomed_only_with_a_witness"
+    ),
     "witness-on-tape": skipping(
         "daemons/reaper.py",
         "not (await self._locality(file, witness)).on_tape",

@@ -91,3 +91,12 @@ def test_a_copy_that_something_keeps_stays(store, replica, wants):
     file.change(file.replicas[0], **replica)
     assert granted(file, intents, grid(**store), wants) == []
     assert file.holders == (1, 2)
+
+
+@pytest.mark.parametrize(("age", "bad", "goes"), [(0, (), True), (31, (), False), (0, [2], False)])
+def test_a_scratch_copy_is_doomed_only_with_a_witness(age, bad, goes):
+    file, scratch = file_at([1, 2, 3], bad=bad), Replica(9, 2, ReplicaState.LEFTOVER, keep_until=NOW + 60 * SECOND)
+    file.replicas += (scratch,)
+    assert bool(granted(file, [intent(1, [2], age)._replace(scratch=scratch)])) == goes
+    assert file.replicas[-1] == replace(scratch, **{"state": ReplicaState.DELETING} if goes else {"keep_until": None})
+    assert file.replicas[1].read_at == (None if bad else NOW)
