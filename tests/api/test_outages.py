@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import asyncpg
 import pytest
@@ -22,14 +23,14 @@ async def test_refusals_end_even_if_the_catalogue_breaks_its_silence_with_an_err
     flowing, first = asyncio.Event(), Waiting()
     async with through_unix_socket(postgres_server.url("template0"), flowing) as closed_to_connections:
         outages = Outages(Database(closed_to_connections))
-        outages.enter(first)
+        outages.enter(first, time.monotonic())
         await asyncio.sleep(BEAT)
         watching = asyncio.create_task(outages.watch())
         await first.dismissed.wait()
         outages.leave(first)
         with pytest.raises(ServiceUnavailable):
-            outages.enter(Waiting())
+            outages.enter(Waiting(), time.monotonic())
         flowing.set()
         with pytest.RaisesGroup(asyncpg.ObjectNotInPrerequisiteStateError):
             await watching
-    outages.enter(Waiting())
+    outages.enter(Waiting(), time.monotonic())

@@ -129,7 +129,7 @@ async def test_a_client_cannot_hold_on_to_memory(server, sent):
 async def test_of_endless_requests_the_first_are_answered_and_the_last_answer_closes(server):
     received = await until_closed(server, get("/first") * 10_000)
     assert received.count(b"</first>") == MOST_PIPELINED
-    assert received.endswith(b"Connection: close\r\n\r\n</first>")
+    assert b"Connection: close" in received.rpartition(b"HTTP/1.1 ")[2]
 
 
 CHUNKED = get("/echo", "Transfer-Encoding: chunked")

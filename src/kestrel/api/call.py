@@ -4,7 +4,7 @@ import re
 import time
 from collections.abc import AsyncGenerator, Callable, Collection, Hashable
 from contextlib import aclosing
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 from uuid import UUID
 
 from kestrel.api.authentication import Authenticator, SignIn
@@ -81,9 +81,9 @@ class Call:
 
     @property
     def numbered_try(self) -> tries.Try | None:
-        if not (header := self.request.header("x-kestrel-try")):
+        if not (header := self.request.headers.get(b"x-kestrel-try")):
             return None
-        if not (match := _TRY.fullmatch(header)):
+        if not (match := _TRY.fullmatch(header.decode("latin-1"))):
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
         return tries.Try(UUID(match[1]), int(match[2]))
 
@@ -96,9 +96,10 @@ class Call:
 
     def shared(self, make: Callable[[Context], T]) -> T:
         """The process's one `make(context)`, such as a batcher."""
-        if make not in self._shared:
-            self._shared[make] = make(self.context)
-        return cast(T, self._shared[make])
+        made: T | None = self._shared.get(make)
+        if made is None:
+            made = self._shared[make] = make(self.context)
+        return made
 
     async def read(self, work: Work[T]) -> T:
         return await self.context.db.read(work)

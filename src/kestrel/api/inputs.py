@@ -21,6 +21,17 @@ _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
 
+def small_body(request: Request, route: Route, most_values: int) -> bytes | None:
+    """The body, if the route takes none, or if it has come in one small piece."""
+    if not route.decoder:
+        return b""
+    if request.complete and len(request.pieces) == 1 and b"content-encoding" not in request.headers:
+        raw = request.pieces[0]
+        if len(raw) <= MOST_ITEMS and raw.count(b",") <= most_values:
+            return raw
+    return None
+
+
 def values_in(raw: bytes) -> int:
     """About how many JSON values it holds, without decoding it. Never far too few."""
     values = raw.count(b",")

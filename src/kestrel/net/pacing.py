@@ -2,12 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
 from functools import partial
 from typing import TypeVar
 
 T = TypeVar("T")
+R = TypeVar("R")
 
+FEW = 20  # Items that are not worth pacing.
 _STEP_ASIDE = partial(asyncio.sleep, 0)
 
 
@@ -21,3 +23,8 @@ async def paced(
         if time.monotonic() > due:
             await pause()
             due = time.monotonic() + turn
+
+
+async def mapped(function: Callable[[T], R], items: Collection[T]) -> list[R]:
+    """Like `map`, and paced if there are many."""
+    return list(map(function, items)) if len(items) <= FEW else [function(item) async for item in paced(items)]

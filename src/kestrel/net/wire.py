@@ -40,6 +40,8 @@ class Malformed(HttpError):
 class Message:
     """A request or an answer whose body may still be arriving."""
 
+    buffered = 0  # Bytes in `pieces`.
+    complete = False
     fault: Malformed | None = None  # Why the rest of it will not come.
 
     def __init__(self, wire: "Wire", timeout: float) -> None:
@@ -47,8 +49,6 @@ class Message:
         self.timeout = timeout
         self.headers: dict[bytes, bytes] = {}
         self.pieces: list[bytes] = []
-        self.buffered = 0  # Bytes in `pieces`.
-        self.complete = False
 
     def header(self, lower_case_name: str) -> str:
         value = self.headers.get(lower_case_name.encode())
@@ -110,12 +110,20 @@ class Wire(asyncio.Protocol):
             self._reading = True
             self.transport.resume_reading()
 
-    async def send(self, data: bytes, timeout: float) -> None:
+    def write(self, data: bytes) -> bool:
+        """Returns whether more may be written before a `drain`."""
         if not self.open or self.transport.is_closing():
             raise Unreachable(self._cause)
         self.transport.write(data)
+        return self._writable
+
+    async def drain(self, timeout: float) -> None:
         while not self._writable:
             await self.wait(timeout)
+
+    async def send(self, data: bytes, timeout: float) -> None:
+        if not self.write(data):
+            await self.drain(timeout)
 
     def abort(self) -> None:
         self.open = False
