@@ -27,7 +27,7 @@ class Headers:
 
 
 class Request:
-    open, dismissed, when_done = True, False, None
+    open, dismissed, when_done, complete = True, False, None, False
 
     def __init__(self, scope, protocol):
         headers = scope.headers
@@ -63,7 +63,8 @@ async def listen(context, answer, until, grace):
         request = Request(scope, protocol)
         protocol._inner.watch(request.note_hang_up)  # Called from granian's thread: no task, and no delay of ours.
         try:
-            status, body, headers, _ = await answer(request)
+            response = await answer(request)
+            status, body, headers = response.status, response.body, response.headers
             if request.dismissed:
                 return
             if isinstance(body, bytes):

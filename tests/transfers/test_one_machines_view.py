@@ -125,8 +125,7 @@ async def test_an_api_process_that_misses_a_store_stops_asking_it_though_its_cal
         BORROWER.set(hung_up)
         assert await Claims(context).check(file, replica, "ada") is None
         await rig.until_true(lambda: context.sightings.blind.get(context.worker))
-        with pytest.raises(StopIteration):  # It answers without waiting for anything.
-            Claims(context).check(file, replica, "ada").send(None)
+        assert Claims(context).check(file, replica, "ada").result() is None  # Without waiting for anything.
         done.set()
 
     done = asyncio.Event()
