@@ -129,9 +129,14 @@ async def conclude(tx: Tx, dump: Dump, digest: str, tally: Tally, notes: list[st
 
 
 async def stores_to_collect(tx: Tx) -> list[int]:
-    """A new store's first dump is collected one period after it was added."""
+    """A new store's first dump is collected one period after it was added.
+
+    None is while an auditor is behind with the store's last, or they would pile up and every finding come ever later.
+    """
     await tx.execute(SQL.schedule_new_stores)
-    return await tx.column(SQL.stores_to_collect, tx.grid[AUDIT_EVERY])
+    due = await tx.column(SQL.stores_to_collect, tx.grid[AUDIT_EVERY])
+    behind = set(await stores_to_judge(tx)) if due else set()
+    return [store for store in due if store not in behind]
 
 
 async def want_collection(tx: Tx, store: int) -> None:

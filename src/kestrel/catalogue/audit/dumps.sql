@@ -71,9 +71,8 @@ INSERT INTO dump_collection (store) SELECT id FROM stores WHERE id NOT IN (SELEC
 ON CONFLICT DO NOTHING;
 
 -- name: stores_to_collect
--- Dumps that are overdue for an auditor must not pile up.
 SELECT store FROM dump_collection c WHERE (wanted OR tried_at + $1::interval <= now())
-    AND NOT EXISTS (SELECT FROM dumps d WHERE d.state IN ('received', 'judging') AND d.store = c.store);
+    AND NOT EXISTS (SELECT FROM dumps d WHERE d.state = 'received' AND d.store = c.store);
 
 -- name: want_collection
 INSERT INTO dump_collection (store, wanted) VALUES ($1, true) ON CONFLICT (store) DO UPDATE SET wanted = true;
