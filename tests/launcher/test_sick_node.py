@@ -44,7 +44,13 @@ async def test_a_primary_hands_over_to_the_standby_that_the_api_reaches(cluster)
 async def test_a_cluster_that_was_founded_earlier_comes_to_keep_an_absent_standbys_slot(cluster):
     node = node_of(cluster, cluster.primary())
     async with node.session() as session:
-        assert "ttl" in await ask_patroni(session, node.address, "PATCH", "config", {"member_slots_ttl": None})
+
+        async def without_it():
+            await ask_patroni(session, node.address, "PATCH", "config", {"member_slots_ttl": None})
+            shared = await ask_patroni(session, node.address, "GET", "config")
+            return "ttl" in shared and "member_slots_ttl" not in shared
+
+        await eventually(without_it)  # Patroni answers from a cache.
         await keep_slots(node)
         assert (await ask_patroni(session, node.address, "GET", "config"))["member_slots_ttl"] == "7d"
 

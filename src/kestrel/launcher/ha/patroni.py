@@ -3,7 +3,7 @@
 import asyncio
 import shlex
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
@@ -48,20 +48,30 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
 
 async def keep_slots(node: Node) -> None:
     """For a cluster that was founded without this setting."""
-    async with node.session() as session:
-        await ask_patroni(session, node.address, "PATCH", "config", _SLOTS)
+    await _share(node, _SLOTS, lambda shared: _SLOTS.items() <= shared.items())
 
 
 async def raise_connection_limit(node: Node, wanted: int) -> bool:
     """The limit is shared through etcd, and takes effect at each node's next start. Returns whether it was too low."""
+    return await _share(
+        node,
+        {"postgresql": {"parameters": {"max_connections": wanted}}},
+        lambda shared: shared.get("postgresql", {}).get("parameters", {}).get("max_connections", wanted) >= wanted,
+    )
+
+
+async def _share(node: Node, change: dict[str, Any], holds: Callable[[dict[str, Any]], bool]) -> bool:
+    """Changes the shared settings until the change shows, and returns whether it was needed.
+
+    Patroni works from a cached copy, so it refuses a change that comes just after another.
+    """
+    needed = False
     async with node.session() as session:
-        shared = await ask_patroni(session, node.address, "GET", "config")
-        if shared.get("postgresql", {}).get("parameters", {}).get("max_connections", wanted) >= wanted:
-            return False
-        await ask_patroni(
-            session, node.address, "PATCH", "config", {"postgresql": {"parameters": {"max_connections": wanted}}}
-        )
-        return True
+        while (shared := await ask_patroni(session, node.address, "GET", "config")) and not holds(shared):
+            needed = True
+            await ask_patroni(session, node.address, "PATCH", "config", change)
+            await asyncio.sleep(0.2)
+    return needed
 
 
 def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
