@@ -6,6 +6,9 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from kestrel.client import Client
+from kestrel.model.errors import ServiceUnavailable
+
 CLUSTER = {"settings": {"audit.grace": "1s", "audit.every": "never"}}
 
 
@@ -116,5 +119,6 @@ def test_a_manifest_fails_rather_than_leave_out_what_a_store_cannot_find_now(clu
     cluster.sql("UPDATE stores SET marker = NULL WHERE name = %s RETURNING id", [store])
     submit(cluster, tmp_path, store, "--wait")
     cluster.wait_until(lambda: "unlisted" in cluster.cli("audit", "manifest", store).stdout)
-    with cluster.faulty(store, fault):
-        assert cluster.cli("audit", "manifest", store, check=False).returncode
+    hasty = Client(cluster.profile, patience=1)  # The command would ask again for a minute.
+    with cluster.faulty(store, fault), pytest.raises(ServiceUnavailable, match=store):
+        list(hasty.stream("GET", f"/v1/audit/{store}/manifest"))
