@@ -35,6 +35,13 @@ Data needs no stop, because deletion is paused and the replaced catalogue can no
 between the swap and the end of the comparison. It is a row in `restores`, which refuses `deletion resume`, and which a second
 restore inherits. The second restore of one backup would otherwise compare with a catalogue that had never heard of the undo.
 
+## A replaced catalogue with an older schema
+
+A restore may be the answer to an upgrade that went wrong, so the replaced catalogue may never have been migrated. It then
+counted as unreadable, and nothing was spared or listed. Statements for each old schema would have to be kept for ever, and
+migrating it for good would spoil the one copy to go back to. So it is migrated in a transaction that is never committed. That
+holds back vacuum and the feed of events for as long as the comparison takes, in this case only.
+
 ## Keeping a saved file
 
 | Option | Verdict |

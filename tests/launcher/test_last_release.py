@@ -1,9 +1,14 @@
 """What the last release wrote, in the middle of its work, opens whole under today's code."""
 
+import asyncio
 import shutil
 
+import psycopg
 import pytest
 
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.postgres import with_database
+from kestrel.launcher.restore import restore
 from tests.support.released import DATASETS, GRID, SETTINGS, ReleasedCluster
 
 
@@ -33,6 +38,27 @@ def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_
     cluster.cli("restore", released.dir.parent / "backup", "--yes")
     assert_whole(cluster, released.contents)
     assert_work_goes_on(cluster, released.contents, tmp_path)
+
+
+def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(tmp_path):
+    for name in ("older", "newer"):
+        (tmp_path / name).write_text(name)
+    with ReleasedCluster(tmp_path / "cluster", SETTINGS | {"deletion.token_life": "3s"}) as cluster:
+        cluster.cli("upload", tmp_path / "older", "--to", "A", "--dataset", "demo:set")
+        cluster.cli("erase", "demo:set")
+        cluster.cli("backup", tmp_path / "backup")
+        cluster.cli("erase", "demo:set", "--undo")
+        cluster.cli("upload", tmp_path / "newer", "--to", "A", "--dataset", "demo:set")
+        replaced, comparison = asyncio.run(
+            restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup")
+        )
+        cluster.upgrade()
+
+        assert comparison.lost == {"file": 1}
+        assert cluster.json("erase", "--list") == []
+        assert cluster.json("recover")["attached"] == 1
+        with psycopg.connect(with_database(cluster.database_url, replaced)) as old:
+            assert old.execute("SELECT max(name) FROM migrations").fetchall() == [("0007_clock",)]
 
 
 def assert_whole(cluster, contents):

@@ -51,6 +51,7 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
         recovery = _Recovery(context, restores[-1], await context.db.read(newer.account_ids))
         try:
             async with replaced.opened(with_database(config.database_url, restores[-1].replaced)) as old:
+                await old.bring_up_to_date()
                 await recovery.from_catalogue(old)
                 await recovery.from_dark_files(old)
         except Unreadable as error:

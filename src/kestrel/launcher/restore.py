@@ -79,6 +79,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
         for one in await db.read(ledger.uncompared):
             try:
                 async with replaced.opened(with_database(url, one.replaced)) as old:
+                    await old.bring_up_to_date()
                     notes += await reprieves.repeat(db, old, one)
                     if not path:
                         write_private(path := directory.root / f"lost-{one.at:%Y%m%d_%H%M%S}.csv", _HEADING)

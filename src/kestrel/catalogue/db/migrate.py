@@ -53,6 +53,12 @@ async def migrate(url: str) -> list[str]:
         await connection.close()
 
 
+async def migrate_privately(connection: asyncpg.Connection) -> None:
+    """Only this connection sees the new schema, in a transaction that it must never commit."""
+    if missing := await _missing(connection):
+        await connection.execute(f"BEGIN; {_as_one_message(missing)}")
+
+
 @asynccontextmanager
 async def held_off(url: str) -> AsyncIterator[None]:
     """No migration runs meanwhile, or even queues for a table, which would make the workers of pg_dump give up."""

@@ -1,13 +1,14 @@
-"""Reading a catalogue that a restore replaces. It may be damaged, so it is not asked for its schema or its grid."""
+"""Reading a catalogue that a restore replaces. It may be damaged, so it is not asked for its grid."""
 
 import json
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import asyncpg
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import T, Work
+from kestrel.catalogue.db.migrate import UnknownSchema, migrate_privately
 from kestrel.catalogue.db.primary import connect_to_primary
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.grid import Grid
@@ -28,6 +29,16 @@ class Replaced:
             raise
         except asyncpg.PostgresError as error:
             raise Unreadable(error) from error
+
+    async def bring_up_to_date(self) -> None:
+        """For as long as it is open, since an earlier release may have left it. Not while it is the live catalogue."""
+        with suppress(UnknownSchema):
+            await self.read(_migrate_if_known)
+
+
+async def _migrate_if_known(tx: Tx) -> None:
+    if await tx.value("SELECT to_regclass('migrations') IS NOT NULL"):
+        await migrate_privately(tx.connection)
 
 
 @asynccontextmanager
