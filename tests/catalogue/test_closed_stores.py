@@ -21,6 +21,6 @@ async def test_a_copy_chosen_before_its_store_was_closed_does_not_begin(rig, mon
     request = transfers.Request(SimpleNamespace(id=id_, store=store, rule=rule, urgency=1), file, source)
 
     await sql(rig, "UPDATE stores SET can_write = false WHERE name = 'B'")
-    [outcome] = await rig.db.run(lambda tx: transfers.begin(tx, 1, [request]))
+    [outcome] = await rig.db.run(lambda tx: transfers.advance(tx, 1, [request]))
     assert isinstance(outcome, Later)
     assert not await sql(rig, "SELECT FROM replicas WHERE state = 'copying'")

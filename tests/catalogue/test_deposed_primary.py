@@ -2,14 +2,11 @@
 
 import pytest
 
-from kestrel.daemons.mover.flows import Backlog
-from kestrel.daemons.mover.intake import Intake
-from kestrel.daemons.mover.scheduler import Scheduler
-from kestrel.daemons.mover.upkeep import Upkeep
+from kestrel.daemons.mover.reviews import Reviews
 from kestrel.daemons.reaper import Reaper
 from kestrel.model.tasks import Task
-from kestrel.runner.breakers import Breakers
 from tests.support.deposed import deposed_primary
+from tests.support.scheduling import scheduler_at
 
 
 @pytest.fixture
@@ -26,17 +23,14 @@ async def mislead(rig, postgres_server):
 async def test_a_mover_keeps_the_copies_of_a_rule_that_it_does_not_know(rig, mislead):
     rule = await rig.add_rule("f", "B")
     await rig.evaluate()
-    backlog, breakers = Backlog(rig.context), Breakers(rig.context)
-    intake = Intake(rig.context, backlog)
-    upkeep = Upkeep(rig.context, backlog, Scheduler(rig.context, backlog, breakers.suspects), breakers)
-    intake.take_on({rig.store("B").id})
+    scheduler, intake = scheduler_at(rig, "B")
     await intake.survey()
-    [flow] = backlog.flows.values()
-    backlog.used_rules.add(flow.key.rule)
+    [flow] = scheduler.backlog.flows.values()
+    scheduler.backlog.note_use(flow)
 
     mislead(rig.db)
     await intake.refresh_standings()
-    await upkeep.review()
+    await Reviews(rig.context, scheduler.backlog).review()
 
     assert await rig.breaches() == []
     async with rig.running():
@@ -50,8 +44,7 @@ async def test_a_mover_takes_up_no_task_that_only_it_has(rig, postgres_server):
     await rig.evaluate()
     async with deposed_primary(postgres_server, rig.db) as mislead:
         await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET id = DEFAULT WHERE job = 'copy'"))
-        intake = Intake(rig.context, backlog := Backlog(rig.context))
-        intake.take_on({rig.store("B").id})
+        scheduler, intake = scheduler_at(rig, "B")
         take_arrivals = intake.take_arrivals
 
         async def and_then_stray():
@@ -60,7 +53,7 @@ async def test_a_mover_takes_up_no_task_that_only_it_has(rig, postgres_server):
 
         intake.take_arrivals = and_then_stray
         await intake.survey()
-    [flow] = backlog.flows.values()
+    [flow] = scheduler.backlog.flows.values()
     queued = await rig.db.read(lambda tx: tx.column("SELECT id FROM tasks WHERE job = 'copy'"))
     assert [opened.ticket.id for opened in flow.opened] == queued
 

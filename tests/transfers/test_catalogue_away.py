@@ -1,18 +1,17 @@
 """What a mover could not tell the catalogue during an outage, it tells afterwards."""
 
+import time
 from contextlib import suppress
 
 import pytest
 
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
-from kestrel.daemons.mover.flows import Backlog
-from kestrel.daemons.mover.intake import Intake
 from kestrel.daemons.mover.relocation import Relocation
-from kestrel.daemons.mover.scheduler import Scheduler
-from kestrel.daemons.mover.upkeep import Upkeep
+from kestrel.daemons.mover.reviews import Reviews
 from kestrel.model.errors import ServiceUnavailable
-from kestrel.runner.breakers import Breakers
+from kestrel.net.clock import clock
+from tests.support.scheduling import scheduler_at
 
 
 @pytest.fixture
@@ -28,14 +27,12 @@ async def rig(start):
 
 
 async def backlog_as_b_goes_down(rig):
-    intake = Intake(rig.context, backlog := Backlog(rig.context))
-    intake.take_on({rig.store("B").id})
+    scheduler, intake = scheduler_at(rig, "B")
     await intake.survey()
     await rig.db.run(lambda tx: health.trip(tx, rig.store("B").id, Direction.BOTH, "it is down"))
     await rig.db.refresh_grid()
-    [flow] = backlog.flows.values()
-    backlog.reroute(flow)
-    return backlog
+    scheduler.observe(rig.db.grid, clock.now(), time.monotonic())
+    return scheduler.backlog
 
 
 async def during_an_outage_and_after(rig, step):
@@ -59,7 +56,5 @@ async def test_a_rule_still_leaves_a_dead_store(rig):
 
 
 async def test_a_rule_is_still_announced_as_stuck(rig):
-    backlog, breakers = await backlog_as_b_goes_down(rig), Breakers(rig.context)
-    upkeep = Upkeep(rig.context, backlog, Scheduler(rig.context, backlog, breakers.suspects), breakers)
-    await during_an_outage_and_after(rig, upkeep.review)
+    await during_an_outage_and_after(rig, Reviews(rig.context, await backlog_as_b_goes_down(rig)).review)
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.stuck'") == 1

@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.copies import files, replicas
-from kestrel.catalogue.queues import tasks
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.queues import transfers
 from kestrel.daemons import evaluator, expirer, mover, reaper
+from kestrel.decisions import transitions
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner import worker
 from kestrel.standin.spec import TapeSpec
@@ -118,17 +119,17 @@ async def test_failure_8_a_replica_keeps_its_row_until_its_delete_works(start, m
     assert rig.files_at("B") == []
 
 
-@pytest.mark.parametrize(("module", "step"), [(replicas, "record"), (tasks, "settle")])
+@pytest.mark.parametrize(("module", "step"), [(transitions, "admit"), (transfers, "settle")])
 async def test_failure_12_a_rule_moves_on_though_a_result_is_not_saved(start, monkeypatch, module, step):
     rig = await start()
     await rig.upload("f", "A")
     real, calls = getattr(module, step), []
 
-    async def fail_once(*arguments):
+    def fail_once(*arguments):
         calls.append(arguments)
         if len(calls) == 1:
             raise ServiceUnavailable("The catalogue went away while saving.")
-        return await real(*arguments)
+        return real(*arguments)
 
     monkeypatch.setattr(module, step, fail_once)
     async with rig.running(evaluator, mover):

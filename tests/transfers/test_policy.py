@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from kestrel.decisions import balancing, pacing
-from kestrel.decisions.breakers import Evidence, Gait
+from kestrel.decisions.breakers import Evidence, Throughput
 from kestrel.decisions.fairness import FairQueue
 from kestrel.model.transfers import Lease
 
@@ -87,13 +87,13 @@ def test_only_a_delay_that_every_transaction_suffers_counts():
     ids=["the same files, slowly", "huge files", "tiny files", "one at a time", "hung"],
 )
 def test_a_store_crawls_only_if_it_carries_a_tenth_of_the_files_and_of_the_bytes(files, size, in_flight, crawls):
-    gait = Gait()
-    gait.sample(1, 50)
-    gait.advanced(100, 100e6)
-    assert not gait.end_spell()
-    gait.sample(1, in_flight)
-    gait.advanced(files, size)
-    assert gait.end_spell() == crawls
+    throughput = Throughput()
+    throughput.sample(1, 50)
+    throughput.advanced(100, 100e6)
+    assert not throughput.end_spell()
+    throughput.sample(1, in_flight)
+    throughput.advanced(files, size)
+    assert throughput.end_spell() == crawls
 
 
 def limits_on_a_link(knee, epochs):

@@ -5,7 +5,8 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from kestrel.daemons.mover import crawls, scheduler
+from kestrel.daemons.mover import slow_stores
+from kestrel.decisions.scheduling import sources
 from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, Breakers
 from kestrel.runner.context import Context
 from kestrel.standin.dialects import DIALECTS
@@ -212,7 +213,7 @@ async def test_a_store_that_was_always_slow_finishes_its_work_and_holds_up_nobod
 
 @pytest.fixture
 def short_spells(monkeypatch):
-    monkeypatch.setattr(crawls, "SPELL", 1.5)
+    monkeypatch.setattr(slow_stores, "SPELL", 1.5)
 
 
 async def slowed_down(rig, store):
@@ -220,7 +221,7 @@ async def slowed_down(rig, store):
     await rig.fill("quick", "A", 200, size=20_000)
     await rig.fill("set", "A", 40, size=20_000)
     await rig.place("quick", "B")
-    await asyncio.sleep(crawls.SPELL)
+    await asyncio.sleep(slow_stores.SPELL)
     rig.fault(store, "slow")
     return await rig.add_rule("set", "B")
 
@@ -242,7 +243,7 @@ async def test_a_crawling_store_trips_its_breaker_until_it_is_quick_again(start,
 
 
 async def test_a_store_that_stays_slow_is_used_again_in_the_end(start, short_spells, monkeypatch):
-    monkeypatch.setattr(crawls, "NEW_NORMAL", timedelta(seconds=2))
+    monkeypatch.setattr(slow_stores, "NEW_NORMAL", timedelta(seconds=2))
     rig = await start(B={"rate": 3e6})
     async with rig.running():
         await rig.until_state(await slowed_down(rig, "B"))
@@ -287,7 +288,7 @@ async def test_a_copy_leaves_a_source_that_crawls_and_answers_promptly(two_sourc
 
 
 async def test_a_copy_to_a_store_that_crawls_changes_its_source_only_once(two_sources, monkeypatch):
-    monkeypatch.setattr(scheduler, "FIRST_JUDGED", 1.0)
+    monkeypatch.setattr(sources, "FIRST_JUDGED", 1.0)
     rig = two_sources
     rig.fault("C", "slow")
     rule = await rig.add_rule("set", "C")

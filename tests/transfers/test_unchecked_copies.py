@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from kestrel.daemons import evaluator, mover
-from kestrel.daemons.mover import upkeep
+from kestrel.decisions.scheduling import scheduler
 from kestrel.runner import worker
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
@@ -45,7 +45,7 @@ async def test_a_copy_whose_check_timed_out_is_checked_again(start, monkeypatch,
 @pytest.mark.parametrize("rule_ends", [False, True])
 async def test_a_copy_whose_store_hangs_before_its_check_waits_for_it(start, monkeypatch, rule_ends):
     rig = await start()
-    monkeypatch.setattr(upkeep, "MARKER_GAP", 0)
+    monkeypatch.setattr(scheduler, "MARKER_GAP", 0)
     await rig.upload("f", "A")
 
     async def hang(_):
@@ -68,7 +68,7 @@ async def test_a_copy_whose_store_hangs_before_its_check_waits_for_it(start, mon
 
 async def test_a_source_that_goes_down_during_the_check_does_not_stop_the_copy(start, monkeypatch):
     rig = await start()
-    monkeypatch.setattr(upkeep, "MARKER_GAP", 0)
+    monkeypatch.setattr(scheduler, "MARKER_GAP", 0)
     await rig.upload("f", "A")
 
     async def lose_source(_):

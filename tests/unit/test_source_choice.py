@@ -1,15 +1,8 @@
-import asyncio
-import time
-from collections import deque
 from itertools import product
-from types import SimpleNamespace
 
 import pytest
 
-from kestrel.daemons.mover.flows import Flow, FlowKey, Opened
-from kestrel.daemons.mover.scheduler import Scheduler
-from kestrel.decisions.routing import Route
-from kestrel.model.tasks import Urgency
+from tests.support.simulated_links import World
 
 SIZE = 8000
 
@@ -17,16 +10,11 @@ SIZE = 8000
 @pytest.mark.parametrize(("paces", "seconds"), list(product([(0.01, 5), (5, 0.01), (1, 1)], [(9, 3), (3, 9), (3, 3)])))
 def test_some_source_takes_a_file_whatever_their_links_were_measured_at(paces, seconds):
     """Idle links are not measured again, so if each leaves the file to the other, it waits for good."""
-
-    async def story():
-        flow = Flow(FlowKey(3, 1, Urgency.ORDINARY, (1, 2)), None, Route((1, 2)), 1, False)
-        flow.ready = deque([(Opened(flow, SimpleNamespace(bytes=SIZE, size=1), 1, SIZE), 7)])
-        scheduler = Scheduler(SimpleNamespace(db=None), SimpleNamespace(path=lambda flow: flow), ())
-        scheduler.stir = lambda lanes: None
-        lanes = [scheduler._lane(source, flow) for source in (1, 2)]
-        for lane, pace, took in zip(lanes, paces, seconds, strict=True):
-            lane.pace, lane.queue = pace, set()
-            lane.meter.carried(SIZE, took)
-        assert any(scheduler._suits(flow, lane, time.monotonic()) for lane in lanes)
-
-    asyncio.run(story())
+    world = World({1: {}, 2: {}, 3: {}})
+    world.queue(world.files([SIZE]), (1, 2), 3)
+    [flow] = world.scheduler.backlog.flows.values()
+    for source, pace, took in zip((1, 2), paces, seconds, strict=True):
+        lane = world.scheduler.links.lane(source, flow, world.now)
+        lane.pace = pace
+        lane.meter.carried(SIZE, took)
+    assert world.scheduler.step(world.now).prepare

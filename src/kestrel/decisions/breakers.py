@@ -47,7 +47,7 @@ class _Spell(NamedTuple):
     in_flight: float
 
 
-class Gait:
+class Throughput:
     """What one end of a store carries in a spell, beside the best that it has lately done."""
 
     def __init__(self) -> None:
@@ -59,7 +59,7 @@ class Gait:
         self._files += files
         self._bytes += size
 
-    def sample(self, seconds: float, in_flight: int) -> None:
+    def sample(self, seconds: float, in_flight: float) -> None:
         if in_flight:
             self._seconds += seconds
             self._slot_seconds += seconds * in_flight

@@ -65,7 +65,7 @@ UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica t
 
 BULK_WINDOW = _define(
     "transfer.bulk_window",
-    "256",
+    "500",
     parse_positive,
     "The most copies of large rules that one mover may have awaiting the catalogue.",
 )

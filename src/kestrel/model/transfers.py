@@ -41,3 +41,10 @@ class Lease(NamedTuple):
     store: int
     mover: int
     load: float
+
+
+class Wish(NamedTuple):
+    """For slots at a source, beyond a mover's standing share."""
+
+    wanted: int
+    held: int  # Those that may be in use until the answer has come.

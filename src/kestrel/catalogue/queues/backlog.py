@@ -37,10 +37,10 @@ def _tickets(rows: list[asyncpg.Record]) -> list[Ticket]:
 
 async def files_of(tx: Tx, tasks: Iterable[int]) -> dict[int, list[int]]:
     """Tasks that are gone are left out."""
-    return {row["id"]: row["files"] for row in await tx.rows(SQL.files, list(tasks))}
+    return {row["id"]: row["files"] for row in await tx.last_rows(SQL.files, list(tasks))}
 
 
 async def standings(tx: Tx, rules: Collection[int]) -> dict[int, Standing]:
     """Rules that have ended and released all their locks are left out."""
-    rows: list[asyncpg.Record] = await tx.rows(SQL.standings, list(rules)) if rules else []
+    rows: list[asyncpg.Record] = await tx.last_rows(SQL.standings, list(rules)) if rules else []
     return {id_: Standing(*standing) for id_, *standing in rows}

@@ -8,7 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.decisions import balancing
-from kestrel.model.transfers import Lease
+from kestrel.model.transfers import Lease, Wish
 
 SQL = statements_beside(__file__)
 
@@ -19,13 +19,6 @@ class Roll(NamedTuple):
     movers: list[int]  # Those that are alive.
     ours: list[int]  # Stores.
     leased: int  # How many stores have a live mover.
-
-
-class Wish(NamedTuple):
-    """For slots at a source, beyond the standing share."""
-
-    wanted: int
-    held: int  # Those that may be in use until the answer has come.
 
 
 async def roll(tx: Tx, mover: int) -> Roll:

@@ -1,7 +1,8 @@
-"""The start of a copy, whose path is committed and fenced before any byte moves, and the upkeep of copy tasks."""
+"""The start and end of a copy, whose path is committed and fenced before any byte moves, and the upkeep of its task."""
 
 from collections import defaultdict
 from collections.abc import Collection
+from enum import Enum, auto
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import files
@@ -11,6 +12,7 @@ from kestrel.catalogue.queues import backlog, leases, space, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import transitions
 from kestrel.decisions.consequences import needs
+from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.tasks import Job, Later, Queue, Urgency
 from kestrel.model.transfers import Ticket
@@ -36,24 +38,56 @@ class NoRoom(NamedTuple):
     bytes: int
 
 
-async def begin(tx: Tx, mover: int, requests: list[Request]) -> list[Transfer | NoRoom | Later | None]:
-    """None means that the ticket has no more to do with the file.
+class Ending(Enum):
+    VERIFIED = auto()  # Its size and checksum are right.
+    FAILED = auto()
+    UNUSED = auto()  # No store was ever told of its path.
 
-    A mover has one copy of a file to a store at a time, so any attempt that is found open is an orphan.
+
+class Result(NamedTuple):
+    file: int
+    replica: Replica
+    ending: Ending
+    detail: str | None
+
+
+Answer = Transfer | NoRoom | bool | None
+
+
+async def advance(tx: Tx, mover: int, steps: list[Request | Result]) -> list[Answer | Later]:
+    """Begins some copies and ends others, under one hold.
+
+    For a result, the answer says whether the attempt was still open. For a request, None means that the ticket has no
+    more to do with the file. A mover has one copy of a file to a store at a time, so any open attempt is an orphan.
     """
-    stores = {request.ticket.store for request in requests}
+    stores = {step.ticket.store for step in steps if isinstance(step, Request)} & tx.grid.stores.keys()
     requeued: Requeued = defaultdict(dict)
-    async with files.hold(tx, (request.file for request in requests)) as held:
-        ours = await leases.held(tx, mover, stores & tx.grid.stores.keys())
+    answers: list[Answer | Later] = []
+    async with files.hold(tx, [step.file for step in steps]) as held:
+        ours = await leases.held(tx, mover, stores) if stores else set()
         room = await space.hold_room(tx, ours)
-        outcomes = [
-            _begin(tx, held.get(request.file), request, room, requeued)
-            if request.ticket.store in ours
-            else Later("Another mover has taken the store over.", delay=0)
-            for request in requests
-        ]
+        for step in steps:
+            if isinstance(step, Result):
+                answers.append(_end(tx, held.get(step.file), step))
+            elif step.ticket.store in ours:
+                answers.append(_begin(tx, held.get(step.file), step, room, requeued))
+            else:
+                answers.append(Later("Another mover has taken the store over.", delay=0))
     await tasks.enqueue(tx, requeued)
-    return outcomes
+    return answers
+
+
+def _end(tx: Tx, file: File | None, result: Result) -> bool:
+    if not (file and (replica := file.still(result.replica))):
+        return False
+    if result.ending is Ending.VERIFIED:
+        transitions.admit(file, replica, tx.grid.stores[replica.store])
+        tx.events.append(Event("replica.copied", file.id, None, replica.store, result.detail))
+    elif result.ending is Ending.FAILED:
+        transitions.discard(file, replica)
+    else:
+        file.forget(replica)
+    return True
 
 
 def _begin(
@@ -122,9 +156,10 @@ def _give_up_unwanted(file: File, store: int) -> None:
             transitions.discard(file, replica)
 
 
-async def drop(tx: Tx, ids: Collection[int]) -> None:
-    """For the tasks of rules that are gone. Their files need no look: an open attempt has a task of its own by now."""
-    await tx.execute(SQL.drop, list(ids))
+async def settle(tx: Tx, remainders: list[Remainder]) -> None:
+    """Call it last. Most tasks are done, and those go with the transaction's other writes."""
+    await tasks.settle(tx, 0, [remainder for remainder in remainders if remainder.files])
+    tx.defer(SQL.drop, [(remainder.task,) for remainder in remainders if not remainder.files])
 
 
 async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) -> list[tuple[int, str]]:

@@ -1,59 +1,111 @@
-"""The mover: schedules and drives third-party copies to the stores that it has leased, and checks each one."""
+"""The mover: schedules and drives third-party copies to the stores that it has leased, and checks each one.
 
+`decisions.scheduling` decides. The parts here tell it what the catalogue and the stores say, and carry out its actions.
+"""
+
+import asyncio
 import time
 
 from kestrel.catalogue.queues import leases, workers
-from kestrel.daemons.mover import crawls
+from kestrel.daemons.mover import slow_stores
 from kestrel.daemons.mover.copier import Copier
-from kestrel.daemons.mover.flows import Backlog
 from kestrel.daemons.mover.intake import Intake
-from kestrel.daemons.mover.ledger import Ledger
+from kestrel.daemons.mover.outcomes import Outcomes
 from kestrel.daemons.mover.recalls import Recalls
 from kestrel.daemons.mover.relocation import Relocation
-from kestrel.daemons.mover.scheduler import TICK, Scheduler
-from kestrel.daemons.mover.tenancy import Tenancy
-from kestrel.daemons.mover.upkeep import Upkeep
+from kestrel.daemons.mover.reviews import Reviews
+from kestrel.daemons.mover.room import Room
+from kestrel.daemons.mover.store_leases import StoreLeases
+from kestrel.daemons.mover.writer import Writer
+from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
 from kestrel.model.tasks import Job
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
+STEP_AFTER = 0.001  # Seconds, in which more events gather for the same step.
+
+
+class Mover:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._next_step: asyncio.Handle | None = None
+        self._closed = False
+        scheduler = Scheduler(context.db.grid, clock.now(), time.monotonic(), context.breakers.suspects, self._wake)
+        self._scheduler = scheduler
+        self._intake = Intake(context, scheduler)
+        self._writer = Writer(context, scheduler)
+        self._outcomes = Outcomes(context)
+        self._room = Room(context)
+        self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
+        self._recalls = Recalls(context, scheduler.backlog)
+        self._reviews = Reviews(context, scheduler.backlog)
+        self._leases = StoreLeases(context, scheduler, self._intake, self._outcomes)
+
+    def _wake(self) -> None:
+        if not (self._next_step or self._closed):
+            self._next_step = asyncio.get_running_loop().call_later(STEP_AFTER, self._step)
+
+    def _step(self) -> None:
+        self._next_step = None
+        actions = self._scheduler.step(time.monotonic())
+        self._copier.resume(actions.start)
+        for copy in actions.prepare:
+            self._copier.begin(copy)
+        for task in actions.settle:
+            self._writer.settle(task)
+        for flow in actions.recall:
+            self._recalls.offer(flow)
+        if actions.fetch_files:
+            self._intake.hunger.set()
+        if actions.review:
+            self._reviews.wake.set()
+        if actions.borrow:
+            self._leases.short_of_slots.set()
+
+    async def _tick(self) -> None:
+        now, breakers = time.monotonic(), self._context.breakers
+        self._scheduler.observe(self._context.db.grid, clock.now(), now)
+        chores = self._scheduler.tick(now)
+        self._copier.resume(chores.withdraw)
+        self._copier.stop(chores.stop)
+        breakers.watch(self._scheduler.backlog.stores)
+        for store in chores.doubt:
+            breakers.doubt(store)
+
+    async def _count_arrears(self) -> None:
+        self._context.arrears = self._scheduler.arrears(time.monotonic())
+
+    async def run(self) -> None:
+        context, backlog, intake, outcomes = self._context, self._scheduler.backlog, self._intake, self._outcomes
+        repeat, listen = context.repeat, context.wakeups.listen
+        slow = slow_stores.SlowStores(context, self._scheduler.links)
+        try:
+            await together(
+                repeat(self._tick, every=TICK),
+                repeat(self._leases.renew, every=0.5, woken_by=listen(leases.QUEUE)),
+                repeat(self._leases.borrow, every=1, woken_by=self._leases.short_of_slots),
+                repeat(intake.take_arrivals, every=1, woken_by=listen(Job.COPY)),
+                repeat(intake.survey, every=1, woken_by=intake.unsurveyed),
+                repeat(intake.fetch_files, every=1, woken_by=intake.hunger),
+                repeat(intake.refresh_standings, every=1),
+                repeat(self._reviews.review, every=1, woken_by=self._reviews.wake),
+                repeat(self._room.make, every=1, woken_by=self._room.wake),
+                repeat(self._recalls.admit, every=1, woken_by=self._recalls.wake),
+                repeat(lambda: outcomes.judge(backlog.stores), every=1, woken_by=outcomes.news),
+                repeat(outcomes.publish, every=2),
+                repeat(slow.judge, every=slow_stores.SPELL),
+                repeat(lambda: slow.watch(backlog.stores), every=slow_stores.PING_EVERY),
+                repeat(Relocation(context, backlog).relocate, every=1),
+                repeat(self._count_arrears, every=workers.BEAT),
+            )
+        finally:
+            self._closed = True
+            if self._next_step:
+                self._next_step.cancel()
+            self._copier.close()
+            self._recalls.close()
+
 
 async def main(context: Context) -> None:
-    repeat, listen = context.repeat, context.wakeups.listen
-    breakers = context.breakers
-    backlog = Backlog(context)
-    scheduler = Scheduler(context, backlog, breakers.suspects)
-    ledger = Ledger(context, breakers)
-    copier = Copier(context, scheduler, backlog, ledger)
-    recalls = Recalls(context, backlog, breakers)
-    intake = Intake(context, backlog)
-    tenancy = Tenancy(context, backlog, scheduler, intake, ledger)
-    upkeep = Upkeep(context, backlog, scheduler, breakers)
-    crawling = crawls.Crawls(context, scheduler, breakers)
-    scheduler.on_start, backlog.on_ready, backlog.on_tape = copier.start, scheduler.offer, recalls.offer
-
-    async def count_arrears() -> None:
-        context.arrears = scheduler.arrears(time.monotonic())
-
-    try:
-        await together(
-            repeat(tenancy.renew, every=0.5, woken_by=listen(leases.QUEUE)),
-            repeat(tenancy.borrow, every=1, woken_by=scheduler.short_of_slots),
-            repeat(intake.take_arrivals, every=1, woken_by=listen(Job.COPY)),
-            repeat(intake.survey, every=1, woken_by=intake.unsurveyed),
-            repeat(intake.fetch_files, every=1, woken_by=backlog.hunger),
-            repeat(intake.refresh_standings, every=1),
-            repeat(upkeep.watch, every=TICK),
-            repeat(upkeep.review, every=1, woken_by=backlog.to_review),
-            repeat(copier.make_room, every=1, woken_by=copier.out_of_room),
-            repeat(recalls.admit, every=1, woken_by=recalls.wake),
-            repeat(lambda: ledger.judge(backlog.stores), every=1, woken_by=ledger.news),
-            repeat(crawling.judge, every=crawls.SPELL),
-            repeat(lambda: crawling.watch(backlog.stores), every=crawls.PING_EVERY),
-            repeat(Relocation(context, backlog).relocate, every=1),
-            repeat(count_arrears, every=workers.BEAT),
-            repeat(ledger.publish, every=2),
-        )
-    finally:
-        for part in (scheduler, recalls):
-            part.close()
+    await Mover(context).run()

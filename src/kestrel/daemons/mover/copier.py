@@ -2,141 +2,126 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable
 from functools import partial
-from operator import attrgetter
 
 from kestrel.catalogue.copies import replicas
-from kestrel.catalogue.copies.replicas import Observation, Verdict
-from kestrel.catalogue.queues import space, transfers
-from kestrel.catalogue.queues.transfers import NoRoom, Request, Transfer
-from kestrel.daemons.mover.flows import Backlog, Opened
-from kestrel.daemons.mover.lanes import Copy, Lane
-from kestrel.daemons.mover.ledger import Ledger, Mishap, Side
-from kestrel.daemons.mover.scheduler import Scheduler
-from kestrel.decisions.fairness import cost_of
-from kestrel.decisions.pacing import Delay
-from kestrel.decisions.routing import route
+from kestrel.catalogue.queues.transfers import Ending, NoRoom
+from kestrel.daemons.mover import room
+from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
+from kestrel.daemons.mover.writer import Writer
+from kestrel.decisions.scheduling.lanes import Copy
+from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
-from kestrel.model.units import format_size
-from kestrel.runner.batcher import Batcher, BatchWork, batched_writes, on_free_files
+from kestrel.model.tasks import STUCK_AFTER, Later
+from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
-from kestrel.runner.pace import Patience
 from kestrel.runner.worker import outcome_of
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import MISSING, fault_of
 
-SMOOTHING = 0.2
-AT_THE_DESK = Patience(0.04, 4)  # A copy takes up a place while it waits to begin and to be recorded.
-WAIT_FOR_ROOM, LONGEST_WAIT_FOR_ROOM = 0.5, 30.0
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
 
-class _Books:
-    """Heavy work has transactions of its own, so that a small rule's are short."""
-
-    def __init__(self, context: Context, delay: Delay) -> None:
-        work: BatchWork[Request, Transfer | NoRoom | None] = on_free_files(
-            lambda tx, requests: transfers.begin(tx, context.worker, requests), attrgetter("file")
-        )
-
-        async def begin(requests: list[Request]) -> Sequence[Transfer | NoRoom | Exception | None]:
-            delay.began(began := time.monotonic())
-            try:
-                return await context.db.run(lambda tx: work(tx, requests))
-            finally:
-                delay.ended(began, time.monotonic())
-
-        self.begin: Batcher[Request, Transfer | NoRoom | None] = Batcher(begin, AT_THE_DESK)
-        record = on_free_files(replicas.record, attrgetter("file"))
-        self.record = batched_writes(context.db, record, AT_THE_DESK)
-
-
 class Copier:
-    def __init__(self, context: Context, scheduler: Scheduler, backlog: Backlog, ledger: Ledger) -> None:
-        self._context, self._scheduler, self._backlog, self._ledger = context, scheduler, backlog, ledger
-        self._quick, self._heavy = _Books(context, scheduler.delay), _Books(context, Delay())
+    def __init__(
+        self, context: Context, scheduler: Scheduler, writer: Writer, outcomes: Outcomes, space: room.Room
+    ) -> None:
+        self._context, self._scheduler, self._writer = context, scheduler, writer
+        self._outcomes, self._room = outcomes, space
         self._suspect = batched_writes(context.db, replicas.suspect)
-        self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
-        self._hopeless: set[int] = set()  # Caches with nothing more to evict.
-        self.out_of_room = asyncio.Event()
+        self._tasks: dict[Copy, asyncio.Task[None]] = {}
+        self._parked: dict[Copy, asyncio.Future[None]] = {}
+        self._deadlines: dict[Copy, asyncio.Timeout] = {}  # Of those that are talking to stores.
 
-    def start(self, copy: Copy) -> None:
-        copy.task = asyncio.create_task(self._run(copy))
+    def begin(self, copy: Copy) -> None:
+        self._tasks[copy] = asyncio.create_task(self._run(copy))
+
+    def resume(self, copies: Iterable[Copy]) -> None:
+        for copy in copies:
+            self._parked.pop(copy).set_result(None)
+
+    def stop(self, copies: Iterable[Copy]) -> None:
+        for copy in copies:
+            if (deadline := self._deadlines.get(copy)) and not deadline.expired():
+                deadline.reschedule(0)
+
+    def close(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
 
     async def _run(self, copy: Copy) -> None:
-        later = await outcome_of(self._move(copy))
-        self._scheduler.end(copy)
-        self._backlog.finish(copy.opened, copy.file, later)
-        for follower in copy.followers:
-            self._backlog.make_ready(follower, copy.file)
+        self._scheduler.end(copy, await outcome_of(self._move(copy)))
+        del self._tasks[copy]
 
     async def _move(self, copy: Copy) -> None:
-        assert copy.lane
-        books = self._heavy if copy.heavy else self._quick
-        while transfer := await books.begin(Request(copy.opened.ticket, copy.file, copy.lane.source)):
+        while transfer := await self._writer.begin(copy):
+            self._scheduler.answered(copy)
             if isinstance(transfer, NoRoom):
-                raise self._no_room(copy.opened, copy.file, transfer.bytes)
+                self._scheduler.found_no_room(copy, time.monotonic() + room.WAIT)
+                raise self._room.ask(copy.task.ticket, copy.file, transfer.bytes)
             file, replica, orphaned = transfer
             if not orphaned:
-                return await self._copy(copy, file, replica, books)
-            self._scheduler.at_desk(copy, False)
-            try:
-                fault = await fault_of(self._context, file, replica)
-            except StorageError as error:
-                self._ledger.failed(copy.lane, file.id, Mishap(str(error), Side.DESTINATION))
-                if copy.opened.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
-                    await books.record(Observation(file.id, replica, Verdict.FAULTY))
-                raise
-            await books.record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.GOOD, "adopted"))
+                return await self._copy(copy, file, replica)
+            await self._adopt(copy, file, replica)
 
-    async def _copy(self, copy: Copy, file: File, replica: Replica, books: _Books) -> None:
-        flow, grid = copy.opened.flow, self._context.db.grid
-        copy.opened.bytes_left -= file.bytes
-        if len(sources := file.holders) > 1:
-            current = route(grid, file.seen_at, replica.store, sources, flow.standing)
-            if not current.tape:
-                self._scheduler.choose_source(copy, current.sources, file.bytes)
-        lane, began = copy.lane, time.monotonic()
-        assert lane
-        copy.owed = file.bytes
-        lane.meter.owed += file.bytes
-        source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
-        self._scheduler.at_desk(copy, False)
+    async def _adopt(self, copy: Copy, file: File, replica: Replica) -> None:
         try:
-            async with asyncio.timeout(None) as copy.deadline:
-                mishap = await self._pull(copy, lane, file, source, replica)
+            fault = await fault_of(self._context, file, replica)
+        except StorageError as error:
+            self._blame(copy, Mishap(str(error), Side.DESTINATION))
+            if copy.task.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
+                await self._writer.record(copy, replica, Ending.FAILED)
+            raise
+        await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.VERIFIED, "adopted")
+
+    async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
+        if not self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic()):
+            self._parked[copy] = turn = asyncio.get_running_loop().create_future()
+            await turn
+        if copy.withdrawn:
+            await self._writer.record(copy, replica, Ending.UNUSED)
+            return
+        lane = copy.lane
+        try:
+            async with asyncio.timeout(None) as self._deadlines[copy]:
+                mishap = await self._pull(copy, file, file.at(lane.source, ReplicaState.AVAILABLE)[0], replica)
         except TimeoutError:
             mishap = Mishap("The copy was stopped.", None)
-        copy.deadline = None
-        self._scheduler.at_desk(copy, True)
+        finally:
+            del self._deadlines[copy]
         if mishap:
-            self._ledger.failed(lane, file.id, mishap)
-        else:
-            self._measure(copy, lane, file, began)
-        self._scheduler.free_slot(copy)
-        if mishap:
-            if not copy.unchecked:  # Else it stays open, and the next try checks it as an orphan.
-                await books.record(Observation(file.id, replica, Verdict.FAULTY))
-            if mishap.suspect:
-                await self._suspect((file.id, lane.source))
-            blamed = lane.store if mishap.side is Side.DESTINATION else lane.source
-            raise Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
-        arrival = Observation(file.id, replica, Verdict.GOOD, f"from {grid.stores[lane.source].name}")
-        asked_at = time.monotonic()
-        if not await books.record(arrival):
+            raise await self._give_up(copy, replica, mishap)
+        self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
+        self._outcomes.succeeded(lane, file.bytes, now)
+        detail = f"from {self._context.db.grid.stores[lane.source].name}"
+        if not await self._writer.record(copy, replica, Ending.VERIFIED, detail):
             raise Later("Another mover took this copy over.", delay=0.25)
-        self._backlog.note_present(replica.store, file.id, asked_at)
+        self._scheduler.backlog.note_present(lane.store, file.id, now)
 
-    async def _pull(self, copy: Copy, lane: Lane, file: File, source: Replica, replica: Replica) -> Mishap | None:
+    async def _give_up(self, copy: Copy, replica: Replica, mishap: Mishap) -> Later:
+        self._blame(copy, mishap)
+        self._scheduler.release(copy)
+        if not copy.unchecked:  # Else it stays open, and the next try checks it as an orphan.
+            await self._writer.record(copy, replica, Ending.FAILED)
+        if mishap.suspect:
+            await self._suspect((copy.file, copy.lane.source))
+        blamed = copy.lane.store if mishap.side is Side.DESTINATION else copy.lane.source
+        return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
+
+    def _blame(self, copy: Copy, mishap: Mishap) -> None:
+        if mishap.side not in (None, Side.FILE):
+            self._scheduler.failed(copy, time.monotonic())
+        self._outcomes.failed(copy.lane, copy.file, mishap)
+
+    async def _pull(self, copy: Copy, file: File, source: Replica, replica: Replica) -> Mishap | None:
         """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
         stores = self._context.db.grid.stores
         origin, destination = stores[source.store], stores[replica.store]
         complaint = None
         try:
-            progress = partial(self._progress, copy, lane, time.monotonic())
+            progress = partial(self._progress, copy)
             await self._context.driver.copy(origin, file.path(source), destination, file.path(replica), progress)
         except StorageError as error:
             if error.store == origin.id:
@@ -145,15 +130,15 @@ class Copier:
             if error.store == destination.id and error.kind in SILENT:
                 return Mishap(str(error), Side.DESTINATION)
             complaint = error
-        copy.unchecked = not complaint
+        self._scheduler.transferred(copy, unchecked=not complaint)
         try:
             fault = await fault_of(self._context, file, replica)
         except StorageError as error:
-            copy.unchecked &= error.kind in SILENT
+            self._scheduler.transferred(copy, unchecked=not complaint and error.kind in SILENT)
             return Mishap(str(complaint or error), Side.DESTINATION)
-        copy.unchecked = False
         if not fault:
             return None
+        self._scheduler.transferred(copy, unchecked=False)
         text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")
         if complaint and complaint.store == destination.id:
             return Mishap(text, Side.DESTINATION)
@@ -174,44 +159,6 @@ class Copier:
             return Mishap(text, Side.DESTINATION)
         return Mishap(text, Side.EITHER, suspect=claimed_success)
 
-    def _progress(self, copy: Copy, lane: Lane, began: float, done: int) -> None:
-        copy.heard_at = _advance(copy, lane, done, files=0)
-        self._ledger.advanced(lane, copy.heard_at)
-        self._scheduler.judge_source(copy, lane, copy.heard_at - began, copy.heard_at)
-
-    def _measure(self, copy: Copy, lane: Lane, file: File, began: float) -> None:
-        now = _advance(copy, lane, file.bytes, files=1)
-        pace = (now - began) / cost_of(file.bytes)
-        lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)
-        self._ledger.succeeded(lane, file.bytes, now)
-
-    def _no_room(self, opened: Opened, file: int, size: int) -> Later:
-        """The flow rests, so that a long backlog is not looked through again and again."""
-        store = self._context.db.grid.stores[opened.ticket.store]
-        opened.flow.resumes_at = time.monotonic() + WAIT_FOR_ROOM
-        if store.cache and size <= (store.capacity or 0):
-            self._wanted.setdefault(store.id, {})[file] = size
-            self.out_of_room.set()
-            if store.id not in self._hopeless:
-                return Later(f"{store.name} is making room.", delay=WAIT_FOR_ROOM, blamed=store.id)
-        reason = f"{store.name} is full: it has no room for {format_size(size)} more."
-        return Obstructed(reason, delay=min(LONGEST_WAIT_FOR_ROOM, 1 + opened.ticket.attempts / 3), blamed=store.id)
-
-    async def make_room(self) -> None:
-        wanted, self._wanted = self._wanted, {}
-        for store, sizes in wanted.items():
-            hopeful = await self._context.db.run(partial(space.make_room, store=store, wanted=sum(sizes.values())))
-            (self._hopeless.discard if hopeful else self._hopeless.add)(store)
-
-
-def _advance(copy: Copy, lane: Lane, done: int, files: int) -> float:
-    """Credits the lane with the copy's new bytes, and returns the time."""
-    now, gain = time.monotonic(), min(copy.owed, max(0, done - copy.done))
-    lane.window.advanced(now, cost_of(gain, files))
-    lane.meter.carried(gain, now - lane.heard_at)
-    lane.meter.owed -= gain
-    for gate in (lane.inlet, lane.outlet):
-        gate.reports += 1
-        gate.gait.advanced(files, gain)
-    copy.owed, copy.done, lane.heard_at = copy.owed - gain, done, now
-    return now
+    def _progress(self, copy: Copy, done: int) -> None:
+        self._scheduler.progressed(copy, done, now := time.monotonic())
+        self._outcomes.advanced(copy.lane, now)

@@ -6,12 +6,12 @@ Every read is fenced, because tasks are finished and dropped on the strength of 
 import asyncio
 import time
 from functools import partial
-from itertools import islice
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import backlog
-from kestrel.daemons.mover.flows import Backlog
+from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.model.transfers import Standing, Ticket
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
 PAGE = 1000
@@ -23,16 +23,16 @@ News = tuple[list[Ticket], dict[int, Standing]]
 
 
 class Intake:
-    def __init__(self, context: Context, queued: Backlog) -> None:
-        self._db, self._backlog = context.db, queued
+    def __init__(self, context: Context, scheduler: Scheduler) -> None:
+        self._db, self._scheduler, self._backlog = context.db, scheduler, scheduler.backlog
         self._snapshot: str | None = None
         self._polling = asyncio.Lock()
         self._new_stores: set[int] = set()
         self._next_survey = 0.0
-        self.unsurveyed = asyncio.Event()
+        self.unsurveyed, self.hunger = asyncio.Event(), asyncio.Event()
 
     def take_on(self, stores: set[int]) -> None:
-        self._backlog.stores |= stores
+        self._backlog.take_on(stores)
         self._new_stores |= stores
         self.unsurveyed.set()
 
@@ -40,7 +40,7 @@ class Intake:
         async with self._polling:
             if self._backlog.stores:
                 news, self._snapshot = await self._db.read(self._arrivals)
-                self._backlog.add(*news)
+                self._add(news)
             else:
                 self._snapshot = None
 
@@ -60,7 +60,7 @@ class Intake:
             position: backlog.Position | None = START
             while position:
                 news, position = await self._db.read(partial(self._page, stores, position))
-                self._backlog.add(*news)
+                self._add(news)
         except BaseException:
             self._new_stores |= stores
             raise
@@ -75,28 +75,17 @@ class Intake:
         tickets = [ticket for ticket in tickets if not self._backlog.knows(ticket)]
         return tickets, await backlog.standings(tx, {ticket.rule for ticket in tickets if ticket.rule})
 
+    def _add(self, news: News) -> None:
+        self._scheduler.observe(self._db.grid, clock.now(), now := time.monotonic())
+        self._backlog.add(*news, now)
+
     async def fetch_files(self) -> None:
-        flows = list(self._backlog.hungry)
-        tickets = [t for flow in flows for t in islice(flow.waiting, 2 + flow.running // 20) if t.files is None]
-        if tickets:
-            listed = await self._db.read(lambda tx: backlog.files_of(tx, (ticket.id for ticket in tickets)))
-            for ticket in tickets:
-                if ticket.files is None:  # Else it was reviewed meanwhile.
-                    ticket.keep(listed.get(ticket.id, []))
-        self._backlog.hungry.difference_update(flows)
-        for flow in flows:
-            self._backlog.feed(flow)
+        wanted = self._backlog.wanted_files()
+        ids = [ticket.id for tickets in wanted.values() for ticket in tickets]
+        self._backlog.supply_files(wanted, await self._db.read(lambda tx: backlog.files_of(tx, ids)) if ids else {})
 
     async def refresh_standings(self) -> None:
         """Notices the removal of a rule, or a change to it, within a second of its next copy."""
-        rules, self._backlog.used_rules = self._backlog.used_rules, set()
-        ids = [rule for rule in rules if rule and rule in self._backlog.by_rule]
-        standings = await self._db.read(lambda tx: backlog.standings(tx, ids)) if ids else {}
-        for rule in ids:
-            for flow in list(self._backlog.by_rule.get(rule, ())):
-                if flow.standing and flow.standing != standings.get(rule):
-                    flow.standing = standings.get(rule) or flow.standing._replace(ended=True)
-                    flow.gone = rule not in standings
-                    self._backlog.reroute(flow)
-                elif rule not in standings:
-                    flow.gone = True
+        if rules := self._backlog.take_used_rules():
+            standings = await self._db.read(lambda tx: backlog.standings(tx, rules))
+            self._backlog.restate(rules, standings, time.monotonic())

@@ -6,14 +6,14 @@ from collections import Counter, defaultdict
 
 from kestrel.catalogue.copies import replicas
 from kestrel.catalogue.queues import transfers
-from kestrel.daemons.mover.flows import Backlog, Flow, Opened
+from kestrel.daemons.mover.reviews import files_left
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
+from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
 from kestrel.model.files import ReplicaState
 from kestrel.model.settings import RECALLS_AT_ONCE
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import Ticket
-from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
@@ -28,8 +28,8 @@ WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
 class Recalls:
     """Admits requests fairly, while each tape store has room for more."""
 
-    def __init__(self, context: Context, backlog: Backlog, breakers: Breakers) -> None:
-        self._context, self._backlog, self._breakers = context, backlog, breakers
+    def __init__(self, context: Context, backlog: Backlog) -> None:
+        self._context, self._backlog, self._breakers = context, backlog, context.breakers
         self._look = looker(context)
         self._queues: dict[int, FairQueue[Flow]] = defaultdict(FairQueue)
         self._open: dict[int, Counter[int]] = defaultdict(Counter)  # Files, by tape store and account.
@@ -37,9 +37,9 @@ class Recalls:
         self.wake = asyncio.Event()
 
     def offer(self, flow: Flow) -> None:
-        assert flow.standing
-        self._queues[flow.route.sources[0]].add(path_of(flow.standing, flow))
-        self.wake.set()
+        if flow.standing and flow.route.tape:
+            self._queues[flow.route.sources[0]].add(path_of(flow.standing, flow))
+            self.wake.set()
 
     async def admit(self) -> None:
         most = self._context.db.grid[RECALLS_AT_ONCE]
@@ -53,7 +53,7 @@ class Recalls:
                     passed_over.append(path_of(flow.standing, flow))
                     queue.pop()
                 else:
-                    tickets = _take(flow, min(REQUEST_FILES, most // 8))
+                    tickets = self._backlog.take(flow, min(REQUEST_FILES, most // 8))
                     queue.charge(sum(cost_of(ticket.bytes, ticket.size) for ticket in tickets))
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
@@ -76,21 +76,19 @@ class Recalls:
         later = await outcome_of(self._prepare(request, flow, tickets))
         if tickets:  # They could not be opened.
             await asyncio.sleep(1)
-            flow.waiting.extend(tickets)
         if later := later or await outcome_of(request.follow()):
             self._breakers.doubt(store)
         request.abandon(later or WITHDRAWN)
         await outcome_of(request.end())
-        self._backlog.feed(flow)
+        self._backlog.hand_back(flow, tickets)
 
     async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
         """Files that are no longer wanted, or that have reached a disk meanwhile, are not recalled."""
-        left = await self._context.db.run(lambda tx: self._backlog.review(tx, [(flow, each) for each in tickets]))
+        left = await self._context.db.run(lambda tx: files_left(tx, self._backlog, [(flow, t) for t in tickets]))
         ids = [id_ for ids in left.values() for id_ in ids]
         found = dict(zip(ids, await asyncio.gather(*map(self._look, ids)), strict=True))
         while tickets:
             ticket = tickets.pop()
-            ticket.keep(left[ticket.id])
             if opened := self._backlog.open(flow, ticket, left[ticket.id]):
                 for id_ in left[ticket.id]:
                     file = found[id_]
@@ -106,25 +104,18 @@ def _recalls_from(flow: Flow, store: int) -> bool:
     return flow.alive and flow.route.tape and flow.route.sources == (store,)
 
 
-def _take(flow: Flow, files: int) -> list[Ticket]:
-    tickets = [flow.waiting.popleft()]
-    while flow.waiting and (files := files - tickets[-1].size) >= flow.waiting[0].size:
-        tickets.append(flow.waiting.popleft())
-    return tickets
-
-
 class _Request:
     """One stage request. Each file is copied as soon as it is on disk and then released, as the buffer may be small."""
 
     def __init__(self, context: Context, backlog: Backlog, flow: Flow, store: int) -> None:
         self._context, self._backlog, self._flow, self.store = context, backlog, flow, store
         self._id: str | None = None
-        self._awaited: dict[str, list[tuple[Opened, int]]] = defaultdict(list)  # By path.
+        self._awaited: dict[str, list[tuple[OpenTask, int]]] = defaultdict(list)  # By path.
         self._staged: dict[int, str] = {}  # The paths of the files that are on disk and not yet copied.
         self._used: list[str] = []
         self._changed = asyncio.Event()
 
-    def add(self, opened: Opened, file: int, path: str | None) -> None:
+    def add(self, opened: OpenTask, file: int, path: str | None) -> None:
         """Without a path there is nothing to wait for."""
         opened.on_finish = self._finished
         if path:
@@ -145,7 +136,7 @@ class _Request:
         pause = FIRST_POLL
         while self._staged or (self._awaited and _recalls_from(self._flow, self.store)):
             self._changed.clear()
-            self._backlog.used_rules.add(self._flow.key.rule)
+            self._backlog.note_use(self._flow)
             if used := self._used:
                 self._used = []
                 await tape.release(store, id_, used)

@@ -5,7 +5,8 @@ import time
 from functools import partial
 
 from kestrel.catalogue.policy import revision
-from kestrel.daemons.mover.flows import FIRST_REVIEW, Backlog
+from kestrel.decisions.scheduling import reviews
+from kestrel.decisions.scheduling.flows import Backlog
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.net.clock import clock
@@ -37,5 +38,4 @@ class Relocation:
             except KestrelError as refusal:
                 log.warning("a rule's copies could not be moved from %s: %s", grid.stores[store].name, refusal.message)
             self._tried[rule, store] = now
-            for flow in self._backlog.by_rule.get(rule, ()):
-                flow.review_at, flow.review_every = 0, FIRST_REVIEW / 4
+            reviews.hasten(self._backlog, rule)

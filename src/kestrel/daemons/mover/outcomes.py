@@ -12,9 +12,8 @@ from typing import NamedTuple
 from kestrel.catalogue.queues import health, traffic
 from kestrel.catalogue.queues.health import Direction
 from kestrel.catalogue.queues.traffic import Totals
-from kestrel.daemons.mover.lanes import Lane
 from kestrel.decisions.breakers import CONVINCING, REMEMBERED, Evidence
-from kestrel.runner.breakers import Breakers
+from kestrel.decisions.scheduling.lanes import Lane
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -35,9 +34,9 @@ class Mishap(NamedTuple):
     suspect: bool = False  # The source's replica should be read.
 
 
-class Ledger:
-    def __init__(self, context: Context, breakers: Breakers) -> None:
-        self._db, self._breakers = context.db, breakers
+class Outcomes:
+    def __init__(self, context: Context) -> None:
+        self._db, self._breakers = context.db, context.breakers
         self.copied: Counter[int] = Counter()  # By destination, until the load is next published.
         self.news = asyncio.Event()
         self._totals: dict[tuple[int, int], Totals] = defaultdict(Totals)
@@ -67,7 +66,6 @@ class Ledger:
         totals.error = mishap.text
         if mishap.side is Side.FILE:
             return self._breakers.doubt(lane.source)  # A store that has lost its mount lacks every file.
-        lane.window.failed(now)
         for store, direction, peer, innocent in (
             (lane.source, Direction.READING, lane.store, Side.DESTINATION),
             (lane.store, Direction.WRITING, lane.source, Side.SOURCE),

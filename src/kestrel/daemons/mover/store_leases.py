@@ -5,13 +5,12 @@ import logging
 import time
 
 from kestrel.catalogue.queues import leases
-from kestrel.catalogue.queues.leases import Roll, Wish
-from kestrel.daemons.mover.flows import Backlog
+from kestrel.catalogue.queues.leases import Roll
 from kestrel.daemons.mover.intake import Intake
-from kestrel.daemons.mover.ledger import Ledger
-from kestrel.daemons.mover.scheduler import Scheduler
+from kestrel.daemons.mover.outcomes import Outcomes
 from kestrel.decisions import balancing
 from kestrel.decisions.closures import closures
+from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
@@ -24,21 +23,20 @@ ABSENCE = 2.0  # After we were out of touch for so long, the other movers may ha
 GRACE = 1.5
 DRAIN_TIME = 1.5  # A busy mover, which most needs to hand over, takes a second to record its copies.
 RETRY_HANDOVER = 30.0
-LOAN_MEMORY = 0.9  # A loan shrinks slowly, so that the next burst finds it there.
 
 
-class Tenancy:
-    def __init__(
-        self, context: Context, backlog: Backlog, scheduler: Scheduler, intake: Intake, ledger: Ledger
-    ) -> None:
+class StoreLeases:
+    def __init__(self, context: Context, scheduler: Scheduler, intake: Intake, outcomes: Outcomes) -> None:
         self._db, self._me, self._sightings = context.db, context.worker, context.sightings
-        self._backlog, self._scheduler, self._intake, self._ledger = backlog, scheduler, intake, ledger
+        self._scheduler, self._backlog, self._links = scheduler, scheduler.backlog, scheduler.links
+        self._intake, self._outcomes = intake, outcomes
+        self.short_of_slots = asyncio.Event()
         self._movers: list[int] = []
         self._loads: dict[int, float] = {}
         self._comebacks = balancing.Comebacks()
         self._kept_until: dict[int, float] = {}
         self._surplus: set[int] = set()
-        self._wishes: dict[int, Wish] = {}
+        self._lenders: set[int] = set()
         self._renewed_at = self._balanced_at = time.monotonic()
         self._trusted_from = 0.0
 
@@ -51,7 +49,8 @@ class Tenancy:
         self._follow(roll)
         if self._me not in roll.movers or now < self._trusted_from:
             return False
-        self._movers, self._scheduler.movers = roll.movers, len(roll.movers)
+        self._movers = roll.movers
+        self._links.share_among(len(roll.movers))
         due = now - self._balanced_at > BALANCE_EVERY
         if due:
             await self._publish_loads(now)
@@ -62,7 +61,7 @@ class Tenancy:
 
     def _follow(self, roll: Roll) -> None:
         ours = set(roll.ours)
-        self._backlog.forget_if_restored()
+        self._backlog.forget_if_restored(self._db.grid)
         if lost := self._backlog.stores - ours:
             self._backlog.give_up(lost)
             log.info("gave up %d stores", len(lost))
@@ -72,8 +71,8 @@ class Tenancy:
 
     async def _publish_loads(self, now: float) -> None:
         elapsed, self._balanced_at = now - self._balanced_at, now
-        copied, changed = self._ledger.copied, {}
-        flying = {store: gate.active for store, gate in self._scheduler.inlets.items() if gate.active}
+        copied, changed = self._outcomes.copied, {}
+        flying = {store: port.booked.total for store, port in self._links.inlets.items() if port.booked.total}
         for store in (copied.keys() | flying.keys() | self._loads.keys()) & self._backlog.stores:
             rate = copied[store] / elapsed + flying.get(store, 0) * LOAD_IN_FLIGHT
             changed[store] = round(rate + (1 - SMOOTHING) * (self._loads.get(store, rate) - rate), 2)
@@ -88,7 +87,7 @@ class Tenancy:
         holders = {lease.store: lease.mover for lease in rows}
         grid, now = self._db.grid, time.monotonic()
         out = closures(grid, clock.now()).unwritable
-        back_for = {store: now - at for store, at in self._scheduler.recovered.items()}
+        back_for = {store: now - at for store, at in self._links.recovered.items()}
         blind = self._sightings.blind
         plan = balancing.assign(grid.stores, self._comebacks.weigh(rows, out, back_for), movers, blind)
         moving = {store: holders.get(store) for store in plan if holders.get(store) != plan[store]}
@@ -103,15 +102,14 @@ class Tenancy:
                 self._backlog.give_up({store for store, holder, _ in changes if holder == self._me})
         finally:
             for store in gifts:
-                self._scheduler.inlets[store].paused = False
-                self._scheduler.reopen(self._scheduler.inlets[store])
+                self._scheduler.pause(store, False)
         return bool(changes)
 
     async def _drain(self, stores: list[int]) -> list[int]:
         """Those of the stores whose copies have all ended. Long copies are not thrown away for the sake of balance."""
         give_up = time.monotonic() + DRAIN_TIME
         for store in stores:
-            self._scheduler.inlets[store].paused = True
+            self._scheduler.pause(store, True)
         while stores and (busy := {store for store, _ in self._scheduler.copies}.intersection(stores)):
             if time.monotonic() > give_up:
                 self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
@@ -121,20 +119,7 @@ class Tenancy:
 
     async def borrow(self) -> None:
         """Asks for slots at the sources where our standing share is too small, and returns those we no longer use."""
-        scheduler, stores = self._scheduler, self._db.grid.stores
-        wishes = {}
-        for id_, gate in scheduler.outlets.items():
-            if id_ in stores and scheduler.movers > 1 and (gate.peak or gate.waiting or gate.borrowed):
-                standing = balancing.standing_share(stores[id_].max_outbound, scheduler.movers)
-                use = 2 * gate.peak + 4 if gate.waiting else gate.peak * 5 // 4
-                wanted = max(use - standing, int(gate.borrowed * LOAN_MEMORY))
-                if (wish := Wish(wanted, max(gate.borrowed, gate.active - standing))) != (0, 0):
-                    wishes[id_] = wish
-            gate.peak = gate.active
-        if not wishes and not self._wishes:
-            return
-        granted = await self._db.run(lambda tx: leases.borrow(tx, self._me, self._movers, wishes))
-        for id_ in wishes.keys() | self._wishes.keys():
-            scheduler.outlets[id_].borrowed = granted.get(id_, 0)
-            scheduler.reopen(scheduler.outlets[id_])
-        self._wishes = wishes
+        if (wishes := self._links.take_wishes()) or self._lenders:
+            granted = await self._db.run(lambda tx: leases.borrow(tx, self._me, self._movers, wishes))
+            self._scheduler.lend(dict.fromkeys(self._lenders, 0) | granted)
+            self._lenders = set(wishes)

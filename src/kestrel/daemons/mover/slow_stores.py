@@ -13,11 +13,10 @@ from functools import partial
 
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
-from kestrel.daemons.mover.scheduler import Scheduler
-from kestrel.decisions.breakers import CONVINCING, Gait
+from kestrel.decisions.breakers import CONVINCING
+from kestrel.decisions.scheduling.links import Links
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
-from kestrel.runner.breakers import Breakers
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
@@ -27,10 +26,9 @@ PING_EVERY = 1.0
 NEW_NORMAL = timedelta(minutes=10)  # A store that stays slow for so long is then used for what it can do.
 
 
-class Crawls:
-    def __init__(self, context: Context, scheduler: Scheduler, breakers: Breakers) -> None:
-        self._db, self._breakers = context.db, breakers
-        self._gates = {Direction.READING: scheduler.outlets, Direction.WRITING: scheduler.inlets}
+class SlowStores:
+    def __init__(self, context: Context, links: Links) -> None:
+        self._db, self._breakers, self._links = context.db, context.breakers, links
         self._slow_spells: Counter[int] = Counter()  # In a row, by store.
         self._prompt_pings: Counter[int] = Counter()
 
@@ -39,9 +37,9 @@ class Crawls:
         stores = self._db.grid.stores
         slowed = {
             id_: direction
-            for direction, gates in self._gates.items()
-            for id_, gate in gates.items()
-            if gate.gait.end_spell() and id_ in stores and not health.tripped(stores[id_])
+            for direction, ids in zip((Direction.READING, Direction.WRITING), self._links.end_spell(), strict=True)
+            for id_ in ids
+            if id_ in stores and not health.tripped(stores[id_])
         }
         prompt = await asyncio.gather(*(self._breakers.is_prompt(stores[id_]) for id_ in slowed))
         guilty = [id_ for id_, innocent in zip(slowed, prompt, strict=True) if not innocent]
@@ -55,8 +53,7 @@ class Crawls:
     async def watch(self, leased: Collection[int]) -> None:
         crawling = [store for store in self._db.grid.stores.values() if health.crawls(store)]
         for store in crawling:  # Else one that stays slow would trip again at once.
-            for gates in self._gates.values():
-                gates[store.id].gait = Gait()
+            self._links.forget_throughput(store.id)
         await asyncio.gather(*(self._probe(store) for store in crawling if store.id in leased))
 
     async def _probe(self, store: Store) -> None:

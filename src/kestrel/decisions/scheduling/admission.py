@@ -1,0 +1,157 @@
+"""Picks the files that are copied next.
+
+Each lane has a fair queue of flows and a window of its own. Lanes compete for bookings at the two ports at their ends,
+and for commit slots.
+"""
+
+import heapq
+from collections.abc import Iterable
+from functools import partial
+
+from kestrel.decisions import pacing
+from kestrel.decisions.fairness import cost_of
+from kestrel.decisions.scheduling import sources
+from kestrel.decisions.scheduling.commits import FLOOD_LASTS, Commits
+from kestrel.decisions.scheduling.flows import Backlog, Flow
+from kestrel.decisions.scheduling.lanes import Barrier, Copy, Lane
+from kestrel.decisions.scheduling.links import Links
+from kestrel.model.tasks import Urgency
+
+REPAIR_WEIGHT = 4
+WOKEN = 2  # Lanes of each share for each free place, as the first may have nothing to start.
+WOKEN_BY_TICK = 1000  # Of each share at each barrier, in turn. A flood from many sources has tens of thousands.
+
+
+class Admission:
+    def __init__(self, backlog: Backlog, links: Links, commits: Commits) -> None:
+        self._backlog, self._links, self._commits = backlog, links, commits
+        self.copies: dict[tuple[int, int], Copy] = {}  # By store and file.
+        self.short_of_slots = False  # At a source.
+        self.candidates: dict[Lane, None] = {}  # Lanes that may be able to admit a copy.
+        self._freed: dict[Barrier, int] = {}  # Places, since the last round.
+        self._barred: dict[Barrier, None] = {}  # Lanes may be waiting there.
+        self._resting: dict[Lane, None] = {}
+        self._resting_flows: dict[Flow, None] = {}
+
+    def offer(self, flow: Flow, lanes: Iterable[Lane]) -> None:
+        path = self._backlog.path(flow)
+        for lane in lanes:
+            lane.queue.add(path)
+            self.candidates[lane] = None
+
+    def reopen(self, barrier: Barrier, places: int = 1) -> None:
+        if barrier.waiting:
+            self._freed[barrier] = self._freed.get(barrier, 0) + places
+
+    def admit(self, now: float) -> list[Copy]:
+        lanes, self.candidates, self.short_of_slots, admitted = self.candidates, {}, False, []
+        while self._freed:
+            barrier, places = self._freed.popitem()
+            lanes.update(dict.fromkeys(barrier.release(WOKEN * places)))
+        heap = [(_rank(lane), lane) for lane in lanes if self._may_admit(lane, now)]
+        heapq.heapify(heap)
+        while heap:
+            lane = heapq.heappop(heap)[1]
+            if not self._may_admit(lane, now):
+                continue
+            if not heap or _rank(lane) <= heap[0][0]:  # Its rank may have worsened while others had their turns.
+                flow = lane.queue.head()
+                if copy := self._next_copy(lane, flow, now):
+                    admitted.append(copy)
+                self._backlog.read_ahead(flow)
+                if not flow.ready and not self._may_admit(lane, now):
+                    continue
+            heapq.heappush(heap, (_rank(lane), lane))
+        return admitted
+
+    def _may_admit(self, lane: Lane, now: float) -> bool:
+        """If not, it notes what the lane is waiting for."""
+        queue = lane.queue
+        while queue:
+            if not self._suits(flow := queue.head(), lane, now):
+                queue.pop()
+            elif lane.booked >= lane.window.limit:
+                lane.window.pressed = True
+                return False
+            elif port := self._links.closed_port(lane, now):
+                self._hold_up(lane, flow, port)
+                return False
+            elif now < lane.window.resumes_at:
+                self._resting[lane] = None
+                return False
+            elif self._within_share(lane, now, flow):
+                return True
+            elif lane.urgency == Urgency.BULK or not queue.bring_forward(partial(self._within_share, lane, now)):
+                return False
+        return False
+
+    def _suits(self, flow: Flow, lane: Lane, now: float) -> bool:
+        if not flow.ready or lane.source not in flow.route.sources:
+            return False
+        taker = sources.taker(self._links, lane, flow, now) if now >= flow.resumes_at else None
+        if not taker:
+            self._resting_flows[flow] = None
+        elif taker is not lane:
+            self.offer(flow, [taker])
+        return taker is lane
+
+    def _within_share(self, lane: Lane, now: float, flow: Flow) -> bool:
+        """An account with many small rules has many lanes, and must leave room for others as one large rule does."""
+        assert flow.standing
+        if full := self._commits.full(share := flow.share, now):
+            self._hold_up(lane, flow, full)
+            return False
+        for port in () if lane.urgency == Urgency.BULK else (lane.inlet, lane.outlet):
+            if not pacing.fits(
+                port.booked.shares.get(share, 0) / max(1, flow.standing.share), port.booked.total, port.cap
+            ):
+                self._hold_up(lane, flow, port)
+                return False
+        return True
+
+    def _hold_up(self, lane: Lane, flow: Flow, barrier: Barrier) -> None:
+        barrier.hold_up(lane, flow.share)
+        self._barred[barrier] = None
+        self.short_of_slots |= barrier is lane.outlet
+
+    def _next_copy(self, lane: Lane, flow: Flow, now: float) -> Copy | None:
+        assert flow.standing
+        while flow.ready:
+            task, file = flow.ready.popleft()
+            if self._backlog.is_done(task.ticket, file):
+                self._backlog.finish(task, file, None)
+            elif leader := self.copies.get((lane.store, file)):
+                leader.followers.append(task)
+            else:
+                size, share, bulk = task.ticket.bytes / task.ticket.size, flow.share, lane.urgency == Urgency.BULK
+                lane.queue.charge(cost_of(size))
+                slots = self._commits.take(share)
+                heavy = bulk or now - slots.full_at < FLOOD_LASTS
+                copy = self.copies[lane.store, file] = Copy(task, file, share, _weight(flow), bulk, heavy, lane, slots)
+                self._links.book(copy, lane, size, now)
+                self._backlog.note_use(flow)
+                return copy
+        return None
+
+    def tick(self, now: float) -> None:
+        """Wakes what waits for a time to come."""
+        self.candidates |= self._resting
+        self._resting.clear()
+        self._barred = {barrier: None for barrier in self._barred if barrier.waiting}
+        for barrier in self._barred:
+            self.reopen(barrier, WOKEN_BY_TICK // WOKEN)
+        for flow in [flow for flow in self._resting_flows if flow.resumes_at <= now]:
+            del self._resting_flows[flow]
+            self._backlog.feed(flow)
+
+
+def _weight(flow: Flow) -> float:
+    assert flow.standing
+    return flow.standing.share * (REPAIR_WEIGHT if flow.key.urgency == Urgency.REPAIR else 1)
+
+
+def _rank(lane: Lane) -> tuple[float, float, int]:
+    """When slots are short, the next goes to the account with the fewest for its weight."""
+    flow, inlet, outlet = lane.queue.head(), lane.inlet, lane.outlet
+    fuller = inlet if inlet.booked.total * outlet.cap >= outlet.booked.total * inlet.cap else outlet
+    return fuller.booked.shares.get(flow.share, 0) / _weight(flow), lane.booked, lane.turn

@@ -1,0 +1,178 @@
+"""All of a mover's lanes and ports: how much each may take now, and what is booked there."""
+
+import math
+from collections.abc import Collection, Container, Mapping
+from itertools import count
+
+from kestrel.decisions import balancing, pacing
+from kestrel.decisions.breakers import Throughput
+from kestrel.decisions.fairness import cost_of
+from kestrel.decisions.pacing import Ramp, Window
+from kestrel.decisions.scheduling.flows import Flow
+from kestrel.decisions.scheduling.lanes import Copy, Lane, Port
+from kestrel.model.grid import Grid
+from kestrel.model.tasks import Urgency
+from kestrel.model.transfers import Wish
+
+TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
+FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
+MOST_IDLE_LANES = 20_000
+LEAD = 0.25  # Seconds by which a copy is admitted ahead of its slot. The catalogue's batches are a little closer.
+PARTS = 8  # Of a slot. A lane that hangs is left with at most so many unused paths for each.
+SMOOTHING = 0.2
+LOAN_MEMORY = 0.9  # A loan shrinks slowly, so that the next burst finds it there.
+
+
+class Links:
+    def __init__(self, grid: Grid, suspects: Container[int]) -> None:
+        self.suspects = suspects  # Stores that have just missed a ping.
+        self.movers = 1
+        self.inlets: dict[int, Port] = {}
+        self.outlets: dict[int, Port] = {}
+        self.recovered: dict[int, float] = {}  # When each store was last reopened.
+        self._grid = grid
+        self._lanes: dict[tuple[int, int, int], Lane] = {}
+        self._turns = count()
+
+    def lane(self, source: int, flow: Flow, now: float) -> Lane:
+        key = source, flow.key.store, flow.key.urgency
+        if key not in self._lanes:
+            lately_sick = any(now - self.recovered.get(end, -math.inf) < TRIAL_EVERY for end in key[:2])
+            window = Window(now, pacing.GENTLE_LIMIT if lately_sick else pacing.FIRST_LIMIT)
+            outlet, inlet = self.ports(source)[1], self.ports(flow.key.store)[0]
+            self._lanes[key] = Lane(*key, window, outlet, inlet, now, next(self._turns))
+        return self._lanes[key]
+
+    def ports(self, store: int) -> tuple[Port, Port]:
+        """Its inlet and its outlet."""
+        if store not in self.inlets:
+            self.inlets[store], self.outlets[store] = Port(), Port()
+            self._allow(store)
+        return self.inlets[store], self.outlets[store]
+
+    def _allow(self, id_: int) -> None:
+        inlet, outlet = self.inlets[id_], self.outlets[id_]
+        inlet.allowed = outlet.allowed = 0
+        if store := self._grid.stores.get(id_):
+            ours = balancing.standing_share(store.max_outbound, self.movers) + outlet.borrowed
+            inlet.allowed, outlet.allowed = store.max_inbound, min(ours, store.max_outbound)
+            inlet.sick, outlet.sick = bool(store.sick_writing_since), bool(store.sick_reading_since)
+        for port in (inlet, outlet):
+            port.cap = min(port.allowed, int(port.ramp.limit))
+
+    def follow(self, grid: Grid, reopened: Collection[int], now: float) -> None:
+        """Stores that were out start gently."""
+        self._grid = grid
+        for store in reopened:
+            self.recovered[store] = now
+            for port in self.ports(store):
+                port.ramp = Ramp()
+        for lane in self._lanes.values() if reopened else ():
+            if lane.source in reopened or lane.store in reopened:
+                lane.window, lane.pace = Window(now, pacing.GENTLE_LIMIT), None
+        for store in self.inlets:
+            self._allow(store)
+
+    def share_among(self, movers: int) -> None:
+        if movers != self.movers:
+            self.movers = movers
+            for store in self.inlets:
+                self._allow(store)
+
+    def pace(self, lane: Lane, now: float) -> float:
+        """Zero if it has not been measured. A lane that is failing is as slow as can be."""
+        if lane.window.limit == 1 or now < lane.window.resumes_at or lane.source in self.suspects:
+            return math.inf
+        return lane.pace or 0.0
+
+    def closed_port(self, lane: Lane, now: float) -> Port | None:
+        for store, port in ((lane.store, lane.inlet), (lane.source, lane.outlet)):
+            held = port.booked.bulk if lane.urgency == Urgency.BULK else lane.booked
+            if port.paused or store in self.suspects or not pacing.fits(held, port.booked.total, port.cap):
+                return port
+            if port.sick and (port.booked.total or now < port.next_trial):
+                return port
+        return None
+
+    def book(self, copy: Copy, lane: Lane, size: float, now: float) -> None:
+        """A copy books the part of its stay in which it will need a slot. So no slot waits for a path."""
+        pace, silent = self.pace(lane, now), lane.running and now - lane.heard_at > LEAD
+        seconds = math.inf if silent or not pace else pace * cost_of(size)
+        copy.lane, lane.turn = lane, next(self._turns)
+        self._count(copy, math.ceil(PARTS / (1 + LEAD / seconds)) / PARTS)
+        copy.task.flow.in_hand += 1
+        lane.outlet.peak = max(lane.outlet.peak, lane.outlet.booked.total)
+        lane.inlet.next_trial = lane.outlet.next_trial = now + TRIAL_EVERY
+
+    def unbook(self, copy: Copy) -> None:
+        self._count(copy, -copy.booking)
+        copy.task.flow.in_hand -= 1
+        copy.lane.meter.owed -= copy.owed
+        copy.owed = 0
+
+    @staticmethod
+    def _count(copy: Copy, amount: float) -> None:
+        lane = copy.lane
+        copy.booking += amount
+        lane.booked += amount
+        lane.inlet.booked.add(copy, amount)
+        lane.outlet.booked.add(copy, amount)
+
+    @staticmethod
+    def credit(copy: Copy, done: int, now: float, *, whole: bool) -> None:
+        """Measures the lane and its ports by the bytes that the copy has now `done`."""
+        lane, gain = copy.lane, min(copy.owed, max(0, done - copy.done))
+        lane.window.advanced(now, cost_of(gain, whole))
+        lane.meter.carried(gain, now - lane.heard_at)
+        lane.meter.owed -= gain
+        for port in (lane.inlet, lane.outlet):
+            port.reports += 1
+            port.throughput.advanced(whole, gain)
+        copy.owed, copy.done, copy.heard_at, lane.heard_at = copy.owed - gain, done, now, now
+        if whole:
+            pace = (now - copy.since) / cost_of(done)
+            lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)
+
+    def tick(self, seconds: float) -> None:
+        for port in (*self.inlets.values(), *self.outlets.values()):
+            if port.booked.total or port.reports or port.ramp.limit > pacing.FIRST_SLOTS:
+                port.ramp.adjust(port.booked.total, port.reports)
+                port.throughput.sample(seconds, port.booked.total)
+                port.cap, port.reports = min(port.allowed, int(port.ramp.limit)), 0
+
+    def end_spell(self) -> tuple[list[int], list[int]]:
+        """The stores that have slowed to a crawl since the last call: at reading, and at writing."""
+        reading, writing = (
+            [store for store, port in ports.items() if port.throughput.end_spell()]
+            for ports in (self.outlets, self.inlets)
+        )
+        return reading, writing
+
+    def forget_throughput(self, store: int) -> None:
+        for port in self.ports(store):
+            port.throughput = Throughput()
+
+    def take_wishes(self) -> dict[int, Wish]:
+        """Slots to borrow at the sources where our standing share has been too small since the last call."""
+        wishes, stores = {}, self._grid.stores
+        for id_, port in self.outlets.items():
+            if id_ in stores and self.movers > 1 and (port.peak or port.waiting or port.borrowed):
+                standing, peak = balancing.standing_share(stores[id_].max_outbound, self.movers), math.ceil(port.peak)
+                use = 2 * peak + 4 if port.waiting else peak * 5 // 4
+                wanted = max(use - standing, int(port.borrowed * LOAN_MEMORY))
+                if (wish := Wish(wanted, max(port.borrowed, int(port.running.total) - standing))) != (0, 0):
+                    wishes[id_] = wish
+            port.peak = port.booked.total
+        return wishes
+
+    def lend(self, loans: Mapping[int, int]) -> None:
+        for store, slots in loans.items():
+            self.ports(store)[1].borrowed = slots
+            self._allow(store)
+
+    def forget_idle(self, now: float) -> None:
+        idle = [lane for lane in self._lanes.values() if not lane.booked and not lane.queue]
+        idle.sort(key=lambda lane: -lane.heard_at)
+        for position, lane in enumerate(idle):
+            if position >= MOST_IDLE_LANES or now - lane.heard_at > FORGET_AFTER:
+                del self._lanes[lane.source, lane.store, lane.urgency]

@@ -1,0 +1,87 @@
+"""The scheduler in simulation. The world checks the stores' limits at every start, and that no path is opened twice."""
+
+import pytest
+
+from kestrel.model.tasks import Urgency
+from tests.support.simulated_links import MOMENT, World
+
+SLOW_CATALOGUE = 0.2
+
+
+def storm(seed):
+    """Rules of every kind, some on the same files, while copies fail and stores close and reopen."""
+    stores = {id_: {"max_inbound": cap, "max_outbound": 2 * cap} for id_, cap in enumerate((1, 8, 20, 60, 200), 1)}
+    world = World(stores, seed, rates={2: 20e6, 3: 5e6}, batch_every=SLOW_CATALOGUE, failing=0.03)
+    chance, wanted = world.chance, set()
+    files = world.files([int(chance.lognormvariate(9, 2)) + 1 for _ in range(1000)])
+    for _ in range(40):
+        store, *sources = chance.sample(list(stores), chance.randint(2, 4))
+        some = chance.sample(files, min(300, int(5 * chance.paretovariate(0.7))))
+        options = {"account": chance.randint(1, 4), "urgency": chance.choice(list(Urgency))}
+        wanted |= world.queue(some, tuple(sorted(sources)), store, **options)
+        if chance.random() < 0.3:
+            closure = chance.choice([{"can_read": False}, {"can_write": False}, {"sick_writing_since": MOMENT}])
+            world.change(closed := chance.choice(list(stores)), **closure)
+            world.run_for(chance.expovariate(1))
+            world.change(closed, can_read=True, can_write=True, sick_writing_since=None)
+        world.run_for(chance.expovariate(5))
+    world.run_until(lambda: not world.tasks)
+    return world, wanted
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_copy_is_made_and_nothing_stays_counted(seed):
+    world, wanted = storm(seed)
+    scheduler = world.scheduler
+    assert world.present == wanted
+    assert not (world.paths or scheduler.copies or scheduler.backlog.flows)
+    for port in (*scheduler.links.inlets.values(), *scheduler.links.outlets.values()):
+        assert not (port.booked.shares or port.running.shares or port.parked)
+
+
+def test_a_seed_gives_the_same_run():
+    first, second = ([(at, copy.file, source) for at, copy, source in storm(1)[0].started] for _ in range(2))
+    assert first == second
+
+
+def busy_store():
+    """Its 60 slots could make 1,200 copies a second, and bulk work may have 48 of them."""
+    world = World({1: {}, 2: {}, 3: {"max_inbound": 60}}, batch_every=SLOW_CATALOGUE, latency=0.05)
+    for source in (1, 2):
+        world.queue(world.files([1000] * 20_000), (source,), 3, urgency=Urgency.BULK)
+    world.run_for(8)
+    return world
+
+
+def test_slots_do_not_wait_for_the_catalogue():
+    """A slot that did would make five copies a second."""
+    world = busy_store()
+    before = len(world.present)
+    world.run_for(5)
+    assert (len(world.present) - before) / 5 > 0.8 * 48 / 0.05
+
+
+@pytest.mark.parametrize("account", [1, 2])
+def test_a_small_rule_passes_the_copies_that_were_prepared_before_it(account):
+    world = busy_store()
+    wanted = world.queue(world.files([1000] * 10), (1,), 3, account=account)
+    assert world.run_until(lambda: wanted <= world.present) < 2 * SLOW_CATALOGUE + 0.05
+
+
+def test_paths_that_were_prepared_for_a_store_that_closes_are_given_back():
+    world = busy_store()
+    world.change(3, can_write=False)
+    world.run_for(0.5)
+    started = len(world.started)
+    world.run_for(0.5)
+    assert len(world.started) == started
+    assert not world.paths
+
+
+def test_long_copies_are_not_prepared_ahead():
+    world = World({1: {}, 2: {"max_inbound": 10}}, rates={1: 1e8}, batch_every=SLOW_CATALOGUE)
+    world.queue(world.files([10**8] * 100), (1,), 2)
+    for _ in range(200):
+        world.run_for(0.25)
+        assert sum(bool(copy.booking) for copy in world.scheduler.copies.values()) <= 10
+    assert len(world.present) > 30
