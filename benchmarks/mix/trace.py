@@ -15,8 +15,8 @@ CREATE TABLE mix.steps (began timestamptz, file bigint, incarnation bigint, was 
 CREATE FUNCTION mix.note() RETURNS trigger LANGUAGE plpgsql SET enable_hashjoin = on AS $$ BEGIN
     INSERT INTO mix.steps
     SELECT now(), file, was.incarnation, was.state, became.state,
-        EXISTS (SELECT FROM unpacked_locks(earlier.locks) WHERE store = was.store)
-    FROM (SELECT file, replicas FROM later WHERE encode(replicas, 'hex') ~ '^(.{74})*.{24}0[456]' OFFSET 0) later
+        EXISTS (SELECT FROM unpacked_locks(earlier.locks || later.locks) WHERE store = was.store)
+    FROM (SELECT file, replicas, locks FROM later WHERE encode(replicas, 'hex') ~ '^(.{74})*.{24}0[456]' OFFSET 0) later
     JOIN earlier USING (file), unpacked_replicas(later.replicas) became, unpacked_replicas(earlier.replicas) was
     WHERE became.state IN ('leftover', 'bad', 'deleting')
         AND was.incarnation = became.incarnation AND was.state <> became.state;

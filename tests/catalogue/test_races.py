@@ -157,6 +157,21 @@ async def test_two_charges_that_each_fit_do_not_pass_the_limit_together(rig, fir
     assert (await rig.db.read(partial(quotas.budgets, accounts=[1])))[1].room(rig.store("B").id) == 40
 
 
+async def test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet_to_commit(rig):
+    await rig.set_quota("B", 100)
+    await rig.upload("f", "A", bytes(60))
+    await rig.upload("g", "A", bytes(60))
+
+    async def checked(tx):
+        only(await rules.add(tx, requests=[rig.request("f", "B")]))
+        await tx.execute(tx.last_checks())
+
+    async with uncommitted(rig, checked):
+        second = await blocked_or_done(rig, partial(rules.add, requests=[rig.request("g", "B")]))
+        assert not second.done()
+    assert isinstance((await second)[0], InsufficientAccountLimit)
+
+
 @pytest.mark.parametrize("lowered", ["B", "A|B", "*"])
 async def test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits(rig, lowered):
     await rig.set_quota("*", 1000)

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import combinations
 
-from tests.faults import further_checks, leaving_checks, single_tries
+from tests.faults import further_checks, leaving_checks, side_checks, single_tries
 from tests.faults.history import file_of
 from tests.faults.record import NEVER
 from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW
@@ -291,5 +291,6 @@ CHECKS = [
     answers_are_orderly,
     *further_checks.CHECKS,
     *leaving_checks.CHECKS,
+    *side_checks.CHECKS,
     single_tries.single_tries_are_told_the_truth,
 ]

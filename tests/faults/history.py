@@ -11,6 +11,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, Rejoined, StoreEvent
+from tests.faults.terms import ERASURE_WINDOW
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
 TIMERS = 40  # Seconds after a call in which Kestrel may still begin a wait for it.
@@ -92,6 +93,7 @@ class History:
         self.parents = defaultdict(dict)
         self.erasures = {call.about["did"]: call for call in self.calls["erase"]}
         self.undone = {call.about["did"]: call for call in self.calls["undo"]}
+        self._follow_lapses()
         self._follow_stores([line for line in lines if isinstance(line, OnDisk)])
         self._follow_files()
         self._follow_rules()
@@ -247,6 +249,13 @@ class History:
             for link in self.children[did].values() if not self.surely_undone(did) else []:
                 link.until = min(link.until, call.sent)
 
+    def _follow_lapses(self):
+        """To take the giver's right within the window is an undo, whose rules come back at no stated time."""
+        for call in self.calls["take right"]:
+            erase = self.erasures[call.about["did"]]
+            in_time = call.answered < self.soonest(erase.sent, ERASURE_WINDOW)
+            self.undone[call.about["did"]] = replace(call, answered=NEVER, answer={"cancelled": in_time})
+
     def surely_undone(self, did):
         erase, undo = self.erasures[did], self.undone.get(did)
         return bool(erase.done and undo and undo.done and undo.answer["cancelled"])
@@ -274,7 +283,7 @@ class History:
             rule.gone = call.answered if call.done else NEVER
         for did, call in self.erasures.items():
             for rule in self.rules_on[did]:
-                if rule.account == call.about["account"]:
+                if rule.account == call.about.get("owner", call.about["account"]):
                     rule.until = min(rule.until, call.sent)
 
     def _follow_dates(self):

@@ -9,6 +9,7 @@ from tests.faults.census import take_census
 from tests.faults.deployment import store_names
 from tests.faults.record import OnDisk, Recorder, StoreEvent, read_record
 from tests.faults.session import Session
+from tests.faults.side_stories import SideStories
 from tests.faults.user import ACCOUNTS, User
 from tests.faults.workload import Workload, files_under
 
@@ -25,7 +26,11 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed):
         async def play(user):
             rng = random.Random(f"{seed}/{min(roots)}/{number}")
             workload = Workload(user, rng, store_names(layout), roots, large_files=not timed)
-            await workload.run(share / count, until, audits=not timed and number == 0)
+            audits, side_rng = not timed and number == 0, random.Random(f"{seed}/{min(roots)}/side")
+            side = SideStories(user, side_rng, store_names(layout), roots, large_files=False)
+            await asyncio.gather(
+                workload.run(share / count, until, audits=audits), *[side.tell(until)] if audits else []
+            )
 
         _as_user(config_file, record, play)
 

@@ -22,6 +22,7 @@ PATIENCE_SECONDS = 60
 CONNECTIONS = 100  # To each API server.
 REPEATED = (429, 502, 503, 504)
 QUESTIONS = ("look up", "files", "progress", "quotas", "labels", "events", "its effect", "use token", "stores")
+QUESTIONS += ("held", "lost files", "problems")
 UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 ONCE = "single try"
 

@@ -5,7 +5,7 @@ import pytest
 from tests.faults.checker import judge
 from tests.faults.history import History
 from tests.faults.record import Call, Damage, Fault, OnDisk, StoreEvent
-from tests.faults.terms import ARCHIVE_DELAY, DRAINED, ERASURE_WINDOW, GRACE, TIGHT_QUOTA
+from tests.faults.terms import ARCHIVE_DELAY, DRAINED, ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW
 
 SIZE, SUM = TIGHT_QUOTA * 2 // 3, 0xABC
 PATHS = {"A": "run/0/f.1-a", "B": "run/0/f.1-b"}
@@ -184,6 +184,33 @@ def draining(moment, done, **about):
     return [*life, call(moment, "drain status", {"done": done}, **about)]
 
 
+def competing_uploads(opened, held=None, last=9):
+    """Three uploads, and room for two."""
+    errors = [None] * opened + [{"ExceptionClass": "InsufficientAccountLimit"}] * (3 - opened)
+    about = {"payer": "p", "bytes": 10, "room": 29}
+    starts = [
+        call(at, "competing upload", [{"error": e}], **about) for at, e in zip((8, 8.5, last), errors, strict=True)
+    ]
+    return [*starts, call(last + 1, "held", [{"held": held or 10 * opened}], payer="p")]
+
+
+def lapsed(moment, *later):
+    """An administrator's erasure at 8."""
+    return [call(8, "erase", did="set", account="giver", owner="owner"), call(moment, "take right", did="set"), *later]
+
+
+def sole_copy(problems, listed_afterwards=False):
+    lost, about = [{"did": "run:sole"}], {"file": "sole", "again": True}
+    return [
+        call(8, "lost files", lost, file="sole"),
+        call(9, "problems", {"problems": [{"kind": kind} for kind in problems]}, file="sole"),
+        call(10, "sole upload", **about),
+        call(11, "sole finish", [{"state": "available"}], **about),
+        call(12, "lost files", lost * listed_afterwards, file="sole"),
+        call(13, "problems", {"problems": []}, file="sole"),
+    ]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -228,6 +255,11 @@ def breaches(extra):
         undone(ok(10, "r")),
         erased_and_missed(111),
         competing(None, {"ExceptionClass": "InsufficientAccountLimit"}),
+        competing_uploads(2),
+        competing_uploads(3, last=8 + UPLOAD_WINDOW),
+        lapsed(9, call(10, "progress", {}, rules=["r"]), ok(99, "r", final=True)),
+        lapsed(8 + ERASURE_WINDOW, at_store(98, "delete", "A"), at_store(99, "delete", "B")),
+        sole_copy(["files_lost"]),
         complete(6),
         draining(15, done=False),
         draining(21, done=True, final=True),
@@ -308,6 +340,14 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("Erasures", erased_and_missed(60)),
         ("P7", competing(None, None)),
         ("P7", competing(*[{"ExceptionClass": "InsufficientAccountLimit"}] * 2)),
+        ("P7", competing_uploads(3)),
+        ("P7", competing_uploads(1)),
+        ("P7", competing_uploads(2, held=10)),
+        ("P7", competing_uploads(2, held=30)),
+        ("P4", lapsed(9, at_store(98, "delete", "A"), at_store(99, "delete", "B"))),
+        ("Lapsed", lapsed(9, call(99, "progress", {}, rules=["r"], final=True))),
+        ("Status", sole_copy(["store_sick"])),
+        ("Lost", sole_copy(["files_lost"], listed_afterwards=True)),
         ("P1", complete(4)),
         ("P2", [call(10, "drain"), Call("status", "drain status", {}, 11, 12, 404)]),
         ("Drains", draining(15, done=True)),

@@ -80,12 +80,22 @@ class User:
         about = {"stores": [store], "copies": 1, "lifetime": seconds, "erases": account == OWNER}
         return await self._state_rule(did, terms, account=account, **about)
 
+    async def add_account(self):
+        name = f"a{uuid.uuid4().hex[:20]}"
+        await self._call("add account", "POST", f"/accounts/{name}", {"type": "USER"})
+        return name
+
+    async def make_administrator(self, account):
+        path = f"/accounts/{account}/attr/admin"
+        return (await self._call("give right", "POST", path, {"key": "admin", "value": True})).done
+
+    async def set_limit(self, account, stores, room):
+        path = f"/accounts/{account}/limits/global/{'%7C'.join(stores)}"
+        return (await self._call("limit", "POST", path, {"bytes": room})).done
+
     async def compete_for_quota(self, did, stores, size, room):
         """A new account gets `room` bytes for these stores together, and asks for `size` at each, all at once."""
-        payer = f"a{uuid.uuid4().hex[:20]}"
-        await self._call("add account", "POST", f"/accounts/{payer}", {"type": "USER"})
-        limit = f"/accounts/{payer}/limits/global/{'%7C'.join(stores)}"
-        if (await self._call("limit", "POST", limit, {"bytes": room})).done:
+        if await self.set_limit(payer := await self.add_account(), stores, room):
             about = {"copies": 1, "lifetime": None, "fitting": room // size}
             rules = (self._state_rule(did, {"where": at, "account": payer}, stores=[at], **about) for at in stores)
             await asyncio.gather(*rules)
@@ -140,8 +150,9 @@ class User:
                     body = {"replicas": [{"did": f"{SCOPE}:{name}", "store": source["store"]}]}
                     await self._call("suspect", "POST", "/v1/suspects", body, account=FRIEND, **about)
 
-    async def erase(self, name):
-        self._erased[name] = (await self._call("erase", "POST", _erasure(name), account=OWNER, did=name)).done
+    async def erase(self, name, account=OWNER):
+        call = await self._call("erase", "POST", _erasure(name), account=account, did=name, owner=OWNER)
+        self._erased[name] = call.done
 
     async def undo_erasure(self, name):
         await self._call("undo", "DELETE", f"/v1/erasures/{SCOPE}/{name}", account=OWNER, did=name)

@@ -156,11 +156,11 @@ class Workload:
                 await user.erase(name)
 
     async def _overdraw(self, name, files, home, keeper):
-        if await self._user.close(name):
-            account = self._rng.choice(TIGHT)
-            stores = self._other(home, count=3)
-            await asyncio.gather(*(self._user.add_rule(name, [s], lifetime=20, account=account) for s in stores))
-            await self._user.quotas()
+        await self._user.close(name)  # It is refused while a file has not arrived, as is likely in a large dataset.
+        account = self._rng.choice(TIGHT)
+        stores = self._other(home, count=3)
+        await asyncio.gather(*(self._user.add_rule(name, [s], lifetime=20, account=account) for s in stores))
+        await self._user.quotas()
 
     async def _outgrow(self, name, files, home, keeper):
         """The files join a dataset whose rule was accepted while it was empty."""

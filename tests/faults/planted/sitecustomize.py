@@ -40,7 +40,7 @@ def no_witness():
     async def no_fault(*_, **__):
         return None
 
-    reaper.fault_of = no_fault
+    reaper.Reaper._fault_of = no_fault
 
 
 def ok_too_early():
@@ -49,6 +49,32 @@ def ok_too_early():
 
     from_row = progress._progress
     progress._progress = lambda row, *rest: from_row(dict(row.items()) | {"pending": False}, *rest)
+
+
+def unpaid_uploads():
+    """Each batch of uploads is judged as if no other were open."""
+    from kestrel.catalogue.policy import quotas
+
+    budgets, confirm = quotas.budgets, quotas.confirm
+    quotas.confirm = lambda *arguments, **_: confirm(*arguments)
+    quotas.budgets = lambda tx, accounts, **_: budgets(tx, accounts)
+
+
+def orders_never_lapse():
+    """An erasure keeps its force when its giver has lost the right."""
+    from kestrel.decisions import ending
+
+    lost_right = ending._lost_right
+    ending._lost_right = lambda subject, order: lost_right(
+        subject, order._replace(giver=order.giver._replace(active=True, admin=True))
+    )
+
+
+def silent_status():
+    """The list of problems leaves out lost files."""
+    from kestrel.decisions import problems
+
+    problems.KINDS[:] = [kind for kind in problems.KINDS if kind.name != "files_lost"]
 
 
 if "run" in sys.orig_argv and "store" not in sys.orig_argv:

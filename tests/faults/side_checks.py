@@ -1,0 +1,54 @@
+"""Checks of side_stories.py. P1 to P4 judge its crowds of rules, and the files whose erasure lapsed."""
+
+from collections import defaultdict
+
+from tests.faults.record import NEVER
+from tests.faults.terms import UPLOAD_WINDOW
+
+
+def uploads_fit_the_quota(h):
+    """Judged only until the first of them may have been given up, which makes room."""
+    contests, bills = defaultdict(list), {call.about["payer"]: call for call in h.calls["held"] if call.done}
+    for call in h.calls["competing upload"]:
+        contests[call.about["payer"]].append(call)
+    for payer, calls in contests.items():
+        size, room, end = calls[0].about["bytes"], calls[0].about["room"], h.soonest(calls[0].sent, UPLOAD_WINDOW)
+        if all(call.answered < end for call in calls):
+            opened = sum(call.done and not call.answer[0]["error"] for call in calls)
+            yield "P7 uploads fill a limit to the byte", opened != min(room // size, len(calls)) and f"{calls}"
+            if (bill := bills.get(payer)) and bill.answered < end:
+                wrong = [row["held"] for row in bill.answer] != [opened * size]
+                yield "P7 an open upload is paid for once", wrong and f"{bill}, after {calls}"
+
+
+def lapsed_orders_give_the_rules_back(h):
+    lapsed = {call.about["did"] for call in h.calls["take right"] if h.surely_undone(call.about["did"])} - h.postponed
+    for call in (call for call in h.final("progress") if call.done):
+        for rule in (h.rules[id_] for id_ in call.about["rules"]):
+            if rule.did in lapsed and rule.accepted < NEVER:
+                yield "Lapsed orders give the rules back", rule.id not in call.answer and f"{call.id} misses {rule}"
+
+
+def losses_are_told(h):
+    """From when a file is first listed as lost until its bytes are sent again, and no longer than that takes."""
+    sent_again, back, known = {}, {}, {}
+    for call in (call for call in h.calls["sole upload"] if call.about["again"]):
+        sent_again.setdefault(call.about["file"], call.sent)
+    for call in (call for call in h.calls["sole finish"] if call.about["again"] and call.done):
+        if call.answer[0]["state"] == "available":
+            back[call.about["file"]] = call.answered
+    for call in (call for call in h.calls["lost files"] if call.done):
+        name = call.about["file"]
+        listed = name in {row["did"].partition(":")[2] for row in call.answer or []}
+        if back.get(name, NEVER) <= call.sent:
+            yield "Lost files come back with their bytes", listed and f"{call}"
+        elif listed:
+            known.setdefault(name, call.answered)
+    for call in (call for call in h.calls["problems"] if call.done):
+        name = call.about["file"]
+        if known.get(name, NEVER) <= call.sent and call.answered < sent_again.get(name, NEVER):
+            kinds = [problem["kind"] for problem in call.answer["problems"]]
+            yield "Status tells of a lost file", "files_lost" not in kinds and f"{call.id} has {kinds}, not {name}"
+
+
+CHECKS = [uploads_fit_the_quota, lapsed_orders_give_the_rules_back, losses_are_told]
