@@ -36,12 +36,13 @@ def losses_are_told(h):
         sent_again.setdefault(call.about["file"], call.sent)
     for call in (call for call in h.calls["sole finish"] if call.about["again"] and call.done):
         if call.answer[0]["state"] == "available":
-            back[call.about["file"]] = call.answered
+            back[call.about["file"]] = call
     for call in (call for call in h.calls["lost files"] if call.done):
         name = call.about["file"]
         listed = name in {row["did"].partition(":")[2] for row in call.answer or []}
-        if back.get(name, NEVER) <= call.sent:
-            yield "Lost files come back with their bytes", listed and f"{call}"
+        if (finish := back.get(name)) and finish.answered <= call.sent:
+            if not h.spells(finish.about["store"], ("corrupt",), finish.sent, call.answered):  # That is a new loss.
+                yield "Lost files come back with their bytes", listed and f"{call}"
         elif listed:
             known.setdefault(name, call.answered)
     for call in (call for call in h.calls["problems"] if call.done):

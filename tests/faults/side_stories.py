@@ -114,7 +114,7 @@ class SideStories(Workload):
     async def _upload_sole_copy(self, name, store, content, *, again=False):
         """Returns its path if it became available."""
         file = {"did": f"{SCOPE}:{name}", "bytes": len(content), "adler32": f"{zlib.adler32(content):08x}"}
-        about = {"account": OWNER, "file": name, "again": again}
+        about = {"account": OWNER, "file": name, "store": store, "again": again}
         started = await self._call("sole upload", "POST", "/v1/uploads", {"store": store, "files": [file]}, **about)
         if not (started.done and (url := started.answer[0]["url"])):
             return None

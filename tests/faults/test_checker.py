@@ -200,7 +200,7 @@ def lapsed(moment, *later):
 
 
 def sole_copy(problems, listed_afterwards=False):
-    lost, about = [{"did": "run:sole"}], {"file": "sole", "again": True}
+    lost, about = [{"did": "run:sole"}], {"file": "sole", "store": "A", "again": True}
     return [
         call(8, "lost files", lost, file="sole"),
         call(9, "problems", {"problems": [{"kind": kind} for kind in problems]}, file="sole"),
@@ -260,6 +260,7 @@ def breaches(extra):
         lapsed(9, call(10, "progress", {}, rules=["r"]), ok(99, "r", final=True)),
         lapsed(8 + ERASURE_WINDOW, at_store(98, "delete", "A"), at_store(99, "delete", "B")),
         sole_copy(["files_lost"]),
+        [*sole_copy(["files_lost"], listed_afterwards=True), Fault("corrupt", "store", "host", 11, 2, "A")],
         complete(6),
         draining(15, done=False),
         draining(21, done=True, final=True),

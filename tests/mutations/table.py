@@ -162,6 +162,12 @@ MUTATIONS = {
         "pass",
         "catalogue/test_races.py::test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits",
     ),
+    "account-held-until-commit": Mutation(
+        "catalogue/migrations/0036_confirm_charges.sql",
+        "pg_advisory_xact_lock(",
+        "pg_advisory_xact_lock_shared(",
+        "catalogue/test_races.py::test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet_to_commit",
+    ),
     "first-limit": Mutation(
         "catalogue/policy/quotas.py",
         "await planning.keep_grid(tx)",
