@@ -6,6 +6,25 @@ import pytest
 from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
 
+# A worker takes a file at a time. These take minutes, so a run would wait for any of them that began late.
+LONGEST_FILES = (
+    "faults/test_faults.py",
+    "transfers/test_sick_stores.py",
+    "launcher/test_failover.py",
+    "launcher/test_upkeep.py",
+    "launcher/test_restore.py",
+    "launcher/test_full_disk.py",
+    "launcher/test_after_restore.py",
+    "catalogue/test_churn.py",
+    "benchmarks/test_mix.py",
+    "transfers/test_scheduling.py",
+)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: not item.path.as_posix().endswith(LONGEST_FILES))
+
 
 @pytest.fixture(scope="session")
 def postgres_server(tmp_path_factory):
