@@ -104,7 +104,7 @@ def one_at_a_time(layout, seconds, without=(), *, sick=False):
         fails_over = part in ("postgres", "catalogue machine")
         lasts, rest = (TIMED_SECONDS, 30) if fails_over else (9, 1) if kind in SIGNALS[:2] else (TIMED_SECONDS, 5)
         if sick:
-            host, lasts, rest = part if part == "standby" else host, SICK_SECONDS, 30 if group == "catalogue" else 10
+            host, lasts, rest = part if part == "standby" else host, SICK_SECONDS, 45 if group == "catalogue" else 10
         faults.append(Planned(at, lasts, kind, part, host, 0.99 if kind == "skew" else 0.0))
         at += lasts + rest
     return [fault for fault in faults if fault.at + fault.seconds <= seconds]

@@ -29,7 +29,7 @@ def test_work_goes_on_while_a_machine_is_still_sick(tmp_path):
     if not (network.available() and power.available()):
         pytest.skip("needs root and a loop device")
     without = ["skew", "crawling disk", "standby"]
-    record = run_here(tmp_path, seed="ci", seconds=200, k=0.4, sick=True, timed=True, without=without)
+    record = run_here(tmp_path, seed="ci", seconds=210, k=0.4, sick=True, timed=True, without=without)
     history = History(read_record(record))
     assert not judge(history).breaches
     kinds = {"cut from the stores", "frozen", "hung disk", "cut from the services"}
