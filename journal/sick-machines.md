@@ -54,6 +54,20 @@ would have tripped a breaker just after it. And pings queued behind the process'
 SQL still reads the primary's own clock. A primary whose clock both standbys contradict steps out, which bounds that error to some seconds, but what was stamped
 in those seconds keeps its wrong date.
 
+## What the runs found
+- **Returning at once was wrong.** A primary that was cut from the services stepped in 2 s after its failover, and its rewind asked the new primary for a checkpoint
+  in the middle of the backlog. The slowest call took 12.5 s. It now rests for 15 s. We guessed that this was the cause, but the next run still gave 11.9 s,
+  so the backlog on four cores is the likelier one.
+- **A killed server can stay silent.** One that hung in the kernel refused no connection, and the standby waited 3.2 s more. The node now gives up its own lease.
+- **An idle throttled disk looks well.** At 20 operations a second a node was back after 8 s and out again 12 s later. The rest doubles at each relapse.
+- **One failover for nothing**, in about 700 mixed faults. A machine was cut from all three nodes while the standby's clock was set back by 5 s. We infer that its last
+  calls there seemed fresh. Calls that are dated ahead no longer count.
+- **Every timed run showed a false breach**, since its tape archived in 0.3 s while the checker assumed 1 s. The tape now has the checker's delay.
+- **Overload caused no failover in two runs.** But in the second, calls took 20 to 35 s for about 100 s after it had ended, with many 429s and abandoned tries, and
+  the final `kestrel check` of 96,000 files got no answer within the client's tries of 4 s. Neither happened in the first. The cause is not known.
+- **Seed 1603 with `--sick`, 300 s, at `22844fc`, ended with 36 copies that should have been deleted.** Nothing was lost. The six that we saw were at one store,
+  and two of them date from 40 s after the primary's clock had been two hours ahead. The run's data was not kept, and the cause is not known. Seed 1602 had no breach in 238 faults.
+
 ## What would reopen it
 - A failover under real overload, or a real sick disk that stays above the limits.
 - A hung system disk that takes the watchdog with it. The standby would then need a verdict of its own, and a way to keep the old primary from its lease.
