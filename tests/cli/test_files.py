@@ -290,14 +290,25 @@ def test_a_store_that_is_too_busy_is_worth_another_try(cluster, run, monkeypatch
         assert done.failed and done.unanswered == (set(done.failed) if passing else set())
 
 
-def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
+def test_an_undo_brings_back_a_rule_that_lacks_quota(cluster, run):
     upload(cluster, run)
+    (rule,) = cluster.json("rule", "list", run.did)
     cluster.cli("erase", run.did)
     try:
         cluster.cli("quota", "set", "root", "HOME", "1B")
-        result = cluster.cli("erase", run.did, "--undo", check=False)
+        assert f"Rule {rule['id']} is back." in cluster.cli("erase", run.did, "--undo").stdout
     finally:
         cluster.cli("quota", "remove", "root", "HOME")
+    cluster.wait_until(lambda: cluster.client.rule(rule["id"]).state == "OK")
+
+
+def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
+    upload(cluster, run)
+    cluster.cli("store", "set", "AWAY", "--attribute", "pull=1")
+    cluster.cli("rule", "add", run.did, "--where", "AWAY", "--weight", "pull", "--wait")
+    cluster.cli("erase", run.did)
+    cluster.cli("store", "set", "AWAY", "--attribute", "pull=strong")
+    result = cluster.cli("erase", run.did, "--undo", check=False)
     assert (result.returncode, "Could not state again" in result.stderr) == (1, True)
     assert "will not be erased" in result.stdout
 
