@@ -16,6 +16,7 @@ LONGEST_FILES = (
     "launcher/test_full_disk.py",
     "launcher/test_after_restore.py",
     "catalogue/test_churn.py",
+    "catalogue/test_revision_churn.py",
     "benchmarks/test_mix.py",
     "transfers/test_scheduling.py",
 )
