@@ -14,6 +14,7 @@ from kestrel.model.files import ReplicaState
 from kestrel.standin.disk import cache_adler32
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
+from tests.support.errands import carry_out
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -104,7 +105,7 @@ async def test_a_witness_proves_itself_in_one_request(rig, doubts, monkeypatch):
         return await send(method, *arguments)
 
     monkeypatch.setattr(session.http, "send", counted)
-    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    await carry_out(rig, reaper.Reaper(rig.context).reap, doubts.task("reap", "A", file))
     assert calls == ["GET", "GET", "DELETE"]
 
 
