@@ -31,7 +31,6 @@ class Observation(NamedTuple):
     verdict: Verdict
     detail: str | None = None
     person: str | None = None
-    source: Replica | None = None  # On disk. A copy that is good has read it whole, and found it sound.
 
 
 class Scratch(NamedTuple):
@@ -52,8 +51,6 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
                 tx.events.append(Event(kind, file.id, None, replica.store, observation.detail, observation.person))
                 if kind == "replica.bad":
                     condemned.append((file, replica.store, observation.detail or "it failed its check"))
-            if file and observation.source and (source := file.still(observation.source)):
-                file.change(source, read_at=file.seen_at)
             applied.append(replica is not None)
         abandoned = [file.id for file in held.values() if ending.abandon_if_hopeless(file)]
     await losses.note(tx, condemned)
