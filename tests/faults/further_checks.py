@@ -97,6 +97,7 @@ def complete_stores_have_every_file(h):
 
 def tokens_last_until_revoked(h):
     sign_outs = {call.about["account"]: call for call in h.calls["sign out"]}
+    sign_outs |= {call.about["ends"]: call for call in h.calls["take right"] if "ends" in call.about}
     for call in (call for call in h.calls["use token"] if call.status):
         out = sign_outs.get(call.about["account"])
         if not out or call.answered < out.sent:

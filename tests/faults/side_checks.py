@@ -21,6 +21,16 @@ def uploads_fit_the_quota(h):
                 yield "P7 an open upload is paid for once", wrong and f"{bill}, after {calls}"
 
 
+def newcomers_spend_no_reservation(h):
+    """The rule has quota for its first files alone, and no other rule wants a file at its store."""
+    full = {c.about["did"]: h.rules[c.about["rule"]] for c in h.calls["add rule"] if c.about.get("uses_up")}
+    for call in h.calls["attach"]:
+        if (rule := full.get(call.about["did"])) and rule.accepted <= call.sent:
+            for name in call.about["children"]:
+                copies = [copy for copy in h.files[name].copies if copy.store in rule.stores]
+                yield "P7 a file that joins later spends no reservation", copies and f"{copies[0]}, under {rule}"
+
+
 def lapsed_orders_give_the_rules_back(h):
     lapsed = {call.about["did"] for call in h.calls["take right"] if h.surely_undone(call.about["did"])} - h.postponed
     for call in (call for call in h.final("progress") if call.done):
@@ -52,4 +62,4 @@ def losses_are_told(h):
             yield "Status tells of a lost file", "files_lost" not in kinds and f"{call.id} has {kinds}, not {name}"
 
 
-CHECKS = [uploads_fit_the_quota, lapsed_orders_give_the_rules_back, losses_are_told]
+CHECKS = [uploads_fit_the_quota, newcomers_spend_no_reservation, lapsed_orders_give_the_rules_back, losses_are_told]

@@ -18,6 +18,7 @@ CONTESTANTS = 5  # Uploads that compete for one limit.
 class SideStories(Workload):
     async def tell(self, until):
         rates = {self._fill_quota_with_uploads: 0.5, self._lapse: 0.5, self._lose_sole_copy: 0.2, self._crowd: 0.04}
+        rates[self._join_a_full_rule] = 0.5
         with suppress(TimeoutError):
             async with asyncio.timeout(until - time.time() + 20), asyncio.TaskGroup() as tasks:
                 for story, rate in rates.items():
@@ -53,6 +54,18 @@ class SideStories(Workload):
                 await asyncio.gather(*(start(payer, token) for _ in range(CONTESTANTS)))
                 await self._call("held", "GET", f"/v1/quotas?account={payer}", payer=payer)
 
+    async def _join_a_full_rule(self):
+        """Older files join a dataset just after a rule on it has reserved all of its account's quota."""
+        user, pool, name = self._user, self._name("set"), self._name("set")
+        home, away = self._other(among=self._disks, count=2)
+        if not (await user.create(pool) and await user.add_rule(pool, [home]) and await user.create(name)):
+            return
+        late, first = [await self._upload(pool, home) for _ in range(2)]
+        ready = late and first and await user.attach(name, [first])
+        if ready and (rule := await user.use_up_quota(name, away, self._sizes[first])):
+            await user.attach(name, [late])
+            await user.wait(rule, 5)
+
     async def _lapse(self):
         """An administrator erases the owner's dataset, and loses the right at about the end of the window."""
         user, name, home = self._user, self._name("set"), self._rng.choice(self._disks)
@@ -63,9 +76,13 @@ class SideStories(Workload):
             if giver:
                 await user.erase(name, account=token)
                 await asyncio.sleep(self._rng.uniform(0, 6))
-                suspension = "PUT", f"/accounts/{giver}", {"status": "SUSPENDED"}
-                request = self._rng.choice([suspension, ("DELETE", f"/accounts/{giver}/attr/admin")])
-                await self._call("take right", *request, did=name)
+                path = f"/accounts/{giver}"
+                if self._rng.random() < 0.5:
+                    await self._call("take right", "DELETE", f"{path}/attr/admin", did=name)
+                elif (await self._call("take right", "PUT", path, {"status": "SUSPENDED"}, did=name, ends=token)).done:
+                    await self._call("give right", "PUT", path, {"status": "ACTIVE"})
+                    await asyncio.sleep(1)
+                    await asyncio.gather(*(self._call("use token", "GET", path, account=token) for _ in range(3)))
 
     async def _crowd(self):
         """Files join while many rules are stated, and half of the rules then end together."""

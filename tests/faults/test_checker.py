@@ -194,6 +194,14 @@ def competing_uploads(opened, held=None, last=9):
     return [*starts, call(last + 1, "held", [{"held": held or 10 * opened}], payer="p")]
 
 
+def joined_a_full_rule(store):
+    return [rule(3, "s", store, did="other", fitting=1, uses_up=True), call(4, "attach", did="other", children=["f"])]
+
+
+def suspended(status):
+    return [*lapsed(9)[:1], call(10, "take right", did="set", ends="owner"), token_used(12, status)[1]]
+
+
 def lapsed(moment, *later):
     """An administrator's erasure at 8."""
     return [call(8, "erase", did="set", account="giver", owner="owner"), call(moment, "take right", did="set"), *later]
@@ -256,6 +264,8 @@ def breaches(extra):
         erased_and_missed(111),
         competing(None, {"ExceptionClass": "InsufficientAccountLimit"}),
         competing_uploads(2),
+        joined_a_full_rule("C"),
+        suspended(401),
         competing_uploads(3, last=8 + UPLOAD_WINDOW),
         lapsed(9, call(10, "progress", {}, rules=["r"]), ok(99, "r", final=True)),
         lapsed(8 + ERASURE_WINDOW, at_store(98, "delete", "A"), at_store(99, "delete", "B")),
@@ -341,6 +351,8 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("Erasures", erased_and_missed(60)),
         ("P7", competing(None, None)),
         ("P7", competing(*[{"ExceptionClass": "InsufficientAccountLimit"}] * 2)),
+        ("P7", joined_a_full_rule("B")),
+        ("P2", suspended(200)),
         ("P7", competing_uploads(3)),
         ("P7", competing_uploads(1)),
         ("P7", competing_uploads(2, held=10)),

@@ -100,11 +100,19 @@ class User:
             rules = (self._state_rule(did, {"where": at, "account": payer}, stores=[at], **about) for at in stores)
             await asyncio.gather(*rules)
 
+    async def use_up_quota(self, did, store, size):
+        """A new account's rule, for which it has just enough. Returns the rule's id if it was accepted."""
+        if await self.set_limit(payer := await self.add_account(), [store], size):
+            terms = {"where": store, "account": payer, "lifetime": "20s"}
+            return await self._state_rule(did, terms, stores=[store], copies=1, lifetime=20, fitting=1, uses_up=True)
+        return None
+
     async def _state_rule(self, did, terms, **about):
         id_ = uuid.uuid4().hex
         body = {"rules": [{"did": f"{SCOPE}:{did}", "id": id_, **terms}]}
         call = await self._call("add rule", "POST", "/v1/rules", body, rule=id_, did=did, **about)
-        await self.progress([id_])
+        if not about.get("uses_up"):  # Its next call must come before the evaluator does.
+            await self.progress([id_])
         return id_ if call.done and not call.answer[0]["error"] else None
 
     async def extend(self, rule, lifetime):

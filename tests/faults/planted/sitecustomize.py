@@ -60,6 +60,13 @@ def unpaid_uploads():
     quotas.budgets = lambda tx, accounts, **_: budgets(tx, accounts)
 
 
+def free_newcomers():
+    """A rule's lock needs no quota."""
+    from kestrel.decisions import locking
+
+    locking.Purse.pay = lambda *_: True
+
+
 def orders_never_lapse():
     """An erasure keeps its force when its giver has lost the right."""
     from kestrel.decisions import ending
