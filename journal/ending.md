@@ -33,6 +33,12 @@ would be listed for a year after it had lost its force. Triggers on accounts and
 not lapse orders in the transaction that takes the right away, because a suspension would then be as slow as the account
 has orders. The review is queued twice, a minute apart, which spares those who give orders a lock on the account.
 
+Judging afresh was not enough. A suspension that was lifted before the expirer looked left the order in force, and the file went.
+That needs no haste: an expirer may be down, and pausing deletion is the first thing to do about a stolen account. Someone who was
+writing a story for the fault test found it by reading. Now one sequence numbers orders and the giving of rights, and a right
+counts only if it is older than the order. Times would have let a wrong clock decide. A scope that is given away and back before
+the expirer looks still keeps its owner's orders.
+
 ## Undo windows without the history
 A window starts anew when a rule above comes and goes, or files join. That was read from the table of events, which also
 had to be kept for as long as a window. The plan was one column, `window_from`, that those changes would update. It does not

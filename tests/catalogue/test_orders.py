@@ -133,6 +133,23 @@ async def test_an_order_lapses_with_the_right_to_give_it(rig, bob, loss, noticed
     assert list(rig.on_disk("f")) == ["A"]
 
 
+@pytest.mark.parametrize("asked_again", [False, True])
+@pytest.mark.parametrize(
+    ("lost", "back"), [({"status": "suspended"}, {"status": "active"}), ({"admin": False}, {"admin": True})]
+)
+async def test_a_right_that_is_given_back_before_the_expirer_looks_revives_no_order(rig, lost, back, asked_again):
+    await rig.upload("f", "A")
+    giver = Author(await new_account(rig, "boss", {}), admin=True)
+    await rig.db.run(lambda tx: accounts.change(tx, "boss", admin=True))
+    await give_lifetime(rig, "f", giver)
+    await rig.db.run(lambda tx: accounts.change(tx, "boss", **lost))
+    await rig.db.run(lambda tx: accounts.change(tx, "boss", **back))
+    if asked_again:
+        await give_lifetime(rig, "f", giver)
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ([] if asked_again else ["A"])
+
+
 async def test_all_of_an_accounts_orders_lapse_however_many_they_are(rig, monkeypatch):
     monkeypatch.setattr(erasing, "BATCH", 2)
     for name in "abcde":

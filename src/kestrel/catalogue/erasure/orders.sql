@@ -1,6 +1,9 @@
 -- name: orders
-SELECT e.did, e.cause, e.account, g.id, g.name, g.admin, g.status = 'active'
-FROM erasures e JOIN accounts g ON g.id = e.giver WHERE e.did = ANY($1::bigint[]);
+-- A right that was given, or given back, after the order does not count.
+SELECT e.did, e.cause, e.account, g.id, g.name, g.admin AND 'admin' <> ALL(since), g.status = 'active' AND 'active' <> ALL(since)
+FROM erasures e JOIN accounts g ON g.id = e.giver,
+    LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later
+WHERE e.did = ANY($1::bigint[]);
 
 -- name: begun_above
 -- The erasures of each file and of the collections above it, unless their time has not come.
