@@ -38,6 +38,12 @@ MUTATIONS = {
     "giver-without-right": skipping(ENDING, "not giver.admin and giver.account not in subject.owners", RIGHT),
     "owner-changed": skipping(ENDING, "order.account not in subject.owners", RIGHT),
     "kept-by-rule": Mutation(ENDING, "return not rule.draining", "return False", KEEPS),
+    "right-given-back": Mutation(
+        "catalogue/erasure/orders.sql",
+        "serial > e.serial",
+        "false",
+        "catalogue/test_orders.py::test_a_right_that_is_given_back_before_the_expirer_looks_revives_no_order",
+    ),
     "kept-by-monotonic": skipping(ENDING, "parent.monotonic", KEEPS),
     "kept-by-other-account": skipping(ENDING, "order.account not in parent.owners", KEEPS),
     "sound-bytes-written-off": skipping(
