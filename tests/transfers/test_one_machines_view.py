@@ -9,13 +9,16 @@ import pytest
 
 from kestrel.api.claims import Claims
 from kestrel.catalogue.db.connections import BORROWER
-from kestrel.catalogue.queues import workers
+from kestrel.catalogue.queues import tasks, workers
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.model.errors import Conflict
+from kestrel.model.tasks import Job, Queue
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
+from kestrel.runner.worker import Worker, file_by_file
+from tests.support.rig import eventually
 
 TRIPPED = "SELECT array_agg(store) FROM events WHERE kind = 'store.sick'"
 LEASED = "SELECT count(*) FROM leases WHERE mover = $1"
@@ -132,3 +135,27 @@ async def test_an_api_process_that_misses_a_store_stops_asking_it_though_its_cal
     async with rig.running(mover), behind(wire, rig, SimpleNamespace(__name__="api", main=api)):
         await asyncio.wait_for(done.wait(), 30)
     assert await rig.value(TRIPPED) is None
+
+
+@pytest.mark.parametrize("turns", [0, 1])
+async def test_a_task_that_is_dropped_before_its_work_has_begun_is_taken_again(start, turns):
+    rig, handled = await start(), []
+    await rig.db.run(lambda tx: tasks.enqueue(tx, {Queue(Job.PROBE, rig.store("A").id): {1: 0}}))
+
+    async def handle(task, file):
+        handled.append(file)
+
+    async def claimed_again():
+        await worker._claim()
+        return handled
+
+    worker, sightings = Worker(rig.context, Job.PROBE, file_by_file(handle), room=1), rig.context.sightings
+    await rig.db.peek(lambda tx: workers.beat(tx, rig.context.worker, "verifier", "here", 1, {}))
+    await worker._claim()
+    for _ in range(turns):
+        await asyncio.sleep(0)
+    sightings.blind = {rig.context.worker: {rig.store("A").id}}
+    worker._watch_stores()
+    sightings.blind = {}
+    await eventually(claimed_again, 10)
+    await rig.until("SELECT count(*) = 0 FROM tasks WHERE job = 'probe'")
