@@ -73,7 +73,7 @@ async def announce(tx: Tx, limit: int) -> int:
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
         short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
         if progress.state != row["announced"] or short != bool(row["shortfall"]):
-            changed.append((row["id"], progress.state, short, UNPLACED))
+            changed.append((row["id"], progress.state, short, UNPLACED, row["shortfall"]))
         if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     await tx.for_all(SQL.announce, sorted(changed))

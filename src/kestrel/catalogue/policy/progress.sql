@@ -20,10 +20,10 @@ WHERE r.id = ANY($1::bigint[]);
 DELETE FROM stirred WHERE id = ANY(ARRAY(SELECT id FROM stirred ORDER BY id LIMIT $1)) RETURNING rules;
 
 -- name: announce
--- The stuck clock runs until the rule is OK, so that retries do not reset it.
-UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(shortfall, reason) END,
+-- The stuck clock runs until the rule is OK, so that retries do not reset it. A shortfall that was not seen is newer.
+UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(shortfall, reason) ELSE nullif(shortfall, seen) END,
     stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, now()) ELSE stuck_since END
-FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[]) new (id, state, short, reason)
+FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[], $5::text[]) new (id, state, short, reason, seen)
 WHERE r.id = new.id AND r.ended IS NOT TRUE;
 
 -- name: refund

@@ -122,7 +122,8 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
         plan.counted = counted  # What is carried over has nothing for the files that came since.
     await quotas.reserve(tx, old.id, new.account, plan)
     if walks := moved or bool(old.shortfall) or not best_effort:
-        await _walk(tx, new, plan.stores, plan.shortfall)
+        # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.
+        await _walk(tx, new, plan.stores, plan.shortfall or (old.shortfall if best_effort else None))
     if moved and best_effort:
         stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
         detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
