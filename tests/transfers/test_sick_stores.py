@@ -77,7 +77,7 @@ async def test_a_copy_that_stalls_halfway_is_made_again_from_another_source(star
     await rig.fill("set", "A", 1, size=300_000)
     copy, sources = Driver.copy, []
 
-    async def stalling_at_first(driver, source, source_path, destination, path, progress):
+    async def stalling_at_first(driver, source, source_path, destination, path, progress, *rest):
         def stall(done):
             progress(done)
             if len(sources) == 1:
@@ -85,7 +85,7 @@ async def test_a_copy_that_stalls_halfway_is_made_again_from_another_source(star
 
         sources.append(source.name)
         try:
-            await copy(driver, source, source_path, destination, path, stall)
+            await copy(driver, source, source_path, destination, path, stall, *rest)
         finally:
             rig.fault("C", "ok")
 

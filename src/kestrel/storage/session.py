@@ -15,6 +15,7 @@ from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_dec
 TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300
 _SHARED_LENGTH = 1200  # Of the paths in one token, which keeps its header far under what servers take.
+_SHARED_FOR = 0.1  # Seconds for which a token takes more paths.
 _CALLS_AT_ONCE = 64  # For each store, and as many downloads. Copies are bounded by their callers, and take no slot.
 _COPIES_A_CALL = 4
 _LONGEST_ANSWER = 256 << 20
@@ -74,11 +75,25 @@ def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
     return lanes[store.id]
 
 
-class _SharedToken:
-    def __init__(self) -> None:
-        self.paths: list[str] = []
-        self.length = 0
-        self.value = ""
+class SharedToken:
+    """Opens the paths that were added before its first use, when it is signed."""
+
+    def __init__(self, sign: Callable[[list[str]], str]) -> None:
+        self._sign = sign
+        self._paths: list[str] = []
+        self._length = 0
+        self._value = ""
+
+    def add(self, path: str) -> bool:
+        if self._value or (self._paths and self._length + len(path) > _SHARED_LENGTH):
+            return False
+        self._paths.append(path)
+        self._length += len(path)
+        return True
+
+    def authorization(self) -> str:
+        self._value = self._value or "Bearer " + self._sign(self._paths)
+        return self._value
 
 
 class Session:
@@ -89,7 +104,7 @@ class Session:
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
         self._tokens: dict[tuple[str, Operation], tuple[str, str, float]] = {}
-        self._sharing: dict[tuple[str, Operation, int, str], _SharedToken] = {}
+        self._sharing: dict[tuple[str, Operation, int, str], SharedToken] = {}
 
     def store_wide(self, store: Store, operation: Operation) -> str:
         """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""
@@ -101,26 +116,27 @@ class Session:
         return value
 
     async def for_path(self, store: Store, operation: Operation, path: str, expires: float, bearer: Store) -> str:
-        """An Authorization value for one path, which `bearer` will see.
-
-        Checking a signature costs a store as much as the request does. So paths that are asked for in one turn of the
-        loop, with all else equal, share a token. It opens nothing that its bearer is not about to be given.
-        """
+        """An Authorization value for one path, which `bearer` will see. Those of one turn of the loop are shared."""
         if needs_decoding(path) and not await self._decodes(store, path):
             path = nameable_folder(path)
+        shared = self.share(store, operation, path, expires, bearer)
+        await asyncio.sleep(0)
+        return shared.authorization()
+
+    def share(self, store: Store, operation: Operation, path: str, expires: float, bearer: Store) -> SharedToken:
+        """Checking a signature costs a store as much as the request does. So paths with all else equal share a token.
+
+        It opens nothing that its bearer is not about to be given.
+        """
         key = store.url, operation, int(expires), bearer.url
-        shared = self._sharing.get(key)
-        if not shared or shared.length + len(path) > _SHARED_LENGTH:
-            shared = self._sharing[key] = _SharedToken()
-        shared.paths.append(path)
-        shared.length += len(path)
-        try:
-            await asyncio.sleep(0)
-        finally:
-            if self._sharing.get(key) is shared:
-                del self._sharing[key]
-        shared.value = shared.value or "Bearer " + self.signer().token(store, operation, shared.paths, expires)
-        return shared.value
+        if not ((shared := self._sharing.get(key)) and shared.add(path)):
+            if not self._sharing:
+                asyncio.get_running_loop().call_later(_SHARED_FOR, self._sharing.clear)
+            shared = self._sharing[key] = SharedToken(
+                lambda paths: self.signer().token(store, operation, paths, expires)
+            )
+            shared.add(path)
+        return shared
 
     async def _decodes(self, store: Store, path: str) -> bool:
         """Whether the store accepts a token for just this path. Only one that refuses it is given a wider one."""

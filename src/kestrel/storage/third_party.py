@@ -10,14 +10,21 @@ from kestrel.net.client import Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.session import TOKEN_LIFE, Answer, Session, answer_of, no_answer
-from kestrel.storage.tokens import url_of
+from kestrel.storage.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
+from kestrel.storage.tokens import needs_decoding, url_of
 
 _MARKER = b"Stripe Bytes Transferred:"
 _LONGEST_LINE = 1 << 16
 _SOURCE_STATUS = re.compile(r"(?:status code|rejected GET:|Error fetching .*:) (\d{3})\b")
 _FULL = re.compile(r"no space left|quota exceeded|insufficient storage", re.IGNORECASE)
 _EXISTS = re.compile(r"file exists|already exists", re.IGNORECASE)
+
+
+def token_ahead(session: Session, source: Store, path: str, destination: Store) -> SharedToken | None:
+    """For a copy that starts within seconds. Asked for early, it is shared with more. Some paths cannot have one."""
+    if needs_decoding(path):
+        return None
+    return session.share(source, "read", path, clock.seconds() + TOKEN_LIFE, destination)
 
 
 @dataclass(slots=True)
@@ -29,12 +36,16 @@ class Pull:
     path: str
     progress: Callable[[int], None] | None
     stall: float
+    token: SharedToken | None
 
     async def attempt(self) -> Answer | None:
         """None once the destination reports success, or its answer if it would not start."""
         # The destination sees the source's token, so that token opens only what it is asked to fetch.
-        expires = clock.seconds() + TOKEN_LIFE
-        lent = await self.session.for_path(self.source, "read", self.source_path, expires, self.destination)
+        if self.token:
+            lent = self.token.authorization()
+        else:
+            expires = clock.seconds() + TOKEN_LIFE
+            lent = await self.session.for_path(self.source, "read", self.source_path, expires, self.destination)
         url = url_of(self.destination, self.path)
         headers = {  # Old XRootD needs exactly this letter case.
             "Authorization": self.session.store_wide(self.destination, "create"),

@@ -19,6 +19,8 @@ from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import outcome_of
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.session import SharedToken
+from kestrel.storage.third_party import token_ahead
 from kestrel.verification.checks import MISSING, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
@@ -77,16 +79,20 @@ class Copier:
         await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.VERIFIED, "adopted")
 
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
-        if not self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic()):
-            self._parked[copy] = turn = asyncio.get_running_loop().create_future()
-            await turn
+        has_slot = self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic())
+        lane, stores = copy.lane, self._context.db.grid.stores
+        source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
+        token = token_ahead(self._context.driver.session, stores[lane.source], file.path(source), stores[lane.store])
+        if has_slot:
+            await asyncio.sleep(0)  # So that the others of its batch can join its token.
+        else:
+            await self._parked.setdefault(copy, asyncio.get_running_loop().create_future())
         if copy.withdrawn:
             await self._writer.record(copy, replica, Ending.UNUSED)
             return
-        lane = copy.lane
         try:
             async with asyncio.timeout(None) as self._deadlines[copy]:
-                mishap = await self._pull(copy, file, file.at(lane.source, ReplicaState.AVAILABLE)[0], replica)
+                mishap = await self._pull(copy, file, source, replica, token)
         except TimeoutError:
             mishap = Mishap("The copy was stopped.", None)
         finally:
@@ -95,7 +101,7 @@ class Copier:
             raise await self._give_up(copy, replica, mishap)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(lane, file.bytes, now)
-        detail = f"from {self._context.db.grid.stores[lane.source].name}"
+        detail = f"from {stores[lane.source].name}"
         if not await self._writer.record(copy, replica, Ending.VERIFIED, detail):
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
@@ -115,14 +121,16 @@ class Copier:
             self._scheduler.failed(copy, time.monotonic())
         self._outcomes.failed(copy.lane, copy.file, mishap)
 
-    async def _pull(self, copy: Copy, file: File, source: Replica, replica: Replica) -> Mishap | None:
+    async def _pull(
+        self, copy: Copy, file: File, source: Replica, replica: Replica, token: SharedToken | None
+    ) -> Mishap | None:
         """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
         stores = self._context.db.grid.stores
         origin, destination = stores[source.store], stores[replica.store]
         complaint = None
         try:
             progress = partial(self._progress, copy)
-            await self._context.driver.copy(origin, file.path(source), destination, file.path(replica), progress)
+            await self._context.driver.copy(origin, file.path(source), destination, file.path(replica), progress, token)
         except StorageError as error:
             if error.store == origin.id:
                 side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
