@@ -27,6 +27,10 @@ def token_ahead(session: Session, source: Store, path: str, destination: Store) 
     return session.share(source, "read", path, clock.seconds() + TOKEN_LIFE, destination)
 
 
+def _succeeds(report: bytes) -> bool:
+    return b"failure:" not in report and report.rstrip().rpartition(b"\n")[2].startswith(b"success:")
+
+
 @dataclass(slots=True)
 class Pull:
     session: Session
@@ -79,6 +83,8 @@ class Pull:
         done, advanced_at = 0, time.monotonic()
         last = partial = b""
         while chunk := await reply.chunk():
+            if reply.complete and not (last or partial) and _succeeds(chunk):
+                return  # The whole report came at once, so its progress is no news.
             *lines, partial = (partial[-_LONGEST_LINE:] + chunk).split(b"\n")
             for line in filter(None, map(bytes.strip, lines)):
                 if last.startswith(b"failure:"):  # The cause may run over several lines.

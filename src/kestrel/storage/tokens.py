@@ -26,6 +26,7 @@ _RIGHTS: dict[Operation, tuple[str, ...]] = {
     "stage": ("stage",),
 }
 _NEEDS_ESCAPING = re.compile(r"[^\w.~+=@/-]")
+_PLAIN = re.compile(r"[A-Za-z0-9_.~/-]*")  # What `quote` leaves as it is, at several times the cost.
 _UNSPELLABLE = re.compile(r"\s|%[0-9a-fA-F]{2}")
 _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accepts a new token.
 
@@ -54,7 +55,7 @@ def jwks(keys: Iterable[SigningKey]) -> dict[str, Any]:
 
 
 def url_of(store: Store, path: str) -> str:
-    return store.url + quote(path)
+    return store.url + (path if _PLAIN.fullmatch(path) else quote(path))
 
 
 class Signer:

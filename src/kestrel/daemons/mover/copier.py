@@ -21,7 +21,7 @@ from kestrel.runner.worker import outcome_of
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import SharedToken
 from kestrel.storage.third_party import token_ahead
-from kestrel.verification.checks import MISSING, fault_of
+from kestrel.verification.checks import MISSING, fault_in, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
@@ -127,10 +127,9 @@ class Copier:
         """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
         stores = self._context.db.grid.stores
         origin, destination = stores[source.store], stores[replica.store]
-        complaint = None
+        driver, path, complaint = self._context.driver, file.path(replica), None
         try:
-            progress = partial(self._progress, copy)
-            await self._context.driver.copy(origin, file.path(source), destination, file.path(replica), progress, token)
+            await driver.copy(origin, file.path(source), destination, path, partial(self._progress, copy), token)
         except StorageError as error:
             if error.store == origin.id:
                 side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
@@ -140,7 +139,7 @@ class Copier:
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
         try:
-            fault = await fault_of(self._context, file, replica)
+            fault = fault_in(file, await driver.stat(destination, path, file.bytes))
         except StorageError as error:
             self._scheduler.transferred(copy, unchecked=not complaint and error.kind in SILENT)
             return Mishap(str(complaint or error), Side.DESTINATION)

@@ -56,8 +56,7 @@ class Admission:
                 continue
             if not heap or _rank(lane) <= heap[0][0]:  # Its rank may have worsened while others had their turns.
                 flow = lane.queue.head()
-                if copy := self._next_copy(lane, flow, now):
-                    admitted.append(copy)
+                admitted += self._take_turn(lane, flow, now)
                 self._backlog.read_ahead(flow)
                 if not flow.ready and not self._may_admit(lane, now):
                     continue
@@ -114,24 +113,27 @@ class Admission:
         self._barred[barrier] = None
         self.short_of_slots |= barrier is lane.outlet
 
-    def _next_copy(self, lane: Lane, flow: Flow, now: float) -> Copy | None:
-        assert flow.standing
-        while flow.ready:
+    def _take_turn(self, lane: Lane, flow: Flow, now: float) -> list[Copy]:
+        """Admits a slot's worth of the flow's files: one long copy, or a few quick ones of one task."""
+        first, share, weight, bulk = flow.ready[0][0], flow.share, _weight(flow), flow.bulk
+        size, copies = first.ticket.bytes / first.ticket.size, list[Copy]()
+        booking = self._links.booking(lane, size, now)
+        while flow.ready and flow.ready[0][0] is first and (len(copies) + 1) * booking <= 1:
             task, file = flow.ready.popleft()
             if self._backlog.is_done(task.ticket, file):
                 self._backlog.finish(task, file, None)
             elif leader := self.copies.get((lane.store, file)):
                 leader.followers.append(task)
             else:
-                size, share, bulk = task.ticket.bytes / task.ticket.size, flow.share, lane.urgency == Urgency.BULK
-                lane.queue.charge(cost_of(size))
                 slots = self._commits.take(share)
                 heavy = bulk or now - slots.full_at < FLOOD_LASTS
-                copy = self.copies[lane.store, file] = Copy(task, file, share, _weight(flow), bulk, heavy, lane, slots)
-                self._links.book(copy, lane, size, now)
-                self._backlog.note_use(flow)
-                return copy
-        return None
+                copy = self.copies[lane.store, file] = Copy(task, file, share, weight, bulk, heavy, lane, slots)
+                self._links.book(copy, lane, booking, now)
+                copies.append(copy)
+        if copies:
+            lane.queue.charge(len(copies) * cost_of(size))
+            self._backlog.note_use(flow)
+        return copies
 
     def tick(self, now: float) -> None:
         """Wakes what waits for a time to come."""

@@ -94,12 +94,16 @@ class Links:
                 return port
         return None
 
-    def book(self, copy: Copy, lane: Lane, size: float, now: float) -> None:
-        """A copy books the part of its stay in which it will need a slot. So no slot waits for a path."""
+    def booking(self, lane: Lane, size: float, now: float) -> float:
+        """The part of its stay in which a copy will need a slot. It is 1 unless the lane is known to be quick."""
         pace, silent = self.pace(lane, now), lane.running and now - lane.heard_at > LEAD
-        seconds = math.inf if silent or not pace else pace * cost_of(size)
+        if silent or not pace or lane.inlet.sick or lane.outlet.sick:
+            return 1
+        return math.ceil(PARTS / (1 + LEAD / (pace * cost_of(size)))) / PARTS
+
+    def book(self, copy: Copy, lane: Lane, booking: float, now: float) -> None:
         copy.lane, lane.turn = lane, next(self._turns)
-        self._count(copy, math.ceil(PARTS / (1 + LEAD / seconds)) / PARTS)
+        self._count(copy, booking)
         copy.task.flow.in_hand += 1
         lane.outlet.peak = max(lane.outlet.peak, lane.outlet.booked.total)
         lane.inlet.next_trial = lane.outlet.next_trial = now + TRIAL_EVERY
