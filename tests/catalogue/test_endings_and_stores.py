@@ -210,6 +210,7 @@ async def test_a_deletion_that_waits_for_its_witness_to_be_read_is_no_problem(ri
     await rig.set("verify.read_directly", "1B")
     await rig.set("deletion.witness_freshness", "0s")
     await Doubts(rig).leave_spare("f", "A", keep="B")
+    await change_store(rig, "B", can_write=False)  # Else the reaper has it copied there, and waits for nobody.
     async with rig.running(reaper):
         await eventually(lambda: sql(rig, "SELECT id FROM tasks WHERE attempts >= $1", STUCK_AFTER))
     assert await listed(rig) == set()
