@@ -65,9 +65,9 @@ in those seconds keeps its wrong date.
 - **Every timed run showed a false breach**, since its tape archived in 0.3 s while the checker assumed 1 s. The tape now has the checker's delay.
 - **Overload caused no failover in two runs.** But in the second, calls took 20 to 35 s for about 100 s after it had ended, with many 429s and abandoned tries, and
   the final `kestrel check` of 96,000 files got no answer within the client's tries of 4 s. Neither happened in the first. The cause is not known.
-- **Seed 1603 with `--sick`, 300 s, at `22844fc`, ended with 36 copies that should have been deleted.** Nothing was lost. The six that we saw were at one store,
-  and two of them date from 40 s after the primary's clock had been two hours ahead. The run's data was not kept. Reading then found a fault that fits: a task that was dropped before its
-  first step ran no clean-up, so its worker held it for good. A test forces that, and it is mended, but we cannot show that it was the cause. Seed 1602 had no breach in 238 faults.
+- **Dropping tasks left some held for good.** Seed 1603 with `--sick`, 300 s, at `22844fc`, ended with 36 copies undeleted, and with 37 in a repeat. Nothing was lost.
+  In the repeat's catalogue one reaper had held tasks for over four minutes, with no attempt, from just after it had missed stores. A task that is cancelled before its first
+  step runs no clean-up, which fits. A test forces that and it is mended, but the seed has not been run since. Seed 1602 had no breach in 238 faults.
 
 ## What would reopen it
 - A failover under real overload, or a real sick disk that stays above the limits.
