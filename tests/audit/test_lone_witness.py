@@ -2,18 +2,15 @@
 
 import asyncio
 import os
-from dataclasses import replace
 
 import pytest
 
 from kestrel.daemons import reaper
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
-from kestrel.runner.errands import Errand
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 from kestrel.verification import scratch
-from tests.support.errands import carry_out
 from tests.support.rig import eventually
 from tests.support.trust import Doubts
 
@@ -40,7 +37,7 @@ def calls(rig, monkeypatch):
 
 
 async def reap(rig, doubts, file):
-    await carry_out(rig, reaper.Reaper(rig.context).reap, doubts.task("reap", "A", file))
+    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
 
 
 def rot(path):
@@ -101,15 +98,15 @@ async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, d
     other = await doubts.leave_spare("h", "A", keep="C", data=LARGE)
     set_fault(rig.sites["B"].state, "hang")
     one = reaper.Reaper(rig.context)
-    hung = asyncio.create_task(carry_out(rig, one.reap, doubts.task("reap", "A", first)))
+    hung = asyncio.create_task(one.reap(doubts.task("reap", "A", first), first.id))
 
     async def begun():
         return (await rig.file("f")).at(rig.store("B").id, ReplicaState.LEFTOVER)
 
     await eventually(begun)
     with pytest.raises(Later, match="its turn"):
-        await carry_out(rig, one.reap, doubts.task("reap", "A", second))
-    await carry_out(rig, one.reap, doubts.task("reap", "A", other))
+        await one.reap(doubts.task("reap", "A", second), second.id)
+    await one.reap(doubts.task("reap", "A", other), other.id)
     assert set(rig.on_disk("h")) == {"C"}
     assert not hung.done()
     hung.cancel()
@@ -129,28 +126,6 @@ async def test_an_operator_may_let_an_earlier_reading_count(rig, doubts, audit, 
 async def test_two_tasks_for_one_replica_make_one_copy(rig, doubts):
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
     one, task = reaper.Reaper(rig.context), doubts.task("reap", "A", file)
-    await asyncio.gather(carry_out(rig, one.reap, task), carry_out(rig, one.reap, task), return_exceptions=True)
+    await asyncio.gather(one.reap(task, file.id), one.reap(task, file.id), return_exceptions=True)
     assert set(rig.on_disk("f")) == {"B"}
     assert copies_made(rig, "B") == 1
-
-
-async def test_a_task_goes_on_with_the_files_whose_witness_is_not_hung(rig, doubts):
-    hung, other = [await doubts.leave_spare(name, "A", keep=store, data=LARGE) for name, store in ("fB", "gC")]
-    set_fault(rig.sites["B"].state, "hang")
-    ended = asyncio.Queue()
-    errand = Errand(rig.context, replace(doubts.task("reap", "A", other), files=[hung.id, other.id]), ended.put_nowait)
-    reaping = asyncio.create_task(reaper.Reaper(rig.context).reap(errand))
-    assert await ended.get() == 1
-    assert set(rig.on_disk("g")) == {"C"}
-    assert not errand.left and not reaping.done()
-    reaping.cancel()
-    await asyncio.wait([reaping])
-
-
-async def test_a_rotten_witness_stops_only_its_own_file(rig, doubts):
-    files = [await doubts.leave_spare(name, "A", keep="B", data=LARGE) for name in "fgh"]
-    rot(rig.on_disk("g")["B"])
-    task = replace(doubts.task("reap", "A", files[-1]), files=[file.id for file in files])
-    await reaper.Reaper(rig.context).reap(errand := Errand(rig.context, task, lambda _: None))
-    assert list(errand.left) == [files[1].id]
-    assert [name for name in "fgh" if "A" in rig.on_disk(name)] == ["g"]

@@ -12,7 +12,6 @@ from kestrel.model.errors import Duplicate
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
 from kestrel.verification import overlaps
-from tests.support.errands import carry_out
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, sql
 
@@ -39,7 +38,7 @@ async def reap(rig, store):
     file = await rig.file("f")
     task = Task(1, "reap", rig.store(store).id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
     with suppress(Later):
-        await carry_out(rig, reaper.Reaper(rig.context).reap, task)
+        await reaper.Reaper(rig.context).reap(task, file.id)
 
 
 async def survives_the_reaper(rig, only_copy):

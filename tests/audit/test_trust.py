@@ -14,7 +14,6 @@ from kestrel.model.files import ReplicaState
 from kestrel.standin.disk import cache_adler32
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
-from tests.support.errands import carry_out
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -105,7 +104,7 @@ async def test_a_witness_proves_itself_in_one_request(rig, doubts, monkeypatch):
         return await send(method, *arguments)
 
     monkeypatch.setattr(session.http, "send", counted)
-    await carry_out(rig, reaper.Reaper(rig.context).reap, doubts.task("reap", "A", file))
+    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
     assert calls == ["GET", "GET", "DELETE"]
 
 

@@ -6,7 +6,6 @@ from kestrel.daemons.mover.reviews import Reviews
 from kestrel.daemons.reaper import Reaper
 from kestrel.model.tasks import Task
 from tests.support.deposed import deposed_primary
-from tests.support.errands import carry_out
 from tests.support.scheduling import scheduler_at
 
 
@@ -64,6 +63,6 @@ async def test_a_worker_does_a_task_for_a_replica_that_it_does_not_know(rig, mis
     task = Task(1, "reap", rig.store("B").id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
 
     mislead(rig.db)
-    await carry_out(rig, Reaper(rig.context).reap, task)
+    await Reaper(rig.context).reap(task, file.id)
 
     assert set(rig.on_disk("f")) == {"A"}

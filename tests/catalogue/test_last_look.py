@@ -9,7 +9,6 @@ from kestrel.daemons import verifier
 from kestrel.daemons.reaper import Reaper
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.spec import TapeSpec
-from tests.support.errands import carry_out
 from tests.support.rig import running_rig
 
 
@@ -25,7 +24,7 @@ async def rig(database_url, tmp_path):
 async def reap_at(rig, store):
     file = await rig.file("f")
     task = Task(1, "reap", rig.store(store).id, 1, None, None, [file.id], file.bytes, file.seen_at, 0)
-    await carry_out(rig, Reaper(rig.context).reap, task)
+    await Reaper(rig.context).reap(task, file.id)
 
 
 async def test_the_only_source_that_an_unfinished_copy_may_use_stays(rig):

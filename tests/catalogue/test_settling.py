@@ -6,7 +6,6 @@ import pytest
 
 from kestrel.daemons.reaper import Reaper
 from kestrel.model.tasks import Later, Task
-from tests.support.errands import carry_out
 
 
 @pytest.mark.parametrize("stamp", ["now()", "now() + interval '2 hours'"], ids=["right clock", "clock put back since"])
@@ -26,10 +25,10 @@ async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, stamp):
     await settle_for(600)
     for _ in range(2):
         with pytest.raises(Later, match="still settling"):
-            await carry_out(rig, reaper.reap, task)
+            await reaper.reap(task, file.id)
     assert set(rig.on_disk("f")) == {"A", "B"}
 
     await settle_for(0.2)
     await asyncio.sleep(0.3)
-    await carry_out(rig, reaper.reap, task)
+    await reaper.reap(task, file.id)
     assert set(rig.on_disk("f")) == {"A"}

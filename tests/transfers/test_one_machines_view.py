@@ -17,7 +17,7 @@ from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
-from kestrel.runner.worker import Worker, file_by_file
+from kestrel.runner.worker import Worker
 from tests.support.rig import eventually
 
 TRIPPED = "SELECT array_agg(store) FROM events WHERE kind = 'store.sick'"
@@ -149,7 +149,7 @@ async def test_a_task_that_is_dropped_before_its_work_has_begun_is_taken_again(s
         await worker._claim()
         return handled
 
-    worker, sightings = Worker(rig.context, Job.PROBE, file_by_file(handle), room=1), rig.context.sightings
+    worker, sightings = Worker(rig.context, Job.PROBE, handle, room=1), rig.context.sightings
     await rig.db.peek(lambda tx: workers.beat(tx, rig.context.worker, "verifier", "here", 1, {}))
     await worker._claim()
     for _ in range(turns):

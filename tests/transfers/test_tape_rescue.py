@@ -10,7 +10,7 @@ from kestrel.catalogue.names import collections
 from kestrel.daemons import verifier
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Job
-from kestrel.runner.worker import Worker, file_by_file
+from kestrel.runner.worker import Worker
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import did, eventually
 
@@ -52,7 +52,7 @@ async def test_they_are_rescued_again_if_the_new_copy_never_reaches_tape(start):
     rig = await start(T={"tape": TapeSpec(archive_delay=0.3, mount_delay=0.05)})
     file, _ = await lose_to_deletion(rig)
     rescue = verifier.Verifier(rig.context).rescue
-    rescuing = asyncio.create_task(Worker(rig.context, Job.RESCUE, file_by_file(rescue), room=1).run())
+    rescuing = asyncio.create_task(Worker(rig.context, Job.RESCUE, rescue, room=1).run())
     await rig.until("SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'rescue')")
     rescuing.cancel()
     [new] = (await rig.file("f")).at(rig.store("T").id, ReplicaState.ARCHIVING)

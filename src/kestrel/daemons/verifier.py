@@ -14,7 +14,7 @@ from kestrel.model.units import format_duration
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
-from kestrel.runner.worker import Worker, file_by_file, looker
+from kestrel.runner.worker import Worker, looker
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
@@ -184,13 +184,13 @@ def _patience(task: Task, file: File) -> float:
 
 
 async def main(context: Context) -> None:
-    verifier, checker = Verifier(context), UploadChecker(context)
+    verifier = Verifier(context)
     await together(
-        Worker(context, Job.UPLOAD, file_by_file(checker.unclaimed), room=2000, sift=uploads.still_open).run(),
-        Worker(context, Job.ARCHIVE, file_by_file(verifier.confirm_on_tape), room=2000).run(),
-        Worker(context, Job.CHECK, file_by_file(verifier.probe), room=1000).run(),
-        Worker(context, Job.PROBE, file_by_file(verifier.probe), room=100).run(),
-        Worker(context, Job.RESCUE, file_by_file(verifier.rescue), room=100).run(),
+        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000, sift=uploads.still_open).run(),
+        Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000).run(),
+        Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
+        Worker(context, Job.PROBE, verifier.probe, room=100).run(),
+        Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(lambda: context.db.run(scrubbing.step), every=2),
