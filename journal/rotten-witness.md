@@ -1,19 +1,57 @@
 # Reading the last other copy before a good one goes
 
-**The problem.** Stores answer a checksum query from a cache, so a file that rots with its size and mtime intact still
+**Status:** in use. The reaper reads a lone large witness itself, by one copy within its store. That copy can be spared with
+`deletion.earlier_reading`, which is off.
+
+## The problem
+Stores answer a checksum query from a cache, so a file that rots with its size and mtime intact still
 passes. A lone witness over `verify.read_directly` used to be trusted if it had been written or read within
 `deletion.witness_freshness`, one day. That lost a file under default settings, in a trial of the commands by hand:
 upload 90 MiB to Geneva, copy it to Mumbai, overwrite four bytes at Geneva and put the mtime back, remove the Mumbai rule.
 A second later the good copy was deleted, "checked at GENEVA_DISK", and the next download found the file lost. A 5 kB file
 in the same dataset was saved, because small witnesses are read. The test for this case had aged its witness first.
 
-**The options.**
+So before a good copy goes, its lone witness must have been read since the deletion was queued. For a bad or left-over copy a
+day will still do, or deleting the scratch copy would ask for another reading. Files with two other copies or one on tape pay nothing.
 
-| Option | Outcome |
-|---|---|
-| A shorter freshness | Not built: the loss above took two seconds from upload to deletion |
-| Before a good copy goes, its lone witness must have been read since the deletion was queued | Chosen |
-| The same before every deletion | Not built: the verifier reads a large file by copying it within its store, and deleting that scratch copy would ask for another reading |
+## Why large files stopped at 1,000 deletions a second
+The reaper asked the witness for a byte, found it unread, queued a probe and backed off. The verifier asked again, and made its
+copy between two transactions for that one file. Each scratch copy had a date, and so a task, of its own. Meanwhile the reaper
+came back and asked for the byte again. At last it deleted the spare copy, and then the scratch copy after one more check.
 
-**The cost** is one copy within the witness's store for each large file that goes down to one disk copy. Files over a day
-old paid that already; now young ones do too. Files with two other copies or one on tape, and small files, pay none.
+Now the reaper makes the copy, and its size and checksum are the witness's check. One commit notes the reading and dooms both
+copies. Scratch paths are committed in batches, with their dates rounded so that they share tasks. If the copy fails or differs,
+the file takes the old way, since only the verifier may condemn a replica. If it takes over 30 s, the reading is kept and the witness is asked again.
+
+`python -m benchmarks.deletions --large --rate 300 --duration 4`, three rounds with the variants side by side, on a VM with twice
+as much work as cores. The catalogue's share includes ending the rules. It leaves out the later look of the scratch copy's own task, which finds nothing.
+
+| For each deletion | Through the verifier | By the reaper | With `earlier_reading` |
+|---|---|---|---|
+| Calls from Kestrel | 9.1 to 10.9 | 4: COPY, HEAD, two DELETEs | 2: GET, DELETE |
+| Bytes written, and read, in files | 1.0 to 1.1 each | 1 each | 0, and one byte |
+| Reaper and verifier, µs | 5,267, 4,600, 3,600 | 1,366, 1,233, 1,184 | 725, 666, 542 |
+| Catalogue, µs | 4,192, 4,008, 3,200 | 850, 767, 758 | 717, 575, 492 |
+
+## Can the bytes be spared?
+Only a reading of the whole witness finds rot, and it says nothing of rot that comes later. So each option loses the file
+if the witness rots, behind its checksum, in some stretch of time before the DELETE lands.
+
+| Option | That stretch | Cost to the store | Outcome |
+|---|---|---|---|
+| A copy within the store since the deletion was queued | From that reading on: seconds, or up to a day if the deletion is put off | A file written and read | Chosen |
+| Kestrel downloads it | The same | A file read and sent | Raise `verify.read_directly`. At 333 MB a file, one deletion a second is 2.7 Gbit/s |
+| A verified copy counts as a reading of its source, and of itself | The same, if it ended after the deletion was queued | None | A new copy has always counted. It makes moves free, and seldom an expiry |
+| A reading or writing up to W earlier counts | W longer | None, for files used within W | Built as `deletion.earlier_reading`, and off |
+| Wait until the scrubber reads it anyway | As the first | None, but the spare copy's room for weeks | Not built: spare copies are to go promptly |
+| Ask for a checksum of another kind | Unknown: that is cached too, and we cannot tell | A file read | Not built |
+| Read a sample | Always, for most rot | Little | Not built |
+
+With W, the risk is that of the same rule having ended W earlier, and a sole copy runs that risk every day afterwards. That is a fair
+case for a W of an hour, and it would spare every copy in the benchmark's mix, whose rules last 30 s. We left it off for two reasons. It
+brings back the loss in the trial above. And real rules last days, so a short W would help the benchmark and hardly anyone else.
+The copy is not all waste, as the scrubber then passes that replica over.
+
+## What would reopen it
+Stores that can be told to sum a file afresh, which would spare the write. Or sites whose file systems check every block, which
+would want the setting for each store.
