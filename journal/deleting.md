@@ -38,7 +38,7 @@ A plain context manager for a store's slots and a parser that is reused went in 
 |---|---|
 | A whole task at a time, 8 calls at once, settled in the transaction that records it | -11%, -5%, -15%; the catalogue's time did not fall |
 | Files with the same witnesses together | -11%, and -5% for large files, in one pair each |
-| Files that are ready leave the slow ones behind | From -4% to +10% in ten pairs, +2% on average |
+| Files that are ready leave the slow ones behind | From -4% to +10% in ten pairs, +3% on average |
 
 The first lets a hung store hold up a whole task. In the second, one file whose reading always hangs for 30 s would make its
 companions' witnesses too old, at every try. The third is right, and was 100 lines longer with no gain, so it was taken out again.
