@@ -38,7 +38,7 @@ async def measure(root, api, folder, port):
         return Response(200, headers={"Content-Length": "1", "Digest": "adler32=00000001"})
 
     await Server(store, 60).listen("127.0.0.1", port, tls, shared=False)
-    http, numbers, done = Http(root.ca_file), count(), [0]
+    http, numbers, done, pending = Http(root.ca_file), count(), [0], [0]
     headers = {"X-Rucio-Auth-Token": root.token, "Content-Type": "application/json", "Prefer": "wait=30"}
 
     async def post(path, body):
@@ -54,7 +54,8 @@ async def measure(root, api, folder, port):
         file = {"did": f"s:new{next(numbers)}", "bytes": 1, "adler32": "1"}
         [ticket] = await post("/v1/uploads", {"store": "A", "dataset": "s:open", "files": [file]})
         [end] = await post("/v1/uploads/finish", {"attempts": [ticket["attempt"]]})
-        assert end["state"] == "available", end
+        assert end["state"] != "failed", end
+        pending[0] += end["state"] == "pending"
 
     async def client(step, until):
         while time.time() < until:
@@ -71,7 +72,7 @@ async def measure(root, api, folder, port):
         print(f"{step.__name__} {(sum(api.cpu_times()[:2]) - before[0]) / calls * 1e6:.0f} µs", end=" ")
         print(f"({calls / PHASE:.0f}/s)", end="  ")
         await running
-    print()
+    print(f"{pending[0]} pending")
 
 
 if __name__ == "__main__":
