@@ -111,3 +111,13 @@ def test_an_account_keeps_only_so_many_listings_open_and_its_next_waits_for_one_
 def test_a_route_that_may_add_work_must_say_how_much():
     with pytest.raises(ValueError, match="must say what work it adds"):
         table.route("POST", "/v1/novelty", table.Who.OWNER)
+
+
+def test_calls_whose_tokens_wait_to_be_checked_take_room_too(root, catalogue_url):
+    root.ok("PUT", "/v1/settings", {"api.calls_at_once": "2"})
+    root.ok("GET", "/ready")
+    with locked(catalogue_url, "tokens") as await_waiter, sent(root.with_token("unknown"), SLOW):
+        await_waiter()
+        status = root.with_token("another")("GET", "/scopes", timeout=10).status_code
+    wait_until(lambda: root("PUT", "/v1/settings", {"api.calls_at_once": "10000"}).ok)
+    assert status == 429

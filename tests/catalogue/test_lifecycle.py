@@ -3,12 +3,12 @@ import asyncio
 import pytest
 
 from kestrel.catalogue.copies import replicas
-from kestrel.catalogue.policy import pending, rules
+from kestrel.catalogue.policy import pending
 from kestrel.daemons import verifier
 from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch, InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
-from tests.support.rig import eventually
+from tests.support.rig import add_together, eventually
 from tests.support.rule_steps import sql
 
 
@@ -140,10 +140,10 @@ async def test_a_late_repeat_of_a_request_does_not_bring_back_its_rule(rig):
     await rig.upload("f", "A")
     request = rig.request("f", "A")
     async with rig.running():
-        await rig.db.run(lambda tx: rules.add_together(tx, [request]))
+        await rig.db.run(lambda tx: add_together(tx, [request]))
         await rig.remove_rule(request.uuid)
         await eventually(lambda: rig.db.read(lambda tx: tx.value("SELECT count(*) = 0 FROM rules")))
-    [repeat] = await rig.db.run(lambda tx: rules.add_together(tx, [request]))
+    [repeat] = await rig.db.run(lambda tx: add_together(tx, [request]))
     assert repeat.uuid == request.uuid
     assert await rig.db.read(lambda tx: tx.value("SELECT count(*) FROM rules")) == 0
 

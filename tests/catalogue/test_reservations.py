@@ -12,7 +12,7 @@ from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_quota_promise import container_of, fill, usage
 from tests.catalogue.test_races import uncommitted
-from tests.support.rig import only
+from tests.support.rig import add_together, only
 from tests.support.rule_steps import add_as, change_store, locked_at, new_account, revising, settle, sql
 
 
@@ -68,7 +68,7 @@ async def test_a_file_that_joined_just_before_the_rule_spends_the_reservation(ri
     async def attach_and_state(tx):
         await rig.attaching("one", "newcomer")(tx)
         await tx.flush()
-        await rules.add_together(tx, [replace(rig.request("top", "B"), account=account)])
+        await add_together(tx, [replace(rig.request("top", "B"), account=account)])
 
     if together:
         await rig.db.run(attach_and_state)

@@ -8,6 +8,7 @@ from datetime import timedelta
 from functools import partial
 from pathlib import Path
 
+from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files, uploads
 from kestrel.catalogue.db.migrate import migrate
@@ -58,6 +59,10 @@ async def _populate(issuer, sites, tx):
 
 def did(name):
     return Did("t", name)
+
+
+async def add_together(tx, requests):
+    return without_refusals(await rules.add(tx, requests))
 
 
 def only(outcomes):

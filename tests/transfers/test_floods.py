@@ -8,7 +8,7 @@ import pytest
 from kestrel.catalogue.policy import evaluation, pending, rules
 from kestrel.model.files import DidKind
 from kestrel.model.tasks import Urgency
-from tests.support.rig import only
+from tests.support.rig import add_together, only
 from tests.support.rule_steps import add_as, new_account
 
 STORES = [f"S{n}" for n in range(20)]
@@ -43,7 +43,7 @@ async def test_most_of_a_burst_of_rules_is_evaluated_in_the_bulk_lane_but_copied
     rig = await start(**{name: {} for name in STORES})
     await rig.fill("set", "A", 150)
     await rig.evaluate()
-    await rig.db.run(lambda tx: rules.add_together(tx, [rig.request("set", store) for store in STORES]))
+    await rig.db.run(lambda tx: add_together(tx, [rig.request("set", store) for store in STORES]))
     assert await rig.value("SELECT count(*) FROM pending WHERE NOT bulk") == 7
     await rig.evaluate()
     assert await rig.value("SELECT array_agg(DISTINCT urgency) FROM tasks WHERE job = 'copy'") == [Urgency.ORDINARY]

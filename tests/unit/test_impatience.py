@@ -5,7 +5,9 @@ from kestrel.model.errors import TooManyRequests
 
 
 def request(token="shared", remote="127.0.0.1", agent="script"):
-    return SimpleNamespace(remote=remote, headers={}, header={"x-rucio-auth-token": token, "user-agent": agent}.get)
+    return SimpleNamespace(
+        remote=remote, headers={b"x-rucio-auth-token": token.encode()}, header={"user-agent": agent}.get
+    )
 
 
 HASTY, OTHERS = request(), [request(token="another"), request(remote="127.0.0.2"), request(agent="kestrel")]

@@ -51,8 +51,7 @@ class Call:
         self._shared = shared
 
     def act_as(self, sign_in: SignIn) -> None:
-        self.signed_in, self.caller = sign_in, sign_in.caller
-        self.party = self.party or sign_in.caller.id
+        self.signed_in, self.caller, self.party = sign_in, sign_in.caller, sign_in.caller.id
 
     def require_caller(self) -> None:
         if not self.request.awaited:

@@ -41,6 +41,7 @@ SQL = statements_beside(__file__)
 EXPIRY_QUEUE = "expiry"
 MOST_COPIES = 200
 LONGEST_TEXT = 4000
+A_STATEMENT = 2000  # Rules. Encoding more would hold up the process's other calls.
 
 
 class Accepted(NamedTuple):
@@ -157,7 +158,8 @@ async def add(
         accepted.append((request, target, plan))
         outcomes.append(Accepted(request.uuid, plan))
     if accepted and not dry_run:
-        await _store(tx, accepted)
+        for start in range(0, len(accepted), A_STATEMENT):
+            await _store(tx, accepted[start : start + A_STATEMENT])
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
         await quotas.confirm(tx, budgets, charged)
     return outcomes
@@ -167,16 +169,6 @@ def _is_for_upload(terms: Terms, file: File, grid: Grid) -> bool:
     """Rucio's client states this rule between registering a file and writing it."""
     uploading = (grid.stores[one.store].name for one in file.replicas if one.state is ReplicaState.UPLOADING)
     return any(terms.clauses == (Clause(1, name),) for name in uploading)
-
-
-async def add_together(tx: Tx, requests: list[RuleRequest]) -> list[Accepted]:
-    """All are accepted, or the first refusal is raised."""
-    accepted = []
-    for outcome in await add(tx, requests):
-        if isinstance(outcome, KestrelError):
-            raise outcome
-        accepted.append(outcome)
-    return accepted
 
 
 async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) -> None:
@@ -193,7 +185,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             request.by_upload,
             rule_ids.digest(request),
         )
-        async for request, target, plan in tx.paced(accepted)
+        for request, target, plan in accepted
     ]
     ids = {row["uuid"]: row["id"] for row in await tx.for_all(SQL.add, rows)}
     if len(ids) < len(rows):
