@@ -50,6 +50,8 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [Late tries](late-tries.md)
 - [Taking access away](taking-access-away.md)
 - [Uploads from a client that does not say where it wrote](stock-client-uploads.md)
+- [One gate, and fair turns](one-gate.md)
+- [The API's HTTP server: ours, or granian](api-server.md)
 - [Clients that give up](impatient-clients.md)
 - [Overload: levelling off instead of collapsing](overload.md)
 

@@ -1,5 +1,7 @@
 # What a look-up may cost
 
+**Status:** merging, remembered tokens and our own server are in use. The pace of batches has since been replaced. The last section is the newest.
+
 At K = 100 the API takes 10,000 look-ups, 4,600 upload calls and 100 rules a second, and 99% of look-ups must be answered
 within 50 ms. Every answer must also be fenced, and a fence is a commit.
 
@@ -113,3 +115,41 @@ The overload test found the API growing by about 5 MB for each flood of 200 conn
 closed connections in reference cycles, waiting for a collector that seldom runs. Breaking the cycles changed nothing, and nor did
 a fixed `MALLOC_MMAP_THRESHOLD_`. There was then no garbage and the count of objects was flat, so the memory was free but resident.
 Calling `malloc_trim` after every 100 closed connections gave 72, 73, 73, 73, 73, 73.
+
+## Fewer layers for each call
+
+K = 300 is 44,000 calls a second. On ten cores that leaves 225 µs each, transactions included. The floor outside transactions, on an idle machine, is
+about 55 µs: 37 for HTTP and TLS, and for the upload in every 6.4 calls a signature of 35 and a `HEAD` of 44, with some 6 for JSON.
+
+The machine was shared, and the same code took from 120 to 590 µs a call in the mix, depending on the minute and on how often its process slept. So
+`api-hot-path/saturated.py` keeps several API processes busy on one core at once. Copies of the same code then agree within 3%. Figures include the
+transactions, at a load of 33 to 47.
+
+| µs a call, in two runs | Look-up | An upload's call |
+|---|---|---|
+| `0c053eb` | 201, 264 | 432, 586 |
+| With the [gate](one-gate.md) and the new batcher | 204, 261 | not valid, 598 |
+| With the changes below | **177, 229** | **348**, not valid |
+| Canned answers (`canned_look_ups.py`), which is the floor | 74, 88 | |
+
+A run is not valid if the starved process took its store for silent, and skipped checks. In a third run the last step went from 190 to 181, and from 421 to 382.
+So it gains **5 to 13% of a look-up and 9 to 20% of an upload**, and a look-up still costs 2.5 times the floor. The aim of coming near the floor was missed.
+
+The changes were measured together, since each is under the noise. The shares are from profiles, for the average call of the mix.
+
+| Change | About |
+|---|---|
+| A call with a known token and a small body passes no coroutine before its handler | 2% |
+| A check at a store has one task and one future. One timer sweeps all checks, where each had two and `asyncio.wait` | 2% |
+| The readers' view of the stores is kept with the grid, and the clock is read only for a store with a downtime | 2% |
+| The head of an answer is formatted once a second; one file is not gathered; fewer frames for each header | 4% |
+
+| Tried or weighed | Result |
+|---|---|
+| Sending a turn's answers together, so that the kernel does not empty the caches between handlers (`outbox.patch`) | Dead end: 170 to 176 µs against 172 to 177 |
+| No TLS session tickets | Kept. A handshake fell from 413 to 355 µs, or from 3,291 to 3,151 with OpenSSL 3.0. We had expected a third |
+| Starting the handler within the read, with no task to wake | Not built. The wake-up is about 3% of a call, and Python 3.11 has no eager tasks |
+| A path for look-ups with no task at all | Not built. Its prototype gained 6 to 14%, but repeats the gate and the route |
+
+What is left of a look-up is flat: a third is system calls and TLS, an eighth the parser's callbacks, an eighth the transaction, and no other line has 3%.
+The largest lever is still to run few, busy processes: in the mix a call took 174 µs outside transactions at 2,600 a second, 332 at 1,600 and 590 at 630, in separate runs.

@@ -1,5 +1,7 @@
 # Clients that give up
 
+**Status:** in use, behind the [one gate](one-gate.md). The API no longer sends session tickets ([api-hot-path.md](api-hot-path.md)).
+
 ## The problem
 At K = 20, an outage of over 4 s left the API making TLS handshakes for clients that had gone, for as long as the load lasted
 ([fault-testing.md](fault-testing.md#what-that-found)). `python -m benchmarks.impatience` shows it with one API process, ten
