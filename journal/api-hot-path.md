@@ -122,7 +122,7 @@ K = 300 is 44,000 calls a second. On ten cores that leaves 225 µs each, transac
 about 55 µs: 37 for HTTP and TLS, and for the upload in every 6.4 calls a signature of 35 and a `HEAD` of 44, with some 6 for JSON.
 
 The machine was shared, and the same code took from 120 to 590 µs a call in the mix, depending on the minute and on how often its process slept. So
-`api-hot-path/saturated.py` keeps several API processes busy on one core at once. Copies of the same code then agree within 3%. Figures include the
+`api-hot-path/saturated.py` keeps several API processes busy on one core at once. Copies of the same code then agree within 3% on look-ups, and 5% on uploads. Figures include the
 transactions, at a load of 33 to 47.
 
 | µs a call, in two runs | Look-up | An upload's call |
@@ -135,7 +135,7 @@ transactions, at a load of 33 to 47.
 A run is not valid if the starved process took its store for silent, and skipped checks. In a third run the last step went from 190 to 181, and from 421 to 382.
 So it gains **5 to 13% of a look-up and 9 to 20% of an upload**, and a look-up still costs 2.5 times the floor. The aim of coming near the floor was missed.
 
-The changes were measured together, since each is under the noise. The shares are from profiles, for the average call of the mix.
+The changes were measured together, since each is under the noise. The shares are rough estimates from profiles.
 
 | Change | About |
 |---|---|

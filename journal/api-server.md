@@ -11,7 +11,7 @@ The real API ran on granian 3.0, embedded in the same process and loop, through 
 
 | | Ours | Granian |
 |---|---|---|
-| Writes that committed after their client had hung up, of 60 (`api-server/hang_ups.py`) | OURS | GRAN |
+| Writes that committed after their client had hung up, of 60, in three runs (`api-server/hang_ups.py`) | 0, 0, 0 | 12, 3, 2 |
 | CPU for a look-up, side by side on one core, two runs (`api-hot-path/saturated.py`) | 177, 229 µs | 231, 270 µs |
 | CPU for an upload's call, one run | 348 µs | 351 µs |
 

@@ -54,3 +54,7 @@ empties is one client's. The benchmark's clients share all three, so they count 
 ## Not done
 Sending no session tickets, or offering only X25519, saves a third to a half of a handshake with OpenSSL 3.6. Neither would have
 changed the outcome, and both give something up.
+
+## Behind the gate
+With OpenSSL 3.6 and the API paused for 8 s at 1,000 calls a second, all was caught up 8 s later (one run, at a load of 60).
+So the listener was left as it is.
