@@ -4,12 +4,13 @@ from types import SimpleNamespace
 
 from kestrel.catalogue.queues import transfers
 from kestrel.model.tasks import Later
+from kestrel.model.transfers import WHOLE
 from tests.support.rule_steps import sql
 
 
 async def test_a_copy_chosen_before_its_store_was_closed_does_not_begin(rig, monkeypatch):
     async def all_leased(tx, mover, stores):
-        return set(stores)
+        return dict.fromkeys(stores, WHOLE)
 
     monkeypatch.setattr(transfers.leases, "held", all_leased)
     await rig.upload("f", "A")
@@ -18,7 +19,7 @@ async def test_a_copy_chosen_before_its_store_was_closed_does_not_begin(rig, mon
     [(id_, store, rule, [file], [source])] = await sql(
         rig, "SELECT id, store, rule, files, sources FROM tasks WHERE job = 'copy'"
     )
-    request = transfers.Request(SimpleNamespace(id=id_, store=store, rule=rule, urgency=1), file, source)
+    request = transfers.Request(SimpleNamespace(id=id_, store=store, rule=rule, urgency=1, portion=WHOLE), file, source)
 
     await sql(rig, "UPDATE stores SET can_write = false WHERE name = 'B'")
     [outcome] = await rig.db.run(lambda tx: transfers.advance(tx, 1, [request]))

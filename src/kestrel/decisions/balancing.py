@@ -7,6 +7,8 @@ from kestrel.model.transfers import Lease
 IDLE_WEIGHT = 1.0  # So that idle stores are spread too.
 TOLERANCE = 0.25  # Of the mean load. A move pauses a store's traffic for a moment, so small gaps are left alone.
 CATCH_UP = 30.0  # Seconds after a store's return.
+HELP_ABOVE = 800.0  # Copies a second. A mover makes a few thousand, and has its other stores too.
+HELP_BELOW = 200.0  # That each would make with one helper fewer.
 FADING = 0.97  # Of a store's usual load, in each round. It must outlast the seconds before a breaker trips.
 
 
@@ -51,13 +53,15 @@ def assign(
     able = {store: [mover for mover in loads if store not in unseen.get(mover, ())] or list(loads) for store in weights}
     plan = {store: known[store].mover for store in weights if store in known and known[store].mover in able[store]}
     for store, mover in plan.items():
-        loads[mover] += weights[store]
-    tolerance = TOLERANCE * sum(weights.values()) / len(loads)
+        for each in (mover, *(helper for helper in known[store].helpers if helper in loads)):
+            loads[each] += weights[store]
+    shared = {store for store in plan if known[store].helpers}
+    tolerance = TOLERANCE * (sum(loads.values()) + sum(weights[s] for s in weights.keys() - plan.keys())) / len(loads)
     for store in sorted(weights, key=lambda store: (-weights[store], store)):
         if store not in plan:
             plan[store] = min(able[store], key=loads.__getitem__)
             loads[plan[store]] += weights[store]
-    for store in sorted(weights, key=lambda store: (-weights[store], store)):
+    for store in sorted(weights.keys() - shared, key=lambda store: (-weights[store], store)):
         lightest = min(able[store], key=loads.__getitem__)
         gap = loads[plan[store]] - loads[lightest]
         if gap > tolerance and weights[store] < 0.6 * gap:
@@ -65,6 +69,25 @@ def assign(
             loads[lightest] += weights[store]
             plan[store] = lightest
     return plan
+
+
+def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int]) -> tuple[int, ...]:
+    """One more if the store alone is well over a mover's share of all work, and one fewer once it is quiet.
+
+    `able` are the live movers that reach the store. Each change has its movers read their tasks again, so few are made.
+    """
+    if (helpers := tuple(helper for helper in lease.helpers if helper in able)) != lease.helpers:
+        return helpers
+    if helpers and lease.load * (len(helpers) + 1) / len(helpers) < HELP_BELOW:
+        return helpers[:-1]
+    loads = dict.fromkeys(sorted(able), 0.0)
+    for other in leases:
+        for mover in loads.keys() & {other.mover, *other.helpers}:
+            loads[mover] += other.load
+    free = [mover for mover in loads if mover != lease.mover and mover not in helpers]
+    if free and lease.load > max(HELP_ABOVE, (1 + TOLERANCE) * sum(loads.values()) / len(loads)):
+        return (*helpers, min(free, key=loads.__getitem__))
+    return helpers
 
 
 def standing_share(cap: int, movers: int) -> int:

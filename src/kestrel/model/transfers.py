@@ -1,8 +1,26 @@
 """Queued copies, as a mover sees them."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec import Struct
+
+
+class Portion(NamedTuple):
+    """One mover's part of the copies to a store. It goes by file, so that two movers never make the same copy."""
+
+    number: int  # 0 for the lease's holder.
+    of: int
+
+    def pick(self, files: Iterable[int]) -> list[int]:
+        return [file for file in files if file % self.of == self.number]
+
+    def slots(self, cap: int) -> int:
+        """The portions' slots add up to the cap."""
+        return (cap + self.of - 1 - self.number) // self.of
+
+
+WHOLE = Portion(0, 1)
 
 
 class Ticket(Struct, array_like=True):
@@ -20,6 +38,7 @@ class Ticket(Struct, array_like=True):
     wait: float  # Seconds until it is due.
     files: list[int] | None  # None until they are needed, since a giant rule has millions.
     known_since: float = 0.0  # To the mover, by its monotonic clock.
+    portion: Portion = WHOLE  # Of the task's files, which are all that this mover lists and settles.
 
     def keep(self, files: list[int]) -> None:
         self.bytes = self.bytes * len(files) // max(self.size, 1)
@@ -40,7 +59,8 @@ class Standing(NamedTuple):
 class Lease(NamedTuple):
     store: int
     mover: int
-    load: float
+    load: float  # Of each of its movers.
+    helpers: tuple[int, ...] = ()
 
 
 class Wish(NamedTuple):

@@ -8,7 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.decisions import balancing
-from kestrel.model.transfers import Lease, Wish
+from kestrel.model.transfers import Lease, Portion, Wish
 
 SQL = statements_beside(__file__)
 
@@ -17,18 +17,22 @@ QUEUE = "leases"
 
 class Roll(NamedTuple):
     movers: list[int]  # Those that are alive.
-    ours: list[int]  # Stores.
-    leased: int  # How many stores have a live mover.
+    ours: dict[int, Portion]  # By store.
+    leased: int  # How many stores have only live movers.
 
 
 async def roll(tx: Tx, mover: int) -> Roll:
     row = await tx.row(SQL.roll, mover, SILENCE)
     assert row
-    return Roll(*row)
+    return Roll(row["movers"], _portions(row["ours"]), row["leased"])
+
+
+def _portions(rows: Iterable[Iterable[int]]) -> dict[int, Portion]:
+    return {store: Portion(number, of) for store, number, of in rows}
 
 
 async def everything(tx: Tx) -> list[Lease]:
-    return [Lease(*row) for row in await tx.rows(SQL.everything)]
+    return [Lease(store, mover, load, tuple(helpers)) for store, mover, load, helpers in await tx.rows(SQL.everything)]
 
 
 async def hand_over(tx: Tx, changes: Iterable[tuple[int, int | None, int]]) -> None:
@@ -38,12 +42,19 @@ async def hand_over(tx: Tx, changes: Iterable[tuple[int, int | None, int]]) -> N
         tx.wakes.add(QUEUE)
 
 
+async def set_helpers(tx: Tx, mover: int, helpers: Mapping[int, Collection[int]]) -> None:
+    """By store. Only its holder changes them."""
+    for store in sorted(helpers):
+        await tx.execute(SQL.set_helpers, store, mover, list(helpers[store]))
+    tx.wakes.add(QUEUE)
+
+
 async def publish_loads(tx: Tx, mover: int, loads: Mapping[int, float]) -> None:
     await tx.for_all(SQL.publish_loads, [(mover, *pair) for pair in sorted(loads.items())])
 
 
-async def held(tx: Tx, mover: int, stores: Collection[int]) -> set[int]:
-    return set(await tx.column(SQL.held, mover, list(stores)))
+async def held(tx: Tx, mover: int, stores: Collection[int]) -> dict[int, Portion]:
+    return _portions(await tx.rows(SQL.held, mover, list(stores)))
 
 
 async def borrow(tx: Tx, mover: int, movers: Collection[int], wishes: Mapping[int, Wish]) -> dict[int, int]:

@@ -15,7 +15,7 @@ from kestrel.decisions.consequences import needs
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.tasks import Job, Later, Queue, Urgency
-from kestrel.model.transfers import Ticket
+from kestrel.model.transfers import WHOLE, Portion, Ticket
 
 SQL = statements_beside(__file__)
 
@@ -64,12 +64,12 @@ async def advance(tx: Tx, mover: int, steps: list[Request | Result]) -> list[Ans
     requeued: Requeued = defaultdict(dict)
     answers: list[Answer | Later] = []
     async with files.hold(tx, [step.file for step in steps]) as held:
-        ours = await leases.held(tx, mover, stores) if stores else set()
+        ours = await leases.held(tx, mover, stores) if stores else {}
         room = await space.hold_room(tx, ours)
         for step in steps:
             if isinstance(step, Result):
                 answers.append(_end(tx, held.get(step.file), step))
-            elif step.ticket.store in ours:
+            elif ours.get(step.ticket.store) == step.ticket.portion:
                 answers.append(_begin(tx, held.get(step.file), step, room, requeued))
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
@@ -131,7 +131,8 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
 
     Returns the files that are left in each task. A task that has not changed is not written.
     """
-    listed = await backlog.files_of(tx, (ticket.id for ticket in tickets))
+    found = await backlog.files_of(tx, (ticket.id for ticket in tickets))
+    listed = {ticket.id: ticket.portion.pick(found[ticket.id]) for ticket in tickets if ticket.id in found}
     left: dict[int, list[int]] = {ticket.id: [] for ticket in tickets}
     requeued: Requeued = defaultdict(dict)
     async with files.hold(tx, (id_ for ids in listed.values() for id_ in ids)) as held:
@@ -144,8 +145,9 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
                 else:
                     requeued[queue][file.id] = file.bytes
     await tasks.enqueue(tx, requeued)
-    await tasks.settle(tx, 0, [Remainder(id_, left[id_]) for id_ in listed if len(left[id_]) < len(listed[id_])])
-    tx.stirred.update(t.rule for t in tickets if t.rule and len(left[t.id]) < len(listed.get(t.id, ())))
+    changed = [ticket for ticket in tickets if len(left[ticket.id]) < len(listed.get(ticket.id, ()))]
+    await settle(tx, [(Remainder(ticket.id, left[ticket.id]), ticket.portion) for ticket in changed])
+    tx.stirred.update(ticket.rule for ticket in changed if ticket.rule)
     return left
 
 
@@ -156,10 +158,20 @@ def _give_up_unwanted(file: File, store: int) -> None:
             transitions.discard(file, replica)
 
 
-async def settle(tx: Tx, remainders: list[Remainder]) -> None:
-    """Call it last. Most tasks are done, and those go with the transaction's other writes."""
+async def settle(tx: Tx, results: Collection[tuple[Remainder, Portion]]) -> None:
+    """Each says what is left of one portion of a task. Tasks that are done go with the transaction's last writes."""
+    shared = [remainder.task for remainder, portion in results if portion != WHOLE]
+    listed = {row["id"]: row["files"] for row in await tx.rows(SQL.hold_tasks, shared)} if shared else {}
+    remainders = [_with_others(*result, listed.get(result[0].task, ())) for result in results]
     await tasks.settle(tx, 0, [remainder for remainder in remainders if remainder.files])
     tx.defer(SQL.drop, [(remainder.task,) for remainder in remainders if not remainder.files])
+
+
+def _with_others(ours: Remainder, portion: Portion, listed: Collection[int]) -> Remainder:
+    if not listed:
+        return ours
+    done = set(portion.pick(listed)).difference(ours.files)
+    return ours._replace(files=[id_ for id_ in listed if id_ not in done])
 
 
 async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) -> list[tuple[int, str]]:

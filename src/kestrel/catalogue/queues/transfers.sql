@@ -1,6 +1,9 @@
 -- name: drop
 DELETE FROM tasks WHERE id = ANY($1::bigint[]);
 
+-- name: hold_tasks
+SELECT id, files FROM tasks WHERE id = ANY($1::bigint[]) ORDER BY id FOR UPDATE;
+
 -- name: note_recall
 WITH earlier AS MATERIALIZED (SELECT recall FROM tasks WHERE id = ANY($1::bigint[])),
 noted AS (UPDATE tasks SET recall = jsonb_build_array($2::int, $3::text) WHERE id = ANY($1::bigint[]))

@@ -69,7 +69,7 @@ class Mover:
         chores = self._scheduler.tick(now)
         self._copier.resume(chores.withdraw)
         self._copier.stop(chores.stop)
-        breakers.watch(self._scheduler.backlog.stores)
+        breakers.watch(self._leases.held)
         for store in chores.doubt:
             breakers.doubt(store)
 
@@ -92,10 +92,10 @@ class Mover:
                 repeat(self._reviews.review, every=1, woken_by=self._reviews.wake),
                 repeat(self._room.make, every=1, woken_by=self._room.wake),
                 repeat(self._recalls.admit, every=1, woken_by=self._recalls.wake),
-                repeat(lambda: outcomes.judge(backlog.stores), every=1, woken_by=outcomes.news),
+                repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),
                 repeat(outcomes.publish, every=2),
                 repeat(slow.judge, every=slow_stores.SPELL),
-                repeat(lambda: slow.watch(backlog.stores), every=slow_stores.PING_EVERY),
+                repeat(lambda: slow.watch(self._leases.held), every=slow_stores.PING_EVERY),
                 repeat(Relocation(context, backlog).relocate, every=1),
                 repeat(self._count_arrears, every=workers.BEAT),
             )

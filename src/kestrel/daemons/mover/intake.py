@@ -10,7 +10,7 @@ from functools import partial
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import backlog
 from kestrel.decisions.scheduling.scheduler import Scheduler
-from kestrel.model.transfers import Standing, Ticket
+from kestrel.model.transfers import Portion, Standing, Ticket
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
@@ -31,9 +31,9 @@ class Intake:
         self._next_survey = 0.0
         self.unsurveyed, self.hunger = asyncio.Event(), asyncio.Event()
 
-    def take_on(self, stores: set[int]) -> None:
-        self._backlog.take_on(stores)
-        self._new_stores |= stores
+    def take_on(self, portions: dict[int, Portion]) -> None:
+        self._scheduler.take_on(portions)
+        self._new_stores.update(portions)
         self.unsurveyed.set()
 
     async def take_arrivals(self) -> None:

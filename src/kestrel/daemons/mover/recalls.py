@@ -13,7 +13,7 @@ from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
 from kestrel.model.files import ReplicaState
 from kestrel.model.settings import RECALLS_AT_ONCE
 from kestrel.model.tasks import Later
-from kestrel.model.transfers import Ticket
+from kestrel.model.transfers import WHOLE, Ticket
 from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
@@ -150,7 +150,8 @@ class _Request:
         id_ = self._id = await tape.stage(stores[self.store], list(self._awaited), HOLD_SECONDS)
         tasks = {opened.ticket.id for waiters in self._awaited.values() for opened, _ in waiters}
         for store, earlier in await self._context.db.run(lambda tx: transfers.note_recall(tx, tasks, self.store, id_)):
-            if store in stores and not stores[store].down:
+            # At a shared store, the earlier request may be another mover's, for its own portion of these tasks.
+            if store in stores and not stores[store].down and self._backlog.stores.get(self._flow.key.store) == WHOLE:
                 with contextlib.suppress(StorageError):  # Its holds then run out by themselves.
                     await tape.forget(stores[store], earlier)
         return id_

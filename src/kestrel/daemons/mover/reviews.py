@@ -12,7 +12,7 @@ from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling import reviews
 from kestrel.decisions.scheduling.flows import Backlog, Flow
 from kestrel.model.tasks import STUCK_AFTER
-from kestrel.model.transfers import Ticket
+from kestrel.model.transfers import WHOLE, Ticket
 from kestrel.runner.context import Context
 
 EXCLUDED = "The rule's source expression matches no usable store that has these files."
@@ -37,12 +37,12 @@ class Reviews:
         self._backlog.confirm(tx.grid, (flow for flow, _ in review.dropped))
         left = await files_left(tx, self._backlog, review.examined)
         excluded = [
-            Remainder(ticket.id, left[ticket.id], failures=STUCK_AFTER, error=EXCLUDED)
+            (Remainder(ticket.id, left[ticket.id], failures=STUCK_AFTER, error=EXCLUDED), ticket.portion)
             for flow, ticket in review.waiting
             if flow.route.obstacle is Obstacle.EXCLUDED and left[ticket.id]
         ]
         # A rule that is gone needs no look at its files: an open attempt has a task of its own by now.
-        await transfers.settle(tx, excluded + [Remainder(ticket.id, []) for _, ticket in review.dropped])
+        await transfers.settle(tx, excluded + [(Remainder(ticket.id, []), WHOLE) for _, ticket in review.dropped])
         tx.stirred.update(review.rules)
         return left
 

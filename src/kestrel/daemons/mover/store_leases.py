@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import time
+from collections.abc import AsyncIterator, Collection
+from contextlib import asynccontextmanager
 
 from kestrel.catalogue.queues import leases
 from kestrel.catalogue.queues.leases import Roll
@@ -11,6 +13,7 @@ from kestrel.daemons.mover.outcomes import Outcomes
 from kestrel.decisions import balancing
 from kestrel.decisions.closures import closures
 from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.model.transfers import Lease
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
@@ -23,6 +26,7 @@ ABSENCE = 2.0  # After we were out of touch for so long, the other movers may ha
 GRACE = 1.5
 DRAIN_TIME = 1.5  # A busy mover, which most needs to hand over, takes a second to record its copies.
 RETRY_HANDOVER = 30.0
+SETTLING = 5.0  # Seconds after a change of helpers, in which the store's load says little.
 
 
 class StoreLeases:
@@ -31,7 +35,9 @@ class StoreLeases:
         self._scheduler, self._backlog, self._links = scheduler, scheduler.backlog, scheduler.links
         self._intake, self._outcomes = intake, outcomes
         self.short_of_slots = asyncio.Event()
+        self.held: set[int] = set()  # Not the stores where we only help, since their holders look after their health.
         self._movers: list[int] = []
+        self._resizing: Collection[int] = ()  # Stores for which the last round called for more or fewer helpers.
         self._loads: dict[int, float] = {}
         self._comebacks = balancing.Comebacks()
         self._kept_until: dict[int, float] = {}
@@ -54,18 +60,19 @@ class StoreLeases:
         due = now - self._balanced_at > BALANCE_EVERY
         if due:
             await self._publish_loads(now)
-        out_of_sight = not self._sightings.blind.get(self._me, set()).isdisjoint(roll.ours)
+        out_of_sight = not self._sightings.blind.get(self._me, set()).isdisjoint(self.held)
         if out_of_sight or roll.leased < len(self._db.grid.stores) or (due and len(roll.movers) > 1):
-            return await self._balance(roll.movers)
+            rows = await self._db.peek(leases.everything)
+            return await self._balance(rows) or await self._review_helpers(rows, due)
         return False
 
     def _follow(self, roll: Roll) -> None:
-        ours = set(roll.ours)
+        self.held = {store for store, portion in roll.ours.items() if not portion.number}
         self._backlog.forget_if_restored(self._db.grid)
-        if lost := self._backlog.stores - ours:
+        if lost := {store for store, portion in self._backlog.stores.items() if roll.ours.get(store) != portion}:
             self._backlog.give_up(lost)
             log.info("gave up %d stores", len(lost))
-        if gained := ours - self._backlog.stores:
+        if gained := {store: portion for store, portion in roll.ours.items() if store not in self._backlog.stores}:
             self._intake.take_on(gained)
             log.info("took on %d stores", len(gained))
 
@@ -73,7 +80,7 @@ class StoreLeases:
         elapsed, self._balanced_at = now - self._balanced_at, now
         copied, changed = self._outcomes.copied, {}
         flying = {store: port.booked.total for store, port in self._links.inlets.items() if port.booked.total}
-        for store in (copied.keys() | flying.keys() | self._loads.keys()) & self._backlog.stores:
+        for store in (copied.keys() | flying.keys() | self._loads.keys()) & self.held:
             rate = copied[store] / elapsed + flying.get(store, 0) * LOAD_IN_FLIGHT
             changed[store] = round(rate + (1 - SMOOTHING) * (self._loads.get(store, rate) - rate), 2)
         copied.clear()
@@ -81,10 +88,9 @@ class StoreLeases:
         if changed and len(self._movers) > 1:
             await self._db.run(lambda tx: leases.publish_loads(tx, self._me, changed))
 
-    async def _balance(self, movers: list[int]) -> bool:
+    async def _balance(self, rows: list[Lease]) -> bool:
         """Gives stores whose mover is dead, or cannot reach them, to others, and some of ours to the less busy."""
-        rows = await self._db.peek(leases.everything)
-        holders = {lease.store: lease.mover for lease in rows}
+        movers, holders = self._movers, {lease.store: lease.mover for lease in rows}
         grid, now = self._db.grid, time.monotonic()
         out = closures(grid, clock.now()).unwritable
         back_for = {store: now - at for store, at in self._links.recovered.items()}
@@ -95,27 +101,50 @@ class StoreLeases:
         # Movers publish at different moments, so when a burst begins some seem idle for a round.
         earlier, self._surplus = self._surplus, {s for s in moving.keys() - orphans if moving[s] == self._me}
         gifts = [s for s in self._surplus & earlier if now > self._kept_until.get(s, 0)]
-        try:
-            changes = [(store, holders.get(store), plan[store]) for store in orphans + await self._drain(gifts)]
-            if changes:
+        async with self._drained(gifts) as quiet:
+            if changes := [(store, holders.get(store), plan[store]) for store in orphans + quiet]:
                 await self._db.run(lambda tx: leases.hand_over(tx, changes))
                 self._backlog.give_up({store for store, holder, _ in changes if holder == self._me})
-        finally:
-            for store in gifts:
-                self._scheduler.pause(store, False)
         return bool(changes)
 
-    async def _drain(self, stores: list[int]) -> list[int]:
-        """Those of the stores whose copies have all ended. Long copies are not thrown away for the sake of balance."""
+    async def _review_helpers(self, rows: list[Lease], due: bool) -> bool:
+        """Helpers that are dead or blind go at once. Other changes must be called for in two rounds."""
+        changes, wanted, now = {}, {}, time.monotonic()
+        for lease in rows:
+            if lease.mover == self._me and (lease.helpers or lease.load > balancing.HELP_ABOVE):
+                able = {mover for mover in self._movers if lease.store not in self._sightings.blind.get(mover, ())}
+                helpers = balancing.helpers_for(lease, rows, able)
+                if not able.issuperset(lease.helpers):
+                    changes[lease.store] = helpers
+                elif helpers != lease.helpers and due and now > self._kept_until.get(lease.store, 0):
+                    wanted[lease.store] = helpers
+        earlier, self._resizing = self._resizing, wanted if due else self._resizing
+        async with self._drained([store for store in wanted if store in earlier]) as quiet:
+            if changes := changes | {store: wanted[store] for store in quiet}:
+                await self._db.run(lambda tx: leases.set_helpers(tx, self._me, changes))
+                self._backlog.give_up(set(changes))
+        for store, helpers in changes.items():
+            log.info("%s now has %d helpers", self._db.grid.stores[store].name, len(helpers))
+            self._kept_until[store] = now + SETTLING
+            self._loads.pop(store, None)
+        return bool(changes)
+
+    @asynccontextmanager
+    async def _drained(self, stores: list[int]) -> AsyncIterator[list[int]]:
+        """Pauses the stores, and gives those whose copies all end. Long copies are not thrown away for balance."""
         give_up = time.monotonic() + DRAIN_TIME
         for store in stores:
             self._scheduler.pause(store, True)
-        while stores and (busy := {store for store, _ in self._scheduler.copies}.intersection(stores)):
-            if time.monotonic() > give_up:
-                self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
-                return [store for store in stores if store not in busy]
-            await asyncio.sleep(0.02)
-        return stores
+        try:
+            while busy := {store for store, _ in self._scheduler.copies if store in stores} if stores else set():
+                if time.monotonic() > give_up:
+                    self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
+                    break
+                await asyncio.sleep(0.02)
+            yield [store for store in stores if store not in busy]
+        finally:
+            for store in stores:
+                self._scheduler.pause(store, False)
 
     async def borrow(self) -> None:
         """Asks for slots at the sources where our standing share is too small, and returns those we no longer use."""

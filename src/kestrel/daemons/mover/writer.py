@@ -11,7 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import transfers
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.catalogue.queues.transfers import Answer, Ending, NoRoom, Request, Result, Transfer
-from kestrel.decisions.scheduling.flows import Flow, OpenTask
+from kestrel.decisions.scheduling.flows import OpenTask
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.model.files import Replica
@@ -23,7 +23,7 @@ UNSAVED_DELAY = 1.0  # After which a task whose result could not be saved is loo
 
 
 class _Settlement(NamedTuple):
-    flow: Flow
+    task: OpenTask
     remainder: Remainder
 
 
@@ -54,7 +54,7 @@ class Writer:
             self._settled(task, remainder)
         else:
             batcher = self._heavy if task.flow.bulk else self._light
-            batcher(_Settlement(task.flow, remainder)).add_done_callback(partial(self._settled, task, remainder))
+            batcher(_Settlement(task, remainder)).add_done_callback(partial(self._settled, task, remainder))
 
     def _settled(self, task: OpenTask, left: Remainder, saving: asyncio.Future[Answer] | None = None) -> None:
         now = time.monotonic()
@@ -81,5 +81,5 @@ class Writer:
         answers = iter(await self._advance(tx, steps) if steps else ())
         if settlements := [command for command in batch if isinstance(command, _Settlement)]:
             self._backlog.confirm(tx.grid)
-            await transfers.settle(tx, [remainder for flow, remainder in settlements if flow.alive])
+            await transfers.settle(tx, [(left, task.ticket.portion) for task, left in settlements if task.flow.alive])
         return [None if isinstance(command, _Settlement) else next(answers) for command in batch]

@@ -12,7 +12,7 @@ from kestrel.decisions.scheduling.flows import Flow
 from kestrel.decisions.scheduling.lanes import Copy, Lane, Port
 from kestrel.model.grid import Grid
 from kestrel.model.tasks import Urgency
-from kestrel.model.transfers import Wish
+from kestrel.model.transfers import WHOLE, Portion, Wish
 
 TRIAL_EVERY = 1.0  # Seconds between copies at a store whose breaker has tripped.
 FORGET_AFTER = 300.0  # Seconds for which an idle lane keeps its measurements.
@@ -31,6 +31,7 @@ class Links:
         self.outlets: dict[int, Port] = {}
         self.recovered: dict[int, float] = {}  # When each store was last reopened.
         self._grid = grid
+        self._portions: dict[int, Portion] = {}
         self._lanes: dict[tuple[int, int, int], Lane] = {}
         self._turns = count()
 
@@ -55,7 +56,8 @@ class Links:
         inlet.allowed = outlet.allowed = 0
         if store := self._grid.stores.get(id_):
             ours = balancing.standing_share(store.max_outbound, self.movers) + outlet.borrowed
-            inlet.allowed, outlet.allowed = store.max_inbound, min(ours, store.max_outbound)
+            inlet.allowed = self._portions.get(id_, WHOLE).slots(store.max_inbound)
+            outlet.allowed = min(ours, store.max_outbound)
             inlet.sick, outlet.sick = bool(store.sick_writing_since), bool(store.sick_reading_since)
         for port in (inlet, outlet):
             port.cap = min(port.allowed, int(port.ramp.limit))
@@ -71,6 +73,11 @@ class Links:
             if lane.source in reopened or lane.store in reopened:
                 lane.window, lane.pace = Window(now, pacing.GENTLE_LIMIT), None
         for store in self.inlets:
+            self._allow(store)
+
+    def take_on(self, portions: Mapping[int, Portion]) -> None:
+        self._portions |= portions
+        for store in portions.keys() & self.inlets.keys():
             self._allow(store)
 
     def share_among(self, movers: int) -> None:
