@@ -85,3 +85,14 @@ def test_long_copies_are_not_prepared_ahead():
         world.run_for(0.25)
         assert sum(bool(copy.booking) for copy in world.scheduler.copies.values()) <= 10
     assert len(world.present) > 30
+
+
+def test_copies_that_turn_out_long_do_not_keep_paths_being_prepared_and_given_back():
+    world = World({1: {}, 2: {}}, rates={1: 1e9}, batch_every=SLOW_CATALOGUE)
+    world.queue(world.files([10**5] * 20_000), (1,), 2)
+    world.run_for(3)
+    world.rates[1] = 1e4
+    world.run_for(5)
+    for _ in range(20):
+        world.run_for(0.25)
+        assert len(world.paths) == world.flying["in", 2]

@@ -115,6 +115,9 @@ class Links:
         lane.outlet.peak = max(lane.outlet.peak, lane.outlet.booked.total)
         lane.inlet.next_trial = lane.outlet.next_trial = now + TRIAL_EVERY
 
+    def book_whole(self, copy: Copy) -> None:
+        self._count(copy, 1 - copy.booking)
+
     def unbook(self, copy: Copy) -> None:
         self._count(copy, -copy.booking)
         copy.task.flow.in_hand -= 1
