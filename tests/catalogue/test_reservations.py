@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from kestrel.api.plan_views import placed
-from kestrel.catalogue.policy import planning, revision, rules
+from kestrel.catalogue.policy import planning, quotas, revision, rules
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -136,3 +136,15 @@ async def test_the_dry_run_of_a_rule_whose_files_go_alone_shows_every_store_that
     await rig.db.run(partial(rules.add, requests=[request]))
     await rig.evaluate()
     assert placed(rig.db.grid, *accepted).stores == sorted(await usage(rig, 1)) == ["B", "C"]
+
+
+@pytest.mark.parametrize("store", "ABC")
+async def test_a_limit_on_all_stores_counts_both_locks_and_reservations_at_each(rig, store):
+    await rig.set_quota("*", 100)
+    for name in ("locked", "reserved"):
+        await rig.create(f"{name}-set")
+        await rig.upload(name, "A", bytes(30), f"{name}-set")
+        await rig.evaluate()
+        await rig.add_rule(f"{name}-set", store)
+    budgets = await rig.db.read(lambda tx: quotas.budgets(tx, [rig.author.account]))
+    assert budgets[rig.author.account].room(rig.store(store).id) == 40

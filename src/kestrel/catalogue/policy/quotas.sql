@@ -2,7 +2,8 @@
 -- One statement, so that a reservation turning into locks is seen on exactly one side. If every limit covers every
 -- store, the account's totals will do, and are put down to the store $3.
 SELECT a.id, a.name, coalesce(own.limits, '{}'),
-    ARRAY(SELECT (coalesce(store, $3::int), sum(bytes)::bigint) FROM charges_of(a.id, own.whole, $2) GROUP BY store)
+    ARRAY(SELECT (coalesce(store, $3::int), sum(bytes)::bigint) FROM charges_of(a.id, own.whole, $2)
+          GROUP BY coalesce(store, $3::int))
 FROM accounts a,
     LATERAL (SELECT array_agg((expression, bytes)) AS limits, bool_and(expression = '*') AS whole
              FROM limits WHERE account = a.id) own
