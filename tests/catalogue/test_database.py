@@ -143,3 +143,11 @@ async def test_a_read_whose_last_statement_carries_the_fence_commits_it_and_sees
     await rig.db.peek(lambda tx: tx.execute("UPDATE grid_version SET version = version + 1"))
     new, rows = await rig.db.read(work)
     assert (new, len(rows)) == (old + 1, 1)
+
+
+async def test_work_that_is_left_behind_opens_no_connection_after_the_close(two):
+    db, _ = two
+    await db.run(paused)
+    db.close()
+    with pytest.raises(ServiceUnavailable, match="stopping"):
+        await db.run(paused)

@@ -15,7 +15,7 @@ NO_FENCE = """
 async def deposed_primary(server, db):
     """Copies the catalogue as it is now. Yields a function that sends a Database's next piece of work to the copy."""
     name = await db.read(lambda tx: tx.value("SELECT current_database()"))
-    db.close()  # A database that has connections cannot be copied.
+    db.pool.drop_idle()  # A database that has connections cannot be copied.
     with psycopg.connect(server.url(), autocommit=True) as admin:
         admin.execute(f"CREATE DATABASE {name}_old TEMPLATE {name}")
         try:
