@@ -74,7 +74,8 @@ def _count_items(value: object, field: str, counts: Counter[str]) -> None:
     """A type can limit only one list. This limits all the lists or objects of a field together."""
     if isinstance(value, msgspec.Struct):
         for name in _plural_fields(type(value)):
-            _count_items(getattr(value, name), name, counts)
+            if inner := getattr(value, name):
+                _count_items(inner, name, counts)
     elif isinstance(value, list | dict) and value:
         counts[field] += len(value)
         if counts[field] > MOST_ITEMS:
