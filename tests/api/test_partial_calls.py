@@ -1,5 +1,7 @@
 """A large call takes several transactions, so it can fail after some of it was saved."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 
 from kestrel.api.merging import A_TURN
@@ -20,3 +22,17 @@ def test_it_does_not_claim_that_nothing_was_changed_and_can_be_repeated(root, ca
         assert "Nothing was changed" not in refused.text
         connection.execute("DROP TRIGGER fill_disk ON dids")
     assert all(ticket["url"] for ticket in root.ok("POST", "/v1/uploads", body))
+
+
+def test_a_dataset_that_is_refused_leaves_nothing_and_does_not_fail_those_made_beside_it(root):
+    root.ok("POST", "/v1/apply", {"grid": '[accounts.maker]\nscopes = ["made"]'})
+    maker, nowhere = root.acting_as("maker"), [{"copies": 1, "rse_expression": "NOWHERE"}]
+
+    def make(number):
+        name, rules = [(f"good{number}", None), ("same", None), (f"bad{number}", nowhere)][number % 3]
+        return maker("POST", f"/dids/made/{name}", {"type": "DATASET", "rules": rules}).status_code
+
+    with ThreadPoolExecutor(30) as threads:
+        statuses = list(threads.map(make, range(30)))
+    assert (set(statuses[::3]), sorted(statuses[1::3]), set(statuses[2::3])) == ({201}, [201] + [409] * 9, {400})
+    assert set(maker.ok("GET", "/dids/made/dids/search")) == {"same", *(f"good{n}" for n in range(0, 30, 3))}
