@@ -27,6 +27,7 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 - [One decision before every end of a file](ending.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
+- [The CPU of a deletion and of a call to a store](deleting.md)
 - [How far a store is believed](believing-stores.md)
 - [Draining a store](draining.md)
 - [Were locked replicas deleted under overload?](reports-of-p4.md)
