@@ -41,7 +41,7 @@ if the witness rots, behind its checksum, in some stretch of time before the DEL
 |---|---|---|---|
 | A copy within the store since the deletion was queued | From that reading on: seconds, or up to a day if the deletion is put off | A file written and read | Chosen |
 | Kestrel downloads it | The same | A file read and sent | Raise `verify.read_directly`. At 333 MB a file, one deletion a second is 2.7 Gbit/s |
-| A verified copy counts as a reading of its source, and of itself | The same, if it ended after the deletion was queued | None | A new copy has always counted. It makes moves free, and seldom an expiry |
+| A verified copy counts as a reading of its source, and of itself | The same, if it ended after the deletion was queued | None | In use. It makes moves free, but seldom an expiry, and spares the scrubber some reading |
 | A reading or writing up to W earlier counts | W longer | None, for files used within W | Built as `deletion.earlier_reading`, and off |
 | Wait until the scrubber reads it anyway | As the first | None, but the spare copy's room for weeks | Not built: spare copies are to go promptly |
 | Ask for a checksum of another kind | Unknown: that is cached too, and we cannot tell | A file read | Not built |

@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from kestrel.daemons import reaper
+from kestrel.daemons import evaluator, mover, reaper
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
@@ -129,3 +129,10 @@ async def test_two_tasks_for_one_replica_make_one_copy(rig, doubts):
     await asyncio.gather(one.reap(task, file.id), one.reap(task, file.id), return_exceptions=True)
     assert set(rig.on_disk("f")) == {"B"}
     assert copies_made(rig, "B") == 1
+
+
+async def test_a_verified_copy_is_a_reading_of_its_source(rig):
+    [source] = (await rig.upload("f", "A", LARGE)).replicas
+    async with rig.running(evaluator, mover):
+        await rig.until_state(await rig.add_rule("f", "B"))
+    assert (await rig.file("f")).still(source).read_at > source.read_at

@@ -49,6 +49,7 @@ class Result(NamedTuple):
     replica: Replica
     ending: Ending
     detail: str | None
+    source: Replica | None = None  # What a verified copy was made from, which it has shown to be sound.
 
 
 Answer = Transfer | NoRoom | bool | None
@@ -83,6 +84,9 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
     if result.ending is Ending.VERIFIED:
         transitions.admit(file, replica, tx.grid.stores[replica.store])
         tx.events.append(Event("replica.copied", file.id, None, replica.store, result.detail))
+        # At a tape store, only the buffer was read.
+        if (source := result.source and file.still(result.source)) and not tx.grid.stores[source.store].tape:
+            file.change(source, read_at=file.seen_at)
     elif result.ending is Ending.FAILED:
         transitions.discard(file, replica)
     else:

@@ -102,7 +102,7 @@ class Copier:
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(lane, file.bytes, now)
         detail = f"from {stores[lane.source].name}"
-        if not await self._writer.record(copy, replica, Ending.VERIFIED, detail):
+        if not await self._writer.record(copy, replica, Ending.VERIFIED, detail, source):
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
 

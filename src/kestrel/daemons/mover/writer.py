@@ -44,9 +44,11 @@ class Writer:
         answer = (self._heavy if copy.heavy else self._light)(Request(copy.task.ticket, copy.file, copy.lane.source))
         return cast("asyncio.Future[Transfer | NoRoom | None]", answer)
 
-    def record(self, copy: Copy, replica: Replica, ending: Ending, detail: str | None = None) -> asyncio.Future[Answer]:
+    def record(
+        self, copy: Copy, replica: Replica, ending: Ending, detail: str | None = None, source: Replica | None = None
+    ) -> asyncio.Future[Answer]:
         """Its answer is true if the attempt was still open."""
-        return (self._heavy if copy.heavy else self._light)(Result(copy.file, replica, ending, detail))
+        return (self._heavy if copy.heavy else self._light)(Result(copy.file, replica, ending, detail, source))
 
     def settle(self, task: OpenTask) -> None:
         remainder = remainder_of(task.ticket.id, task.ticket.attempts, task.left)
