@@ -11,7 +11,7 @@ from benchmarks import background
 from benchmarks.background import Dataset
 from kestrel.catalogue.policy.planning import MANY_UNITS
 from kestrel.client import Client
-from tests.support.api import locked, running_api
+from tests.support.api import WAITING, locked, running_api
 from tests.support.database import fresh_database
 
 BIG = Dataset("big", 60, ("A",), ruled=False)
@@ -66,6 +66,18 @@ def test_many_of_them_and_their_repeats_leave_room_for_other_calls(root, catalog
                 assert root.ok("POST", "/v1/rules", {"rules": [quick]})[0]["files"] == 1
         assert not any(call.done() for call in slow)
     assert [call.result().json()[0]["id"] for call in slow] == [rule["id"] for rule in bodies.values()]
+
+
+def test_many_of_them_in_one_call_take_no_more_connections_than_in_many(root, catalogue_url):
+    body = {"rules": [TIGHT | {"account": tight_account(root)} for _ in range(12)]}
+    with ThreadPoolExecutor() as threads, locked(catalogue_url, "contents") as await_waiter:
+        slow = threads.submit(root.ok, "POST", "/v1/rules", body)
+        await_waiter()
+        time.sleep(1)
+        with psycopg.connect(catalogue_url) as connection:
+            assert connection.execute(WAITING).fetchone()[0] <= 3
+        assert root.ok("POST", "/v1/rules", {"rules": [{"did": "s:small30", "where": "C"}]})[0]["files"] == 1
+    assert [answer["files"] for answer in slow.result()] == [BIG.files] * 12
 
 
 def test_one_that_is_too_large_to_plan_is_told_so(postgres_server, tmp_path):

@@ -8,10 +8,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import psycopg
 import pytest
 import requests
 
-from tests.support.api import running_api
+from tests.support.api import WAITING, locked, running_api
 from tests.support.bearers import bearer
 from tests.support.cluster import wait_until
 from tests.support.database import fresh_database
@@ -270,6 +271,23 @@ def test_a_call_whose_body_comes_after_the_right_was_taken_changes_nothing(root,
         connection.send(body)
         assert connection.getresponse().status == 401
     assert root.ok("GET", f"/accounts/{person.robot}")["email"] is None
+
+
+def test_a_call_whose_turn_comes_after_the_right_was_taken_changes_nothing(root, issuer, catalogue_url):
+    person = Person(root, issuer)
+    person.tokens()
+    send = person.as_group
+    with ThreadPoolExecutor(4) as threads, psycopg.connect(catalogue_url) as watcher:
+        with locked(catalogue_url, "scopes"):
+            for number in range(3):  # As many connections as one account gets.
+                threads.submit(send, "POST", f"/accounts/{person.robot}/scopes/{person.robot}{number}")
+            wait_until(lambda: watcher.execute(WAITING).fetchone()[0] == 3)
+            late = threads.submit(send, "POST", f"/accounts/{person.robot}/scopes/late")
+            time.sleep(0.5)
+            TAKINGS["revoke"][0](person)
+            time.sleep(TAKES)
+        assert late.result().status_code == 401
+    assert "late" not in root.ok("GET", "/scopes")
 
 
 @pytest.mark.parametrize("setting", ["oidc.issuer", "oidc.audience", "oidc.scope"])

@@ -6,15 +6,17 @@ Work that calls share, as in a batch, is nobody's, and has the rest of the pool.
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from contextvars import ContextVar
 
 from kestrel.api.call import Call
 from kestrel.api.outages import BEAT, Outages
 from kestrel.api.turns import Turn, Turns
-from kestrel.catalogue.db.connections import Loan
+from kestrel.catalogue.db.connections import Loan, for_everyone
 from kestrel.model.errors import TookTooLong
 
 CONNECTIONS = 7  # Of the pool's ten.
 _NEARLY = 0.75  # Of a loan's deadline. The catalogue's own limit comes a little before ours.
+_ENCLOSING: ContextVar[Loan | None] = ContextVar("enclosing", default=None)  # It may have ended.
 
 
 class Loans:
@@ -31,11 +33,17 @@ class Loans:
                 "This call needed more time in the catalogue than one may have, so it was stopped. "
                 "Ask for less at a time, or narrow it."
             )
-        # A call that has a connection must not wait for a turn at another, which could be its own.
-        loan, turn = Loan(), None if call in self._running.values() else Turn(call.party, call.route.path)
-        if turn:
-            await self._turns.take(turn)
+        # Work within a loan must not wait for a turn, which could be that loan's. Work beside one takes its own.
+        loan, turn, waited = Loan(), None, False
+        if _ENCLOSING.get() not in self._running:
+            turn = Turn(call.party, call.route.path)
+            if waited := not self._turns.take_if_free(turn):
+                await self._turns.take(turn)
+            _ENCLOSING.set(loan)
         try:
+            if waited:  # Its own slow calls can keep it waiting for as long as the client likes.
+                with for_everyone():
+                    await call.confirm_access()
             call.require_caller()
             self._running[loan] = call
             yield loan
