@@ -34,8 +34,10 @@ declares it. A server that is away for longer is still taken for lost; its repli
 that is needed is deleted. If sites find the day too long or too short, build the third option.
 
 New files at first got no patience. But an upload may have been acknowledged before it is verified, or before it is on tape, and
-giving it up deletes its only bytes. So that waits too, counted from when the file was due, which needs no stored state. The
-gap is a file that has been in a tape buffer for longer than the patience, and is then not found for a moment.
+giving it up deletes its only bytes. So that waits too. Counting from when the file was due needed no stored state, but one 404 then
+gave up a file that had lain in a tape buffer for a day, or whose store came back from a long outage with its redirector first.
+The table `absences` now times the unbroken spell. `probes` would have served, but each dead upload would then have shown as a
+problem, and a row left behind by a finished upload would have swallowed a later report.
 
 ## A witness serves a byte
 The plain way is a HEAD for the checksum and a GET for a byte, which doubles the calls of each deletion. One GET of the

@@ -7,7 +7,8 @@ import pytest
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.names import collections
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import handover
+from kestrel.catalogue.people import handover, scopes
+from kestrel.catalogue.policy import keepers
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
@@ -85,3 +86,14 @@ async def test_an_account_that_cannot_pay_for_what_it_keeps_takes_no_more(rig, m
     assert await payers(rig, 1, mei) == [7, 7]
     with pytest.raises(InsufficientAccountLimit, match="keeps files that their owners have let go"):
         await borrow(rig, mei, "mei", "g")
+
+
+@pytest.mark.parametrize(("scope", "to", "back"), [("t", "mei", "ada"), ("mei", "ada", "mei")])
+async def test_the_bill_follows_a_scope_to_its_new_owner(rig, mei, scope, to, back, monkeypatch):
+    monkeypatch.setattr(keepers, "WALKED_AT_ONCE", 1)
+    await rig.create("earlier")
+    await rig.detach("set", "f")
+    assert await payers(rig, 1, mei) == [0, 7]
+    for account, bills in ((to, [7, 0]), (back, [0, 7])):
+        await rig.db.run(partial(scopes.assign, wanted={scope: account}))
+        assert await payers(rig, 1, mei) == bills

@@ -50,7 +50,7 @@ class Verifier:
             locality = await self._locality(file, replica)
             if locality is Locality.DISK:
                 raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
-            fault = await self._fault_on_tape(task, file, replica, locality)
+            fault = await self._fault_on_tape(file, replica, locality)
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
@@ -103,10 +103,10 @@ class Verifier:
         if remains:
             raise Later("No good bytes are left here.", delay=_patience(task, file))
 
-    async def _fault_on_tape(self, task: Task, file: File, replica: Replica, locality: Locality) -> str | None:
+    async def _fault_on_tape(self, file: File, replica: Replica, locality: Locality) -> str | None:
         fault = await fault_of(self._context, file, replica)
         if fault == MISSING:
-            fault = await self._absences.final_opinion(file, replica, task.since)
+            fault = await self._absences.final_opinion(file, replica)
         return fault or _fault_at(locality)
 
     async def _believed_facts(self, file: File, replica: Replica) -> Facts | None:

@@ -2,16 +2,17 @@
 
 import asyncio
 import random
-from datetime import datetime, timedelta
+from datetime import timedelta
 from functools import partial
 
 from kestrel.catalogue.audit import lost_files
+from kestrel.catalogue.copies import absences
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import PATIENCE
 from kestrel.model.stores import Store
 from kestrel.model.tasks import LONGEST_RETRY, Later
-from kestrel.runner.batcher import Batcher
+from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import MISSING, fault_of
@@ -29,23 +30,24 @@ class Absences:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._soundness: dict[int, Batcher[int, None]] = {}
+        self._note = batched_writes(context.db, absences.note)
 
     async def second_opinion(self, file: File, replica: Replica) -> str | None:
         """The fault of a replica that was just not found. Raises unless its store looks sound."""
         await self.require_mount(file, replica)
         return await fault_of(self._context, file, replica)
 
-    async def final_opinion(self, file: File, replica: Replica, expected: datetime) -> str | None:
-        """The same for a new replica that should have been there since `expected`.
+    async def final_opinion(self, file: File, replica: Replica) -> str | None:
+        """The same for a new replica that should be there by now.
 
         A file that has no other copy is given up with it, and its bytes are then deleted with no witness. So where a
-        data server may be away, that waits for `verify.patience`.
+        data server may be away, it must stay missing for `verify.patience`.
         """
         fault, grid = await self.second_opinion(file, replica), self._context.db.grid
         if fault == MISSING and not file.available and not trust_in(grid.stores[replica.store]).knows_absence:
-            late = file.seen_at - expected
-            if (left := grid[PATIENCE] - late) > timedelta():
-                raise Later(MAY_BE_AWAY, delay=next_look(late, left))
+            lasted = await self._note((file.id, replica.incarnation))
+            if (left := grid[PATIENCE] - lasted) > timedelta():
+                raise Later(MAY_BE_AWAY, delay=next_look(lasted, left))
         return fault
 
     async def require_mount(self, file: File, replica: Replica) -> None:

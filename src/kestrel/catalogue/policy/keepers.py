@@ -1,7 +1,7 @@
 """Moves the bill for a last copy to the account whose dataset keeps it, once its owner has let it go.
 
 Whatever may change the answer queues the file: leaving a dataset, an erasure that starts or stops waiting, and a
-handover. The expirer then decides afresh from how things stand.
+handover. A scope's is a walk, since it may hold millions. The expirer then decides afresh from how things stand.
 """
 
 from collections.abc import Collection, Iterable
@@ -17,6 +17,8 @@ from kestrel.model.files import LIVE
 
 SQL = statements_beside(__file__)
 
+WALKED_AT_ONCE = 1000
+
 
 def queue(tx: Tx, ids: Iterable[int]) -> None:
     tx.defer(files.SQL.doubt_keepers, ((id_,) for id_ in ids))
@@ -24,8 +26,24 @@ def queue(tx: Tx, ids: Iterable[int]) -> None:
 
 async def review(tx: Tx) -> bool:
     """Returns whether there may be more to do."""
-    if not (ids := await tx.column(SQL.take, files.MOST_HELD)):
+    if ids := await tx.column(SQL.take, files.MOST_HELD):
+        await _decide(tx, ids)
+    return len(ids) == files.MOST_HELD or await _walk_on(tx)
+
+
+async def _walk_on(tx: Tx) -> bool:
+    """Queues the next page of a scope that has changed hands, or of one of its datasets."""
+    if not (walk := await tx.row(SQL.take_walk)):
         return False
+    scope, after_name, dataset, after_file = walk
+    if scope:
+        await tx.execute(SQL.walk_scope, scope, after_name, WALKED_AT_ONCE)
+    else:
+        await tx.execute(SQL.walk_dataset, dataset, after_file, WALKED_AT_ONCE)
+    return True
+
+
+async def _decide(tx: Tx, ids: list[int]) -> None:
     async with files.hold(tx, ids) as held:
         datasets = set[int]().union(*{file.datasets for file in held.values()})
         rows = await tx.rows(SQL.homes, datasets)
@@ -39,7 +57,6 @@ async def review(tx: Tx) -> bool:
                 if file.state in LIVE:
                     payer = f"{names[keeper]}, whose dataset keeps it," if keeper else "its owner"
                     tx.events.append(Event("file.billed", id_, detail=f"{payer} pays for a copy that no rule wants"))
-    return len(ids) == files.MOST_HELD
 
 
 async def refusals(tx: Tx, accounts: Collection[int]) -> dict[int, InsufficientAccountLimit]:

@@ -15,3 +15,19 @@ FROM unnest($1::bigint[]) id;
 -- The stores at which these accounts have held copies, if they keep any file of another's.
 SELECT subject::int, part FROM unnest($1::int[]) account, totals
 WHERE EXISTS (SELECT FROM dids WHERE keeper = account) AND kind = 'held' AND subject = account AND bytes > 0;
+
+-- name: take_walk
+DELETE FROM keeper_walks WHERE id = (SELECT id FROM keeper_walks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED)
+RETURNING scope, after_name, dataset, after_file;
+
+-- name: walk_scope
+WITH page AS MATERIALIZED (
+    SELECT id, kind, name FROM dids WHERE scope = $1 AND name > $2 AND state <> 'abandoned' ORDER BY scope, name LIMIT $3),
+files AS (INSERT INTO keeper_doubts (file) SELECT id FROM page WHERE kind = 'file'),
+datasets AS (INSERT INTO keeper_walks (dataset) SELECT id FROM page WHERE kind = 'dataset')
+INSERT INTO keeper_walks (scope, after_name) SELECT $1, max(name) FROM page HAVING count(*) = $3;
+
+-- name: walk_dataset
+WITH page AS MATERIALIZED (SELECT file FROM contents WHERE dataset = $1 AND file > $2 ORDER BY dataset, file LIMIT $3),
+files AS (INSERT INTO keeper_doubts (file) SELECT file FROM page)
+INSERT INTO keeper_walks (dataset, after_file) SELECT $1, max(file) FROM page HAVING count(*) = $3;
