@@ -1,10 +1,14 @@
 """Where erasures, uploads and the list of problems meet quotas, tape and stores that mislead."""
 
+import asyncio
 import os
+from dataclasses import replace
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
+from kestrel.catalogue.copies import reports
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.people import accounts
@@ -17,7 +21,7 @@ from kestrel.model.rules import Grouping
 from kestrel.model.tasks import STUCK_AFTER, Job, Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.spec import TapeSpec
-from tests.support.rig import did, eventually, running_rig
+from tests.support.rig import did, eventually, only, running_rig
 from tests.support.rule_steps import change_store, expire, pass_time, settle, sql
 from tests.support.trust import Doubts
 
@@ -35,13 +39,16 @@ async def rig(database_url, tmp_path):
         assert await rig.breaches() == []
 
 
-async def listed(rig):
-    """The kinds of problem, but for the daemons that the test does not run."""
-
+async def all_problems(rig):
     async def read(tx):
         return problems(await measures.take(tx, await measures.survey(tx)))
 
-    return {problem.kind for problem in await rig.db.read(read)} - {"part_missing"}
+    return await rig.db.read(read)
+
+
+async def listed(rig):
+    """The kinds of problem, but for the daemons that the test does not run."""
+    return {problem.kind for problem in await all_problems(rig)} - {"part_missing"}
 
 
 async def on_two_tapes(rig, target="set", where="T|U", **terms):
@@ -213,4 +220,53 @@ async def test_a_deletion_that_waits_for_its_witness_to_be_read_is_no_problem(ri
     await change_store(rig, "B", can_write=False)  # Else the reaper has it copied there, and waits for nobody.
     async with rig.running(reaper):
         await eventually(lambda: sql(rig, "SELECT id FROM tasks WHERE attempts >= $1", STUCK_AFTER))
+    assert await listed(rig) == set()
+
+
+async def test_a_file_that_has_long_been_in_a_tape_buffer_outlasts_a_data_server_that_is_away(rig):
+    await Doubts(rig).state_kind("T", None)
+    file = await rig.upload("f", "T")
+    os.utime(rig.on_disk("f")["T"], (1, 1))
+    set_fault(rig.sites["T"].state, "server-away")
+    task = replace(Doubts(rig).task(Job.ARCHIVE, "T", file), since=file.seen_at - timedelta(days=2))
+    with pytest.raises(Later, match="may be away"):
+        await verifier.Verifier(rig.context).confirm_on_tape(task, file.id)
+
+
+async def test_an_upload_whose_store_was_down_for_days_outlasts_a_data_server_that_comes_back_last(rig):
+    file, replica = await overdue_upload(rig, "A")
+    rig.sites["A"].plant(file.path(replica), DATA)
+    await sql(rig, "UPDATE replicas SET keep_until = keep_until - interval '2 days'")
+    set_fault(rig.sites["A"].state, "server-away")
+    with pytest.raises(Later, match="may be away"):
+        await rig.checker.unclaimed(Doubts(rig).task(Job.UPLOAD, "A", file), file.id)
+
+
+async def test_only_an_unbroken_spell_of_not_being_found_uses_up_the_patience(rig):
+    await rig.set("verify.patience", "1s")
+    file, _ = await overdue_upload(rig, "A")
+    look = partial(rig.checker.unclaimed, Doubts(rig).task(Job.UPLOAD, "A", file), file.id)
+    for _ in range(2):
+        await sql(rig, "UPDATE absences SET since = since - interval '1h', seen_at = seen_at - interval '1h'")
+        with pytest.raises(Later, match="may be away"):
+            await look()
+    await asyncio.sleep(1)
+    await look()
+    with pytest.raises(DataIdentifierNotFound):
+        await rig.file("f")
+
+
+async def test_a_file_whose_every_copy_is_hidden_is_a_problem(rig):
+    async def hide(store, seconds):
+        report = reports.Report(did("f"), store, rig.author._replace(admin=True))
+        only(await rig.db.run(lambda tx: reports.hide(tx, [report], file.seen_at + timedelta(seconds=seconds))))
+
+    await rig.upload("f", "A")
+    file = await rig.upload("f", "B")
+    await hide("A", 3600)
+    assert await listed(rig) == set()
+    await hide("B", 3600)
+    [problem] = [one for one in await all_problems(rig) if one.kind != "part_missing"]
+    assert (problem.kind, problem.count) == ("files_hidden", 1)
+    await hide("B", 0)
     assert await listed(rig) == set()

@@ -174,6 +174,28 @@ MUTATIONS = {
         "pg_advisory_xact_lock_shared(",
         "catalogue/test_races.py::test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet_to_commit",
     ),
+    "undo-without-quota": Mutation(
+        "catalogue/erasure/erasures.py",
+        "anyhow=True",
+        "anyhow=False",
+        "catalogue/test_endings_and_stores.py::test_an_erasure_that_lapses_gives_back_a_rule_that_no_longer_fits",
+    ),
+    "tape-for-stuck-rule": skipping(
+        "decisions/dooming.py",
+        "would_meet(file, replica, clause, grid)",
+        "catalogue/test_endings_and_stores.py::test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it",
+    ),
+    "new-file-patience": skipping(
+        "verification/absences.py",
+        "not trust_in(grid.stores[replica.store]).knows_absence",
+        "catalogue/test_endings_and_stores.py::test_an_unverified_upload_outlasts_a_data_server_that_is_away",
+    ),
+    "access-after-turn": Mutation(
+        "api/loans.py",
+        "await call.confirm_access()",
+        "pass",
+        "api/test_taking_access_away.py::test_a_call_whose_turn_comes_after_the_right_was_taken_changes_nothing",
+    ),
     "first-limit": Mutation(
         "catalogue/policy/quotas.py",
         "await planning.keep_grid(tx)",

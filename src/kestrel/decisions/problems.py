@@ -218,6 +218,13 @@ def drain_blocked(now: Measures) -> Iterator[Case]:
     return (Case(one.store, one.why, one.files, store=one.store) for one in now.survey.blockages)
 
 
+@_kind("warning", "{n} file{s} with every copy hidden", "kestrel store test STORE", "a-store-is-sick")
+def files_hidden(now: Measures) -> Iterator[Case]:
+    """Their rules are OK, and nothing copies them, but no reader is given a replica."""
+    for one in now.survey.hidden:
+        yield Case(one.store, f"No copy of {_files(one.files)} is offered to readers.", one.files, store=one.store)
+
+
 @_kind("warning", "The audit waits for an operator", "kestrel audit show", "dark-files-wait")
 def audit_waiting(now: Measures) -> Iterator[Case]:
     for audit in now.survey.audits:

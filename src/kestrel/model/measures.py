@@ -127,6 +127,13 @@ class Blockage(NamedTuple):
     why: str
 
 
+class Hidden(NamedTuple):
+    """Files whose every copy is hidden from readers. Each counts at one of its stores."""
+
+    store: str
+    files: int
+
+
 @dataclass(frozen=True)
 class Survey:
     """The figures whose cost grows with the number of accounts, findings or stuck rules."""
@@ -135,6 +142,7 @@ class Survey:
     quotas: Sequence[QuotaUse] = ()
     audits: Sequence[StoreAudit] = ()
     blockages: Sequence[Blockage] = ()
+    hidden: Sequence[Hidden] = ()
 
 
 @dataclass(frozen=True)

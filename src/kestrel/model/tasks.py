@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 STUCK_AFTER = 3  # Failed attempts at a copy before its rule is reported stuck.
 LONGEST_RETRY = 3600.0  # Seconds by which a task is put off at most.
+INTERNAL_ERROR = "Internal error"  # Begins the reason for a failure of our own, which blames no store.
 
 
 class Job(StrEnum):

@@ -1,4 +1,4 @@
-"""Reads the cluster's measures. They come from running totals and queues, never from a table of files."""
+"""Reads the cluster's measures. They come from running totals and queues, never from a scan of files."""
 
 import math
 from collections.abc import Collection
@@ -16,6 +16,7 @@ from kestrel.model.measures import (
     Blockage,
     Contents,
     Failing,
+    Hidden,
     Inflow,
     Measures,
     Queue,
@@ -27,9 +28,11 @@ from kestrel.model.measures import (
     Waits,
     Worker,
 )
-from kestrel.model.tasks import STUCK_AFTER
+from kestrel.model.tasks import INTERNAL_ERROR, STUCK_AFTER
 
 SQL = statements_beside(__file__)
+
+HIDDEN_EXAMINED = 20_000  # Replicas. A whole server's may be hidden, and the status must still answer.
 
 
 async def take(tx: Tx, survey: Survey) -> Measures:
@@ -39,7 +42,7 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         workers=[Worker(*row) for row in await tx.rows(SQL.workers, SILENCE)],
         queues=[Queue(*row) for row in await tx.rows(SQL.queues)],
         waits=Waits(*(seconds or 0 for seconds in (await tx.rows(SQL.waits))[0])),
-        failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER)],
+        failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER, INTERNAL_ERROR)],
         unevaluated=[Unevaluated(*row) for row in await tx.rows(SQL.unevaluated)],
         stuck_rules=await tx.value(SQL.stuck_rules),
         refused=[Refused(*row) for row in await tx.rows(SQL.refused)] + await subscriptions.unable_to_match(tx),
@@ -70,4 +73,5 @@ async def survey(tx: Tx) -> Survey:
         ],
         audits=await findings.overview(tx, tx.grid.stores.values()),
         blockages=[Blockage(one.store, g.files, g.why) for one in drains for g in one.groups if g.blocked],
+        hidden=[Hidden(*row) for row in await tx.rows(SQL.hidden, HIDDEN_EXAMINED)],
     )

@@ -26,7 +26,7 @@ SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk)
 -- Failing copies show as stuck rules, and fruitless rescues as lost files. What blames nobody only waits its turn.
 SELECT job::text, store, blamed, sum(cardinality(files)), min(error) FROM tasks
 WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue')
-    AND (blamed IS NOT NULL OR error LIKE 'Internal error%') GROUP BY 1, 2, 3;
+    AND (blamed IS NOT NULL OR starts_with(error, $2)) GROUP BY 1, 2, 3;
 
 -- name: unevaluated
 SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error) FROM pending
@@ -43,6 +43,15 @@ SELECT DISTINCT account FROM limits WHERE bytes IS NOT NULL;
 
 -- name: being_drained
 SELECT name FROM drains JOIN stores ON id = store WHERE NOT emptied;
+
+-- name: hidden
+SELECT (SELECT name FROM stores WHERE id = store), count(*)
+FROM (SELECT DISTINCT file FROM (SELECT file FROM outages WHERE until > now() ORDER BY until DESC LIMIT $1) latest) h,
+    LATERAL (
+        SELECT min(store) AS store FROM replicas r WHERE r.file = h.file AND state = 'available'
+        HAVING bool_and(EXISTS (
+            SELECT FROM outages o WHERE (o.file, o.incarnation) = (r.file, r.incarnation) AND until > now()))) sole
+GROUP BY store;
 
 -- name: stored
 SELECT subject, coalesce(sum(files) FILTER (WHERE part = $1), 0)::bigint,
