@@ -13,6 +13,8 @@ Every store was believed as if it were one server with one disk. Three things th
 | Nothing, to an expired token | dCache remembers a login for 10 minutes, and StoRM allows 60 s | Their source |
 
 A cached checksum was also doubted when it acquitted and believed when it convicted, so a good sole copy was lost unread.
+The first cure let any reading since the listing excuse a wrong checksum. That deleted the good copy of a file whose witness was
+overwritten after it had been a copy's source, although its store said so. Only a reading after the wrong checksum counts now.
 
 ## "Not found" in a cluster
 Only the chosen way was built.

@@ -136,3 +136,14 @@ async def test_a_verified_copy_is_a_reading_of_its_source(rig):
     async with rig.running(evaluator, mover):
         await rig.until_state(await rig.add_rule("f", "B"))
     assert (await rig.file("f")).still(source).read_at > source.read_at
+
+
+async def test_a_reading_does_not_excuse_a_checksum_that_went_wrong_after_it(rig, doubts, audit):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    await audit.sql("UPDATE replicas SET read_at = now()")  # As by a copy from it, or by the scrubber.
+    rig.on_disk("f")["B"].write_bytes(bytes(len(LARGE)))
+    one = reaper.Reaper(rig.context)
+    for _ in range(2):
+        with pytest.raises(Later, match="witness at B failed"):
+            await one.reap(doubts.task("reap", "A", file), file.id)
+    assert rig.on_disk("f")["A"].read_bytes() == LARGE

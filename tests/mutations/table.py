@@ -105,6 +105,12 @@ MUTATIONS = {
         "doomed.state is ReplicaState.AVAILABLE",
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
     ),
+    "reading-after-dispute": Mutation(
+        "daemons/reaper.py",
+        "self._read_despite(witness, fault)",
+        "True",
+        "audit/test_lone_witness.py::test_a_reading_does_not_excuse_a_checksum_that_went_wrong_after_it",
+    ),
     "scratch-without-witness": Mutation(
         DOOMING, "if vouched and grid", "if grid", f"{OF_DOOMING}a_scratch_copy_is_doomed_only_with_a_witness"
     ),
