@@ -40,6 +40,8 @@ are as of their time, and [docs/](../docs/architecture.md) describes the present
 ## Transfers
 
 - [Scheduling transfers](scheduling.md)
+- [What a copy costs the mover](mover-cost.md)
+- [A store that is too busy for one mover](shared-stores.md)
 - [HTTP under the storage driver and the stand-ins](storage-http.md)
 - [Abandoned uploads at a throttled stand-in](abandoned-uploads.md)
 

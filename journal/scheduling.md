@@ -1,5 +1,7 @@
 # Scheduling transfers
 
+The policy here is in use. The bounds on bulk work and floods have since been rescaled: see [What a copy costs the mover](mover-cost.md).
+
 ## The problem
 
 Rucio made a 10-file rule wait up to 346 s behind a 30,000-file one. Our first mover claimed tasks by urgency and age

@@ -1,6 +1,8 @@
 """The scheduling policies that lost, patched into each mover.
 
 POLICY=oldest-first PYTHONPATH=$PWD/journal/scheduling python -m benchmarks.transfers contention
+
+It fits the mover of release 0.1 (commit 0c053eb), on which they were measured.
 """
 
 import os
