@@ -70,7 +70,7 @@ coroutine for each copy, which we did not try.
 | The other six | 94 to 99% | 96 to 99% |
 
 The higher medians are the price of the longer pause, which a small rule meets twice on a busy mover. The p99 in `popular` probably comes of larger batches
-of files with 2,000 locks each. We found no cause for the 74%: a third run alone gave that link 91%, and in simulation, with requests of 25 to 300 ms, look-ahead at 0.2 s came
+of files with 2,000 locks each. We found no cause for the 74%: a third run, with no partner and at a load near 60, gave all four links into the hub 90 or 91%, and in simulation, with requests of 25 to 300 ms, look-ahead at 0.2 s came
 within a few points of short batches without it, or did better.
 
 ## The bounds on heavy work
