@@ -46,7 +46,10 @@ The gain is all in reading. Recording a deletion costs PostgreSQL more, since a 
 - **SQL over the views is slow unless it is narrowed by file.** `min(file)` had to move to the table. A store's replicas are found by
   searching the bytes for its id before unpacking, but that still reads every file, as before.
 - **A file with n rules is rewritten whole for each new one.** The evaluator takes pieces that name the same files together for that reason.
-- The migration rewrites two tables in one transaction.
+- **`kestrel check` unpacks every row.** It took 19.5 s for 2 million files on a busy VM, against 11 s for 1 million and 34 s for 5 million before.
+  At first one invariant was quadratic, and took 51 s for 50,000 files: an EXISTS under an OR had relied on an index that is gone.
+- The migration rewrites two tables in one transaction. `kestrel up` on 2 million files of release 0.1.0 took 25 s with all
+  of this release's migrations, on a memory file system. The catalogue went from 854 to 583 bytes a file.
 
 ## What would reopen it
 An index from store to files, which audits and drains need at real size, would be a second table to write with each replica.

@@ -57,6 +57,13 @@ def test_a_datasets_members_are_listed_in_full(root, dataset):
         assert [one["name"] for one in root.ok("GET", f"/dids/s/{dataset.name}/{listing}")] == files_of(dataset)
 
 
+@pytest.mark.parametrize("query", ["pattern=exa*", "pattern=*xac*&scope=s"])
+def test_the_dashboard_finds_a_dataset_by_part_of_its_name(root, query):
+    assert [(one["did"], one["files"]) for one in root.ok("GET", f"/v1/overview/datasets?{query}")] == [
+        ("s:exact", PAGE)
+    ]
+
+
 def test_metalink_names_each_collection_that_was_asked_for(root):
     accept = {"Accept": "application/metalink4+xml"}
     reply = root("POST", "/replicas/list", {"dids": named("all", "exact", EXACT.file(1))}, accept)
