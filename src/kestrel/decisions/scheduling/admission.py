@@ -128,6 +128,7 @@ class Admission:
                 slots = self._commits.take(share)
                 heavy = bulk or now - slots.full_at < FLOOD_LASTS
                 copy = self.copies[lane.store, file] = Copy(task, file, share, weight, bulk, heavy, lane, slots)
+                copy.since = now
                 self._links.book(copy, lane, booking, now)
                 copies.append(copy)
         if copies:

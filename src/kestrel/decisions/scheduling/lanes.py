@@ -57,6 +57,7 @@ class CommitSlots(Barrier):
 
     taken: int = 0
     full_at: float = -math.inf
+    slow_at: float = -math.inf  # When one of them had last waited long.
 
 
 @dataclass(eq=False, slots=True)
@@ -109,7 +110,7 @@ class Copy:
     lane: Lane
     commit_slots: CommitSlots | None  # None once the catalogue has answered.
     booking: float = 0  # The part of a slot that it counts as, until it leaves its lane.
-    since: float = 0.0  # When it began to wait for a slot, or to run.
+    since: float = 0.0  # When it began to wait for its path or a slot, or to run.
     running: bool = False
     withdrawn: bool = False  # It got no slot, and nothing was sent to its path.
     heard_at: float = -math.inf  # Its last progress.
