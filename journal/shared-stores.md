@@ -33,9 +33,15 @@ On a shared 32-core AMD EPYC VM at a load near 60, with Python 3.14, one run eac
 | The mix at K = 50 with four movers, for 30 s, without look-ups | The busiest store gained two helpers during the run. Every condition held, and small rules' p99 was 2.3 s. 25 copies arrived whole and were given up, probably at those changes. |
 | The fault test for 120 s with seed 17, with the thresholds lowered to under one copy a second | 73 faults, 21 helpers added, and no breach |
 
+## Helpers that never came
+
+In the mix at K = 150 and 180 one mover was full while others idled. A change of movers waited for every copy at the store to end, and
+otherwise tried again after 30 s. We infer that this never happened: a full mover is slow to record, and some copies wait for the hung store.
+A test with one hanging copy shows the stall. A store now changes movers if no more copies are left than it makes in a second.
+
 ## Its costs
 
-- A change pauses the store until the holder's copies have ended, and each of its movers then reads its tasks again. Helpers do not wait for theirs, which the next owner checks.
+- A change pauses the store for up to 1.5 s, and each of its movers then reads its tasks again. Helpers do not wait for theirs, which the next owner checks.
 - A store that always has long copies in flight is never shared, as it is never handed over.
 - Shares and windows hold within each mover, and the inbound slots are divided equally, not lent.
 - Each mover's failures count towards a task's attempts, so a rule at a shared store is called stuck sooner.

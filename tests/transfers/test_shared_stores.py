@@ -56,6 +56,28 @@ async def test_a_busy_store_gains_a_helper_within_its_cap_and_loses_it_when_quie
     assert len(rig.events("B", outcome=None)) == 400
 
 
+async def test_a_copy_that_hangs_does_not_keep_a_busy_store_from_gaining_a_helper(start, eager, monkeypatch):
+    monkeypatch.setattr(store_leases, "DRAIN_TIME", 0.5)
+    rig = await start(B={"delay": 0.05})
+    await rig.fill("set", "A", 400)
+    await rig.change("B", max_inbound=4)
+    copy, first, may_go_on = Driver.copy, [], asyncio.Event()
+
+    async def first_hangs(*arguments):
+        if not first:
+            first.append(arguments)
+            await may_go_on.wait()
+        await copy(*arguments)
+
+    monkeypatch.setattr(Driver, "copy", first_hangs)
+    async with rig.running(evaluator, mover, mover):
+        await rig.until("SELECT count(DISTINCT mover) = 2 FROM leases")
+        rule = await rig.add_rule("set", "B")
+        await rig.until(HELPERS, 1)
+        may_go_on.set()
+        await rig.until_state(rule)
+
+
 @pytest.mark.parametrize("dying", ["mover", "helpers[1]"])
 async def test_the_survivor_makes_the_copies_of_a_dead_partner(start, eager, dying):
     rig = await start(B={"delay": 0.05})

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager
 
@@ -131,16 +132,20 @@ class StoreLeases:
 
     @asynccontextmanager
     async def _drained(self, stores: list[int]) -> AsyncIterator[list[int]]:
-        """Pauses the stores, and gives those whose copies all end. Long copies are not thrown away for balance."""
+        """Pauses the stores, and gives those whose copies end, but for what each makes in a second.
+
+        Long copies are not thrown away for balance. But a busy store nearly always has a few that wait for a source.
+        """
         give_up = time.monotonic() + DRAIN_TIME
         for store in stores:
             self._scheduler.pause(store, True)
         try:
-            while busy := {store for store, _ in self._scheduler.copies if store in stores} if stores else set():
+            while left := Counter(store for store, _ in self._scheduler.copies if store in stores) if stores else {}:
                 if time.monotonic() > give_up:
-                    self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
                     break
                 await asyncio.sleep(0.02)
+            busy = [store for store, copies in left.items() if copies > self._loads.get(store, 0)]
+            self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
             yield [store for store in stores if store not in busy]
         finally:
             for store in stores:
