@@ -33,7 +33,8 @@ The first row's "before" was starved by its host. **Fewer processes save a quart
 made the number of processes unimportant, as we had expected. Under load the old batchers were already near their whole pauses.
 The look-ups of a process with CPU to spare still go in batches of about 20, by design, since their median must stay low.
 
-Two mistakes were found afterwards:
+Three mistakes were found afterwards:
+- **The pause came on top of the round,** so under load a look-up waited up to 18 ms for its batch to start. Batches now start at least every 12 ms.
 - **Loops never began to pause.** They looked for a wake-up in the second half of a pause that started at a millisecond, while
   their senders were pausing too. The announcer ran 28 times a second. A wake-up shortly after the pause now counts.
 - **A batch that failed was tried in halves, and all answers waited for the last.** A caller that hangs up fails its batch, so under
@@ -52,6 +53,9 @@ event loop. We estimate 10 ms, at 100 such transactions a second for K = 300, wh
 | **Lock and judge in the server, in the message that commits** (kept) | 1.3 ms in the replay, and then the commit. It also saves a round trip |
 
 The test of two charges had to change, since the one that plans first no longer wins. It now holds the account, lets both plan, and sees that both wait.
+
+Sharing one SQL function between the plan and the check brought a bug: an account's totals and a reservation at the first store
+got the same key, and one replaced the other. The check at the commit caught the wrong plan, so calls failed and no limit broke.
 
 ## Not done
 - asyncpg asks whether each element of an array is itself a sequence, 5,100 times for K = 1. Sending numbers as text should save about 1 ms.
