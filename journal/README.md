@@ -1,7 +1,7 @@
 # Journal
 
-Each entry records a decision or an investigation: the problem, what was tried, with numbers, and what was chosen. Entries
-are as of their time, and [docs/](../docs/architecture.md) describes the present. A folder of the same name holds an entry's prototypes and raw results.
+Each entry records a decision or an investigation: the problem, what was tried, with numbers, and what was chosen. Each starts
+with its present status. The rest is as of its time, and [docs/](../docs/architecture.md) describes the present. A folder of the same name holds an entry's prototypes and raw results.
 
 ## The catalogue
 

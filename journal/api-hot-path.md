@@ -62,8 +62,8 @@ With canned answers and no catalogue, at 3,000 calls a second and a load average
 | The real look-up on aiohttp | 273, 281 µs |
 
 So two thirds of a look-up is HTTP, TLS and system calls. Our own server would save about 60 µs a call, which
-extrapolates to 0.9 cores at K = 100. We kept aiohttp: this is the one port that faces the network, and its handling of
-malformed requests is far better tried. Reopen this if the API's cores are what ends K.
+extrapolates to 0.9 cores at K = 100. At first we kept aiohttp, since this is the one port that faces the network, and its handling of
+malformed requests is far better tried. We meant to reopen this if the API's cores were what ended K.
 
 They were: 7.3 of the 29 cores used at K = 100. A profile by CPU-time signals put 38% of an API process in aiohttp, with
 the TLS and system calls beneath it. (py-spy had misled us. It counts a thread that is waiting for a core, and so blamed
@@ -115,6 +115,12 @@ The overload test found the API growing by about 5 MB for each flood of 200 conn
 closed connections in reference cycles, waiting for a collector that seldom runs. Breaking the cycles changed nothing, and nor did
 a fixed `MALLOC_MMAP_THRESHOLD_`. There was then no garbage and the count of objects was flat, so the memory was free but resident.
 Calling `malloc_trim` after every 100 closed connections gave 72, 73, 73, 73, 73, 73.
+
+## The same benchmark at other loads
+
+[The manual's figures](../docs/performance/api.md) are of `f2ddf53` at a load of 27 to 32. On the idle VM an earlier commit took 103 + 55 µs a
+look-up (API + catalogue) at 2,500 a second, and listed 446,000 files a second, or 164,000 with their replicas. Run one after the other at a load
+of 45, `abf30d4` took 281 + 87 µs a look-up, and `f2ddf53` 233 + 73 µs.
 
 ## Fewer layers for each call
 

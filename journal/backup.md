@@ -1,6 +1,6 @@
 # Restoring under a running cluster
 
-Status: in use. What follows the swap is in [restore.md](restore.md).
+**Status:** in use. What follows the swap is in [restore.md](restore.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Keeping a bad replica until it is replaced
 
+**Status:** in use.
+
 ## The problem
 A store that sent wrong bytes for a few seconds was believed. Its replica was condemned and deleted, after a witness,
 although it was locked and good on disk: 8 to 22 times in each long [fault run](fault-testing.md). The file was one copy

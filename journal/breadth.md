@@ -1,5 +1,7 @@
 # What timing every interface found
 
+**Status:** a record of two rounds of timing on version 0.1. The fixes are in use, and slow rules now [take turns](one-gate.md) with other heavy calls.
+
 `benchmarks/breadth.py` runs each everyday feature through our command, the stock client and curl, at sizes that nothing
 had been tuned to. Today's figures are in `docs/performance/breadth.md`. The machine was shared, often at a load of 70,
 so we went by CPU time.

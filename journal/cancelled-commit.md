@@ -1,6 +1,6 @@
 # A commit that warns and succeeds, and a migration that freezes
 
-Status: in use.
+**Status:** in use.
 
 ## The cancelled commit
 

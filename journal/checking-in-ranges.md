@@ -1,5 +1,7 @@
 # Checking the catalogue in ranges
 
+**Status:** in use. The figures are from before replicas and locks were [packed in one row](one-row.md).
+
 ## The problem
 `kestrel check` had not finished after nine minutes on 23 million files. We suspected the sessions' pinned index plans.
 That was wrong: the check lifts them. Its plan on 1 million files showed one statement taking 17 of the 29 s that all

@@ -1,5 +1,7 @@
 # The client's HTTP: libcurl for bytes, the standard library for the API
 
+**Status:** in use.
+
 ## Problem
 
 The first client used urllib3 for everything, in eight threads. `benchmarks/cli_files.py` showed two gaps.

@@ -1,5 +1,7 @@
 # The dashboard: no library, and a grid that zooms
 
+**Status:** in use. Its problem cards now come from [one list](one-list-of-problems.md).
+
 ## No library
 
 It may have no build step and load nothing from elsewhere, so a framework would have to be copied into the repository.

@@ -1,5 +1,7 @@
 # Draining a store
 
+**Status:** in use. What is not worth moving is now decided by [the one decision on a file's end](ending.md).
+
 **Problem.** Rules leave a draining store by themselves. A held last copy has no rule, and only a lock causes a copy.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # Comparing a dump with the catalogue
 
+**Status:** in use. The figures are from before replicas were [packed in one row](one-row.md), and have not been measured since.
+
 ## The problem
 
 A store's dump has up to 80 million unsorted lines, and the catalogue has no index of replicas by store. The comparison

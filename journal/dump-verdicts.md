@@ -1,5 +1,7 @@
 # From a stale dump to a verdict
 
+**Status:** in use. What a dump lacks is now probed at once, and how far a store's answer is believed [depends on its kind](believing-stores.md).
+
 ## The problem
 
 A dump is days old when it is judged. Rucio compares it with two snapshots of the catalogue, one before and one after,

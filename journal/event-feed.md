@@ -1,5 +1,7 @@
 # The event feed's cursor
 
+**Status:** in use.
+
 **Problem.** A production system waits for `rule.ok`, and must not miss one. Event ids are drawn before the commit, so a
 reader that remembers the highest id skips any transaction that commits later with a lower one.
 

@@ -1,5 +1,7 @@
 # Failing over in seconds without losing a write
 
+**Status:** in use, with the watchdog. Nodes that are [sick but alive](sick-machines.md) were dealt with later.
+
 ## The problem
 
 Patroni's lease lasts at least 20 s, and the goal is under 10 s when the primary's machine dies or freezes. Safety comes

@@ -1,5 +1,7 @@
 # Reads that let a daemon give work up
 
+**Status:** in use. The daemons' reads are fenced, like the API's.
+
 Answers to clients were fenced from the start. The daemons' own reads were not, on the argument that whatever they do is
 decided again in a fenced transaction. That holds for doing something. It does not hold for deciding that nothing need be done.
 

@@ -1,5 +1,7 @@
 # What an uploaded file is called, and where a downloaded one goes
 
+**Status:** in use.
+
 A name is global within its scope and stands for one content for ever. Local folders have neither property. These
 choices were reasoned, not measured.
 

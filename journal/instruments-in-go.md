@@ -1,6 +1,6 @@
 # Stores and a load in Go
 
-Status: in use by the daily mix. They take half the CPU of the Python ones, which is less of a gain than was planned.
+**Status:** in use by the daily mix. They take half the CPU of the Python ones, which is less of a gain than was planned.
 
 ## The problem
 

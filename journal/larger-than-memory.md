@@ -1,5 +1,7 @@
 # A catalogue larger than its memory
 
+**Status:** measured on version 0.1, and not since replicas and locks were [packed in one row](one-row.md). Shards are not built.
+
 **Question.** Does one primary still serve the mix when it can cache under a tenth of the catalogue, or are packed rows
 or shards needed? The figures are in [docs/performance/memory.md](../docs/performance/memory.md), and the runs' output
 in [larger-than-memory/](larger-than-memory). The first round, with 42 million files, was made at commit 6470f99. The second,

@@ -1,5 +1,7 @@
 # Late tries
 
+**Status:** in use. The gaps that are left are among [the assumptions](../docs/promises.md#what-is-assumed).
+
 ## The problem
 A client sends a write to an API process that is paused, gives up, repeats it elsewhere, and goes on to its next call.
 Then the process wakes. Its write is valid and harmless by itself, but it now undoes what came after. The

@@ -1,5 +1,7 @@
 # One launcher for a laptop and for a thousand machines
 
+**Status:** in use.
+
 ## The problem
 
 `kestrel up` must start a whole cluster with nothing installed by hand, as root or not, hundreds of times a day in tests.

@@ -1,6 +1,6 @@
 # Listing a container by file id
 
-Status: in use, in `catalogue/copies/lookups.py`.
+**Status:** in use, in `catalogue/copies/lookups.py`.
 
 ## The problem
 A listing went through a container's datasets one after another, a page to a statement. A file that was attached to an earlier

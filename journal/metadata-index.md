@@ -1,5 +1,7 @@
 # Metadata as one indexed row for each key
 
+**Status:** in use.
+
 ## The problem
 Rucio's filters ask for equality, ranges (`run.gt`) and wildcards, on keys that nobody declares in advance. A search must
 not read every DID, and an operator must not have to add an index for each key.

@@ -1,5 +1,7 @@
 # Measuring K without fooling ourselves
 
+**Status:** the method is in use. The load and the stores have since been [rewritten in Go](instruments-in-go.md).
+
 The method is in [docs/performance/mix.md](../docs/performance/mix.md). This is why it has that shape. Figures are from
 a shared 32-core AMD EPYC VM that other work kept at a load of 10 to 40.
 

@@ -1,6 +1,6 @@
 # What a copy costs the mover
 
-In use: paths are committed ahead of slots, one transaction does all of a round's writes, and the scheduler is pure. The catalogue's
+**Status:** in use: paths are committed ahead of slots, one transaction does all of a round's writes, and the scheduler is pure. The catalogue's
 cost for a bulk copy fell by about two fifths. The mover's own fell by only a tenth, and [sharing a store](shared-stores.md) lifts its ceiling.
 
 ## The problem

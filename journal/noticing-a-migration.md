@@ -1,5 +1,7 @@
 # How a running process notices a migration
 
+**Status:** in use, and the race is fixed.
+
 A process must not go on writing to a schema that it does not know. Looking at the `migrations` table in every transaction
 would cost a statement each. So a migration raises `grid_version`, which every transaction reads anyway, and a process
 that sees a new version looks at the schema while it loads the grid again.

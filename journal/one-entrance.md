@@ -1,5 +1,7 @@
 # One entrance: hold, change in memory, derive the rest
 
+**Status:** in use, in `catalogue/copies/files.py`. A file's state is now [one packed row](one-row.md), and the account is [locked only at the commit](cheap-transactions.md).
+
 ## The problem
 A copy's completion touches a replica, the state of every lock on it, the totals of its datasets, its store and its
 owner, and perhaps two queues. About fifteen operations change files. In Rucio each keeps those in step by hand, and
@@ -67,3 +69,7 @@ reads again. If a limit is now passed it starts over, and the second reading giv
 ## A small witness is always read
 The first reaper trusted a witness written within the last day, and asked only for its cached checksum. For a file of
 a few kilobytes a GET is one request too, so it now reads every witness up to `verify.read_directly`.
+
+## Three million locks on a busy machine
+[The manual's run](../docs/performance/rules.md) of `benchmarks.big_rules` met the goal of 20 s on a quiet VM. Two earlier runs, on a machine
+overloaded with other work, took 30.0 and 42.7 s.

@@ -1,5 +1,7 @@
 # Overload: levelling off instead of collapsing
 
+**Status:** skipping held files and slowing the intake are in use. The intake is now behind [one gate](one-gate.md), and the batches' pauses follow [one rule](cheap-transactions.md).
+
 **Problem.** Past its limit the cluster went on accepting uploads and rules while copies all but stopped. On separate machines
 K = 120 kept up, and K = 150 made 600 of the 4,594 copies a second that were due ([thousand-stores.md](thousand-stores.md)). To see it on
 one machine, the mix now takes `--catalogue-cores`. With two cores at K = 50, eight sessions were waiting for holds at any time, for 49 ms a

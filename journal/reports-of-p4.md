@@ -1,5 +1,7 @@
 # Were locked replicas deleted under overload?
 
+**Status:** closed. No report that was traced was the deletion of a locked replica. The earlier, untraced ones cannot be judged.
+
 Overloaded runs of the mix reported breaches of P4: 13 at first, and later 57 more at K = 140 and 180. The benchmark printed five a
 run, and the catalogues were gone before anyone read the rest. We had a harmless explanation for those that we saw, and no proof.
 

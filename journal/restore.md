@@ -1,6 +1,6 @@
 # What a restore must carry over, and when
 
-Status: in use. The comparison has been run only on small catalogues.
+**Status:** in use. The comparison has been run only on small catalogues.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What a reading of the safety core found
 
+**Status:** a record of several readings of version 0.1. Its fixes are in use, but write-offs and erasures have since been [decided in one place](ending.md).
+
 ## The problem
 The fault test draws faults at random on one fixed grid, with honest users. It cannot find a fault that needs an odd
 configuration, or two features used together. So the core was read sentence by sentence against the promises. Each

@@ -1,5 +1,7 @@
 # Revising a rule in place, and reserving quota that is sure to fit
 
+**Status:** in use. What a reservation covers has since been [narrowed](payers.md), and placement's draw now [belongs to the dataset](placing-together.md).
+
 ## Revising
 Rucio moves a rule by making a child and expiring the parent, so ids change and both are charged. It never moves locks
 when a store's attributes change, which leaves rules OK at stores outside their expression.

@@ -1,5 +1,7 @@
 # The one row in which Rucio was faster
 
+**Status:** Kestrel has since been ahead in every row. All three comparisons are of version 0.1.
+
 Reaping 10,000 files at ten stores ran at 469 to 820 deletions a second, against Rucio's 2,556. The `.jsonl` files in
 `rucio-comparison/` are those first runs, on an overloaded machine. Today's figures are in `docs/performance/rucio.md`.
 
@@ -102,7 +104,7 @@ We expected an idle machine to give our best figures. It gave worse ones than th
 rule fell from 164 to 67 copies a second, and ours from 2,712 to 1,688. An hour earlier, on the same cores with the rest of the VM
 busy, nearly the same code had made 3,097, for 1.2 ms of CPU a copy instead of 1.7 to 2.4. We take the cause to be the VM's host, but cannot see it from inside.
 So that row went from missed to met with no absolute gain, and these comparisons do not show what the third round gained.
-Only runs in turn can, as in `docs/performance/history.md`.
+Only runs in turn can.
 
 To learn how much Rucio varies within a sitting, we ran it and `1f7c9ed` in turn on a second, idle VM:
 

@@ -1,6 +1,6 @@
 # Scheduling transfers
 
-The policy here is in use. The bounds on bulk work and floods have since been rescaled: see [What a copy costs the mover](mover-cost.md).
+**Status:** the policy here is in use. The bounds on bulk work and floods have since been rescaled: see [What a copy costs the mover](mover-cost.md).
 
 ## The problem
 
@@ -269,3 +269,9 @@ its mover to itself within 20 s in both runs.
 Every rule was OK after 319 s and 339 s, which is 9,419 and 8,858 copies a second. The other stores can gain when one stops, as they
 get its share of the CPU and of the sources' slots. A copy cost 0.32 to 0.38 ms in the movers, 0.20 to 0.23 ms in the catalogue and
 0.50 to 0.59 ms in the stand-ins. On 16 cores that other work had driven to a load of over 100, small rules had a p99 of about 5 s.
+
+## The flood and the links on a busy machine
+
+[The manual](../docs/performance/transfers.md) has the methods. On 8 cores that other work shared, three runs of `flood` gave other accounts' rules a p99 of 0.9,
+1.0 and 2.2 s, and the flood's own a median of 36, 51 and 71 s. At a load of 44, a 40 MB/s link of `bandwidth` once gave 78%, since the
+throttle was no longer the limit.

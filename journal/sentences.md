@@ -1,6 +1,6 @@
 # Sentences: the plain meaning, or a refusal
 
-Status: in use. `model/sentences/` reads them, and `tests/unit/test_sentence_meanings.py` holds the verdicts.
+**Status:** in use. `model/sentences/` reads them, and `tests/unit/test_sentence_meanings.py` holds the verdicts.
 
 ## The problem
 The first parser accounted for every word, and we took that to mean that it could not misread. It could, because English lets

@@ -1,5 +1,7 @@
 # Uploads from a client that does not say where it wrote
 
+**Status:** in use.
+
 Kestrel uses each path once and records it before any byte moves. Rucio's client asks for a file's path twice, probes the
 first answer, writes the second, and then claims the replica without naming a path. If the probe finds a file, it skips
 the file for good: no claim, no attach. These decisions come from reading and running that client; none is about speed.

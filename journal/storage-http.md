@@ -1,5 +1,7 @@
 # HTTP under the storage driver and the stand-ins
 
+**Status:** our own client and server are in use, and the API runs on [that server](api-server.md) too. The daily mix now has [stores in Go](instruments-in-go.md).
+
 ## The problem
 At K = 100 there are 3,500 copies and 3,500 deletions a second, and the stand-ins share the machine with everything else.
 The first version used aiohttp on both sides and PyJWT. One run of `benchmarks/storage_copies.py` gave 4.1 ms of CPU for a

@@ -1,6 +1,6 @@
 # Matching a thousand subscriptions
 
-Status: in use, in `model/filters.py` and `catalogue/policy/matching.py`. `benchmarks/subscriptions.py` measures it.
+**Status:** in use, in `model/filters.py` and `catalogue/policy/matching.py`. `benchmarks/subscriptions.py` measures it.
 
 ## Patterns
 `(\w+\.?)+\.RAW$` hung the evaluator in Python's backtracking engine. A time limit would make a match depend on the load, so
@@ -32,3 +32,6 @@ unused key is refused only when it is close to a known one, and is otherwise poi
 A match with one refused rule tried all its rules again, and so remade one that had been removed. It now keeps the digests of
 the templates that it has made. Positions would not do, since the templates may be edited while it waits. Matches that were
 already waiting at the upgrade have no such record, and can remake a removed rule once.
+
+## Another run
+At a load of 60 to 80, a run before [the manual's](../docs/performance/subscriptions.md) took 2.5 and 11 times as long for ten times the size.

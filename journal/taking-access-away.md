@@ -1,6 +1,6 @@
 # Taking access away
 
-Status: in use. A token is deleted when any right that it rests on is lost, and calls in progress are checked again.
+**Status:** in use. A token is deleted when any right that it rests on is lost, and calls in progress are checked again.
 
 ## The problem
 Each way of taking access away did its own small part. Suspension only hid an account's tokens, so they came back with

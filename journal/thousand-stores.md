@@ -1,5 +1,7 @@
 # A thousand stores, and separate machines
 
+**Status:** a record of runs of version 0.1, which have not been repeated. The fixes that it chose are in use.
+
 Current figures and hardware are in [docs/performance/scale.md](../docs/performance/scale.md).
 
 ## What grew with the square of the stores
@@ -191,3 +193,7 @@ Rules are still added one or two to a transaction, but those are only an eighth 
 
 At K = 110 only the big rule fell short, with 8% for a tenth. It gives way when ordinary copies' transactions slow down, as it is meant to, so we did not raise its least window.
 A run at K = 70 with two machines for the API and daemons was cut off before it was judged.
+
+## Runs on the slower VMs
+With round trips of 2 to 4 ms when idle, no full run met every condition. Five runs at K = 25 to 50 missed only on look-ups, with medians of 32 to 35 ms and
+p99s of 57 to 80. That curve ended at 2,900 copies a second, and five machines for the API and daemons made fewer than three.
