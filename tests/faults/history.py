@@ -116,6 +116,7 @@ class History:
 
     def spells(self, store, kinds, start, end):
         faults = (fault for fault in self.faults if fault.kind in kinds and fault.detail == store)
+        end += self.slack  # The store's clock stamps the spell, and a user's the call.
         return [fault for fault in faults if fault.began <= end and start <= fault.began + fault.seconds + 1]
 
     @cached_property

@@ -381,3 +381,10 @@ def test_what_the_promises_allow_is_no_breach(extra):
 )
 def test_a_breach_is_found_and_named(promise, extra):
     assert breaches(extra) == {promise}
+
+
+@pytest.mark.parametrize(("unmounted_at", "excused"), [(8.15, True), (8.25, False)])
+def test_a_lost_mount_excuses_a_read_only_as_far_as_the_clocks_may_differ(unmounted_at, excused):
+    read = Call("get", "get", {"file": "f", "store": "A", "path": PATHS["A"]}, 8, 8.1, 404, [0, 1])
+    history = History([*STORY, read, Fault("unmounted", "store", "host", unmounted_at, 2, "A")], slack=0.1)
+    assert ("P1 a read gives the file's bytes" not in judge(history).breaches) == excused
