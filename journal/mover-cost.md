@@ -91,3 +91,10 @@ transaction, except the leases' roll and the poll for tasks, and an idle mover c
 ## What would reopen this
 
 A quiet machine on which the bounds can be tuned at K = 300, or movers that take over a fifth of its CPU there.
+
+## Bulk work did not give way
+
+The first runs of the mix on a quiet machine missed K = 100. The big rule got 3,700 copies a second, more than the whole mix,
+the movers were at 70 to 97% of a core, and a third of the small rules were late. Two guesses had been wrong. A full mover still opens
+a transaction promptly, since its loop's turns are short, so that delay does not show it. And a bound on waiting copies is no bound
+on their rate: 64 places and a round of 30 ms let 2,000 a second through. Bulk work now also has a rate, which the mover's own CPU time lowers.

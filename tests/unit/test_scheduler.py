@@ -1,5 +1,7 @@
 """The scheduler in simulation. The world checks the stores' limits at every start, and that no path is opened twice."""
 
+import math
+
 import pytest
 
 from kestrel.model.tasks import Urgency
@@ -42,6 +44,20 @@ def test_every_copy_is_made_and_nothing_stays_counted(seed):
 def test_a_seed_gives_the_same_run():
     first, second = ([(at, copy.file, source) for at, copy, source in storm(1)[0].started] for _ in range(2))
     assert first == second
+
+
+@pytest.mark.parametrize(("cpu_a_copy", "least", "most"), [(0, 1500, math.inf), (500e-6, 400, 700)])
+def test_bulk_work_keeps_to_a_share_of_steady_ordinary_work_on_a_busy_mover(cpu_a_copy, least, most):
+    wide = {"max_inbound": 1000, "max_outbound": 1000}
+    world = World({1: wide, 2: wide, 3: wide, 4: wide}, batch_every=0.02, latency=0.01)
+    world.cpu_a_copy = cpu_a_copy
+    world.queue(world.files([1000] * 60_000), (1,), 2, urgency=Urgency.BULK)
+    for step in range(60):  # 800 ordinary copies a second.
+        if step == 40:
+            before = len(world.started)
+        world.queue(world.files([1000] * 80), (3,), 4, account=2 + step % 7)
+        world.run_for(0.1)
+    assert least < sum(copy.bulk for _, copy, _ in world.started[before:]) / 2 < most
 
 
 def busy_store():

@@ -28,6 +28,7 @@ STEP_AFTER = 0.001  # Seconds, in which more events gather for the same step.
 
 class Mover:
     def __init__(self, context: Context) -> None:
+        self._worked = time.thread_time()
         self._context = context
         self._next_step: asyncio.Handle | None = None
         self._closed = False
@@ -66,7 +67,8 @@ class Mover:
     async def _tick(self) -> None:
         now, breakers = time.monotonic(), self._context.breakers
         self._scheduler.observe(self._context.db.grid, clock.now(), now)
-        chores = self._scheduler.tick(now)
+        before, self._worked = self._worked, time.thread_time()
+        chores = self._scheduler.tick(now, self._worked - before)
         self._copier.resume(chores.withdraw)
         self._copier.stop(chores.stop)
         breakers.watch(self._leases.held)
