@@ -15,8 +15,8 @@ from benchmarks.mix.scenario import PAUPER, SCOPE, account_names, draw, scope_of
 from kestrel.launcher.plan import Plan
 from tests.support.cluster import wait_until
 
-# The K that one process of each kind is given.
-K_A_PROCESS = {"api": 12.5, "evaluator": 34, "mover": 20, "verifier": 100, "reaper": 25}
+# The K that one process of each kind is given. Reapers are counted for large files, which cost them twice as much.
+K_A_PROCESS = {"api": 12, "evaluator": 65, "mover": 20, "verifier": 200, "reaper": 25}
 K_A_CORE = 5  # More processes than this calls for would only take turns.
 
 
