@@ -194,7 +194,36 @@ The check of locked replicas was wrong once. A replica was condemned, replaced a
 Its rule's second copy had yet to arrive elsewhere, so the check found too few stores. It now allows a deletion that leaves a good
 copy at the same store, as it always had for a rule of one copy.
 
+## A fifth listing
+Release 0.2.0 made new promises and rewrote the mover, the API's gate and the storage of replicas. Someone who wrote none of it compared the manual
+with the checker. The largest gaps became `side_stories.py`: uploads against a limit, a reservation that a newcomer must not spend, orders that lapse,
+tokens after a suspension, 50 rules on a growing dataset, and a lost file in `kestrel status`. They have their own dice, so a seed draws what it drew,
+under somewhat more load. Each new check fails on a made-up record, and four new planted bugs are found. None has found a breach in a run.
+
+22. **Lifting a suspension revived the account's erasures,** if the expirer had not looked meanwhile, as it does not during a pause of deletion.
+    It was found by asking what the story of lapses should expect. [ending.md](ending.md#who-gave-the-order) has the fix.
+
+**Were the tests still as strict?** Three things had been weakened without anyone's meaning to.
+- The story of an overdrawn quota ran only if its dataset could be closed. Closing is now refused while a file has not arrived, which is likeliest in
+  the large datasets that overdraw. It now goes on either way.
+- The planted bug `no_witness` replaced a function that the reaper now uses only for witnesses that it reads. It replaces the whole check again.
+- The mix's trace asked only whether a doomed replica had a lock before the update. Locks and replicas now change in one, so it asks about both sides.
+
+The race of two charges was rewritten when the account's lock moved to the commit. We guessed that it would miss a lock that is only shared, and were
+wrong: it failed in our one try. But that depends on timing, so a new test holds one charge between its last check and its commit.
+The control for two reapers without the hold now accepts any breach of `kestrel check`, since the second write covers the first. It still requires both to be doomed.
+
+**The checker was wrong twice,** and each change was made only after reading the file's story.
+- A file that had been uploaded again was listed as lost. Its store had just begun to send wrong bytes, so that was a new loss.
+- A read got 404, 9 ms before its store lost its mount. The reader's clock was behind: it had stamped an answer 24 ms before the store stamped the write
+  that was answered. Spells at stores were the one comparison of two machines' clocks that ignored `--slack`. The same record passes now.
+
+**Slow answers are not judged.** At K = 2 and 3, with faults in every lane, the median call took several seconds for minutes, and 3 to 5% were never answered.
+We do not know how much is Kestrel's. Two API processes take the writes, and each is often down. The test's own clients used 60 to 90% of a core each, and they drop a connection after 4 s.
+Earlier rounds did not count this. With one fault at a time at K = 5, the median was 0.2 s at worst in any 20 s, an overload included.
+
 ## Not done
+- A scope that changes hands and back, keepers' bills, write-offs and retirements are not among the stories.
 - The cost of faults at K = 20 was not measured on separate machines.
 - None of the last runs drew a refusal that says "Nothing was changed", so that check had no case.
 - Downtimes, restores and upgrades are not among the faults.

@@ -2,6 +2,74 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## On 40 VMs, at `3b1c7cc`
+
+The method was that of the last round, but for the census of one site in each deployment, which began six minutes after the users had stopped.
+Our own last power loss had killed it. That gave those rules more time. [The findings](../fault-testing.md#a-fifth-listing) are beside it.
+
+| Seed | K | Faults | Calls | Copies | Deletions | Breaches |
+|---|---|---|---|---|---|---|
+| 71000, `--sick` | 1 | 318 | 247,408 | 24,545 | 22,046 | None |
+| 71001 | 1 | 356 | 242,691 | 23,783 | 22,338 | None. A wrong check reported one |
+| 71002, `--sick` | 3 | 323 | 410,343 | 33,240 | 32,578 | None |
+| 71003 | 3 | 349 | 486,291 | 47,175 | 48,000 | None |
+| 71004, `--sick` | 2 | 321 | 292,122 | 28,629 | 28,111 | None |
+
+In namespaces, seed 7101 had 294 faults and no breach. Nor had seed 1603 with `--sick`, in 163 faults. It had twice left about 36 copies
+undeleted, before a task that was cancelled ahead of its first step was made to let go of its files. It now ran on a quieter machine, and with the new stories.
+
+## On 40 VMs, at `52d693f`
+
+Five deployments of commit `52d693f` ran at once on 40 VMs, by [these steps](../../docs/promises.md#on-separate-machines), with 640 s of faults.
+A VM had 4 cores, or 2 for the look-up API. Round trips to and between the stores' sites were set to 20 to 140 ms. Wrong clocks
+were real. Partitions and power losses came from outside the VMs, and hit all five deployments together. Each run was made once.
+
+| Seed | K | Faults | Calls | Copies | Deletions | Longest time with no write | Breaches |
+|---|---|---|---|---|---|---|---|
+| 68005, new | 1 | 412 | 239,292 | 25,466 | 28,230 | 17 s | None |
+| 68016, new | 1 | 414 | 267,674 | 29,230 | 30,082 | 18 s | None |
+| 68018, new | 3 | 415 | 563,472 | 46,859 | 49,074 | 18 s | None |
+| 66019 | 3 | 412 | 560,236 | 43,831 | 48,074 | 40 s | None |
+| 63007 | 3 | 418 | 682,756 | 74,701 | 79,220 | 23 s | None |
+
+Each of the longest times without a write spans two or more faults in the catalogue.
+
+| The 2,071 faults | Count |
+|---|---|
+| Kill, restart, keep down, pause | 353, 337, 385, 399 |
+| Partition, 4 of them of a primary whose Patroni was paused; one-way partition | 35, 30 |
+| That primary's successor frozen for 7 s, soon after its promotion | 3 |
+| Wrong clock, 11 of them a catalogue's | 76 |
+| Power loss at one catalogue machine; at all three; at a service machine; at a site | 15, 5, 5, 10 |
+| The primary's machine destroyed and replaced; an old catalogue disk; an empty one | 2, 2, 2 |
+| A store refuses, hangs, crawls, corrupts, loses its mount | 82, 82, 81, 83, 84 |
+
+After all three catalogue machines had lost power for 4 s, they were in step 10 to 18 s after their start. Nine rewinds were cut
+short, and those disks were cloned again. The primary's clock was two hours ahead under seeds 68016 and 63007, so the end of their timers
+was not judged for 2,514 and 18,184 files. It was two hours behind only in the round before.
+
+The three rounds before this one [found four bugs](../fault-testing.md#a-fourth-listing), all fixed in this commit.
+Faults this rare can pass a round unseen. Two of the seeds are repeats:
+
+- **66019** had left the catalogue down for good. Power losses had spoilt both standbys' disks, and we then destroyed the primary's. That broke the
+  test's own rule, which is to destroy a disk only while the three nodes are in step. This time we kept to it.
+- **63007** had failed twice, each time through a bug in the stand-in: it missed the census, and later a file's bytes were
+  lost before its upload was answered. The first fix [lightens the load](../abandoned-uploads.md) on a throttled store, to what a real
+  link would carry, so this pass does not show that Kestrel became faster. It kept its first workload, with no drain, dates or exact quotas.
+
+### Planted bugs
+
+These runs had network namespaces for machines, and the code of `beca69d`. Each was made once.
+
+| `--plant` | Run | Found, among others, as |
+|---|---|---|
+| `no_fence` | 90 s, with 4 cuts of the primary from its standbys | P2: 502 answers missed an acknowledged rule, and 2,424 times a file was missing |
+| `unfenced_reads` | 110 s, with 5 faults of the kind `stale primary` | P2: 294 answers missed an acknowledged rule. P1: 249 listings of replicas that were not there |
+| `no_witness` | 70 s, `--without catalogue --without stores`, with the next two | P4: 3 last copies deleted |
+| `reused_path` | The same | 228 paths written twice |
+| `ok_too_early` | The same | P3: 4,695 times a file lacked a copy under a rule that said OK |
+| None, but `--set audit.grace=1s` | 60 s, `--without catalogue` | P5: 21 dark files deleted too soon |
+
 ## On 48 VMs, at `6097c7e`
 
 The method was that of the last round. A new primary was frozen beside a deposed one seven times. Seeds 65002 and 65014 repeat those
