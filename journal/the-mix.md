@@ -1,5 +1,7 @@
 # Following the bottleneck of the daily mix
 
+**Status:** this is how version 0.1 reached its K. [timing-0.2.md](timing-0.2.md) has the runs of version 0.2.
+
 Tag `first-working` is commit d6e0b96: the first on which `make demo` passed in a fresh clone. At K = 100 on an idle
 32-core AMD EPYC VM (Python 3.14, 20 measured seconds, 600,000 files, three runs) it made 1,300 to 1,950 of the 3,140
 copies a second that were due, no small rule was OK in time, and a copy cost 10.9 to 14.9 ms of CPU. All 32 cores were
@@ -131,3 +133,35 @@ The fences cost nothing that shows. The headline went back from 140 to 100, sinc
 - **CPU.** At K = 140 the API and the catalogue take 5 cores each. An upload with all that follows costs 3.1 ms, and a bulk copy
   0.2 ms, so the cost is in the small transactions. Rules arrive too seldom at each process to share one.
 - **Holds formed convoys, and nothing slowed uploads when copies fell behind.** [overload.md](overload.md) takes those up.
+
+## The figures published with version 0.1
+
+```sh
+make bench PYTHON=python3.14 ARGS="-k 100 --files 2000000 --without check --stores-folder /dev/shm"
+```
+
+**K = 100 is at the edge of what one 32-core VM sustains: it held in two runs of three.** Each column is one run of
+[the mix](../docs/performance/mix.md) at `6097c7e`: five measured minutes on an otherwise idle AMD EPYC VM with 125 GB of memory and
+Python 3.14. The stand-ins and the load ran on the same machine, and the stores' files were in memory. The benchmark starts 8 API
+processes, 3 evaluators, 5 movers and 4 reapers, gives PostgreSQL 32 GB, and lets a store have 1,000 copies in flight. All other
+settings are the defaults.
+
+| | Limit | Run 1 | Run 2 | Run 3 | Another VM, `--files 20000000` |
+|---|---|---|---|---|---|
+| Files in the catalogue | | 5 million | 5 million | 5 million | 23 million |
+| Look-ups, p99 | 50 ms | 37 ms | **55 ms** | 39 ms | **190 ms** |
+| Small rules OK, p99 | 5 s | 0.85 s | 1.7 s | 0.96 s | **7.5 s** |
+| Uploads available, p99 | 2 s | 0.42 s | 0.72 s | 0.47 s | **5.3 s** |
+| Sending of the load, p99 of its lag | 50 ms | 6 ms | 14 ms | 7 ms | **85 ms** |
+| Calls that failed, of 4.9 million | 0.1% | 0 | 816 | 16 | **5,071** |
+| Oldest unfinished copy, deletion | 30 s | 0.3, 1.3 s | **45**, 1.3 s | 2.7, 4.7 s | **228, 69 s** |
+| Copies a second: the mix's + the big rule's | a tenth more | 2,974 + 698 | 2,972 + 567 | 2,973 + 630 | 2,979 + **266** |
+| Breaches at the stores | 0 | 0 | 0 | 0 | 0 |
+| `kestrel check` | nothing | not run | not run | not run | nothing |
+| CPU a copy, of Kestrel and its catalogue | | 4.2 ms | 4.5 ms | 4.4 ms | 5.6 ms |
+
+In run 1 the API took 5.6 cores, the movers and reapers 4.5, the catalogue 4.6 and the stand-ins 7.3. The cores end it.
+
+**The VM's speed varies by more than the code's.** The VM of the last column once held K = 140 with 23 million files, at `5cf4c9b`,
+with look-ups' p99 at 17 ms and 1.8 ms of CPU a copy. That has not been repeated. Run in turn with runs 1 to 3, `5cf4c9b` also held
+K = 100 twice in three, at 4.1 to 4.7 ms a copy. [The host again](#the-host-again) has all these runs.

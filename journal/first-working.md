@@ -1,5 +1,7 @@
 # Beside the first working version
 
+**Status:** a record of version 0.1, with the stores and load in Python. It has not been repeated for 0.2.
+
 The first working version (`first-working`, commit `d6e0b96`) and commit `7e1c297` were run in turn, three times each, on an
 otherwise idle 32-core AMD EPYC VM with Python 3.14.8. Every run is shown. Each commit ran its own copy of the benchmark.
 
@@ -9,7 +11,7 @@ otherwise idle 32-core AMD EPYC VM with Python 3.14.8. Every run is shown. Each 
 .venv/bin/python -m benchmarks.mix --quick --lifetime 16 --duration 30 -k 70 --without check --stores-folder /dev/shm
 ```
 
-This is a short form of [the mix](mix.md), with 600,000 files and 30 s that count, so its K is not a result. The later
+This is a short form of [the mix](../docs/performance/mix.md), with 600,000 files and 30 s that count, so its K is not a result. The later
 benchmark lets a store have 1,000 copies in flight instead of 200, starts fewer processes, and ends its bulk load with a
 checkpoint. Part of the gain comes from those settings.
 
@@ -35,7 +37,7 @@ taskset -c 24-31 .venv/bin/python -m benchmarks.peer --set scrub.every=never --s
     many=10000 register=8000 list=10000 big=10000 rule=100 rule=10000 cli=5
 ```
 
-[The comparison with Rucio](rucio.md#method) describes these rows. A ratio is of the medians.
+[The comparison with Rucio](../docs/performance/rucio.md#method) describes these rows. A ratio is of the medians.
 
 | Measurement | `d6e0b96` | `7e1c297` | Times better | |
 |---|---|---|---|---|
