@@ -36,8 +36,9 @@ has orders. The review is queued twice, a minute apart, which spares those who g
 Judging afresh was not enough. A suspension that was lifted before the expirer looked left the order in force, and the file went.
 That needs no haste: an expirer may be down, and pausing deletion is the first thing to do about a stolen account. Someone who was
 writing a story for the fault test found it by reading. Now one sequence numbers orders and the giving of rights, and a right
-counts only if it is older than the order. Times would have let a wrong clock decide. A scope that is given away and back before
-the expirer looks still keeps its owner's orders.
+counts only if it is older than the order. Times would have let a wrong clock decide. A scope that was given away and back before
+the expirer looked kept its owner's orders in the same way, so the giving of a scope is numbered too. Lapsing all of the account's orders
+would have been simpler, but would have taken those on what it made itself, which it owned throughout.
 
 ## Undo windows without the history
 A window starts anew when a rule above comes and goes, or files join. That was read from the table of events, which also

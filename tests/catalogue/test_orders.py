@@ -150,6 +150,20 @@ async def test_a_right_that_is_given_back_before_the_expirer_looks_revives_no_or
     assert list(rig.on_disk("f")) == ([] if asked_again else ["A"])
 
 
+@pytest.mark.parametrize("case", ["left alone", "asked again", "made by the giver"])
+async def test_a_scope_that_is_given_back_before_the_expirer_looks_revives_no_order(rig, bob, case):
+    await upload_as(rig, rig.author if case == "made by the giver" else bob._replace(admin=True), did("f"))
+    await give_lifetime(rig, "f", rig.author)
+    await rig.db.run(lambda tx: scopes.assign(tx, {"t": "bob"}))
+    await rig.db.run(lambda tx: scopes.assign(tx, {"t": "ada"}))
+    if case == "asked again":
+        await give_lifetime(rig, "f", rig.author)
+    await expire(rig)
+    await pass_time(rig, 40 * DAY)
+    await rig.db.run(erasing.begin_due)
+    assert len(await under_way(rig)) == (0 if case == "left alone" else 1)
+
+
 async def test_all_of_an_accounts_orders_lapse_however_many_they_are(rig, monkeypatch):
     monkeypatch.setattr(erasing, "BATCH", 2)
     for name in "abcde":

@@ -41,6 +41,7 @@ class Order(NamedTuple):
     cause: Cause
     account: int  # The owner in whose name it is given. That is the giver, unless an administrator gave it.
     giver: Giver
+    disowned: bool = False  # `account` has at some time since then not been an owner.
 
 
 class Cover(NamedTuple):
@@ -167,6 +168,8 @@ def _lost_right(subject: Subject, order: Order) -> str | None:
         return f"the account {giver.name}, which asked for it, neither owns {subject.name} nor is an administrator"
     if order.account not in subject.owners:
         return f"{subject.name} has another owner now"
+    if order.disowned:
+        return f"{subject.name} has had another owner since it was asked for"
     return None
 
 

@@ -30,7 +30,7 @@ class Case(NamedTuple):
 async def of(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     """For those of these DIDs that have one."""
     rows = await tx.for_all(SQL.orders, ((id_,) for id_ in ids))
-    return {did: Order(Cause(cause), account, Giver(*giver)) for did, cause, account, *giver in rows}
+    return {did: Order(Cause(cause), account, Giver(*giver), gap) for did, cause, account, gap, *giver in rows}
 
 
 async def cases(tx: Tx, ids: Collection[int]) -> dict[int, Case]:
