@@ -1,6 +1,7 @@
 # Timing version 0.2: the daemons got cheaper, and K did not rise
 
-**Status:** K = 100 is missed by look-ups' p99 alone, in 0.1 and 0.2 alike. The goals of 300, and of 200 for large files, are far off.
+**Status:** K = 100 is missed by look-ups' p99 alone, in 0.1 and 0.2 alike, and so was one five-minute run at K = 75.
+The goals of 300, and of 200 for large files, are far off.
 
 We needed the best numbers of processes and the highest K, and then a fair comparison with `0c053eb`. Every run was on an otherwise idle 32-core
 AMD EPYC VM, with Python 3.14, the stores and load in Go, and the stores' files in memory. Each group of runs had a fresh VM.
@@ -37,7 +38,7 @@ These had the standard warm-up and `--duration 20 --files 200000 --big 1000000 -
   host, and no optimum. The numbers of movers date from before `2bba16a`; fewer may now do, and cost less.
 
 ## Beside 0.1
-[performance.md](../docs/performance.md#k-on-one-machine) has the method and the delays of these six runs at K = 100, and two single runs. In cores:
+[performance.md](../docs/performance.md#k-on-one-machine) has the method and the delays of these six runs at K = 100, and three single runs. In cores:
 
 | In order | API | Catalogue | Movers | Reapers | Evaluators | Stores | Load | CPU for K = 1, ms | Look-ups' p99, ms |
 |---|---|---|---|---|---|---|---|---|---|
@@ -53,6 +54,14 @@ Small rules got slower: their median went from 0.33 s to 1.3 s.
 
 The catalogue and the evaluators cost more here than in the search, where they took 4.8 to 5.4 cores and 0.5 to 0.6 at this K. The big rule has 3 million files here and
 1 million there, so its locks may still have been in the making during the measured minute. That is a guess, and the first thing to check.
+
+## Five minutes at K = 75
+To have some K that counts, we ran `f942ffa` once with `-k 75 --timeline --stores-folder /dev/shm`: 4 million files, and 7/4/3/2 processes. It missed
+too, with 98.78% of look-ups within 50 ms. None of 3.7 million calls failed, and `kestrel check` found nothing.
+
+The look-ups' p99 was 23 to 46 ms in 21 of the 30 spans of ten seconds, and 69 to 411 ms in the other nine. So short stalls decide it, with half the
+machine idle. The VM's cores waited 209 s for the host's, which may be the cause; checkpoints, vacuums and Python's collector were not ruled out.
+The stores and the load took 3.1 and 1.2 cores, the catalogue and the API 4.1 each. We did not run it again.
 
 ## Not measured
 There is no run with 20 million files, none above K = 100 on the final code, and none of `first-working`, of separate machines or beside Rucio.
