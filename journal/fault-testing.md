@@ -215,6 +215,8 @@ The control for two reapers without the hold now accepts any breach of `kestrel 
 
 **The checker was wrong twice,** and each change was made only after reading the file's story.
 - A file that had been uploaded again was listed as lost. Its store had just begun to send wrong bytes, so that was a new loss.
+  The first excuse took any such spell on trust. A second reader saw that a file which never came back could hide behind it, so the feed must now
+  tell of a second bad replica too.
 - A read got 404, 9 ms before its store lost its mount. The reader's clock was behind: it had stamped an answer 24 ms before the store stamped the write
   that was answered. Spells at stores were the one comparison of two machines' clocks that ignored `--slack`. The same record passes now.
 

@@ -1,6 +1,6 @@
 """Checks of side_stories.py. P1 to P4 judge its crowds of rules, and the files whose erasure lapsed."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from tests.faults.record import NEVER
 from tests.faults.terms import UPLOAD_WINDOW
@@ -39,9 +39,21 @@ def lapsed_orders_give_the_rules_back(h):
                 yield "Lapsed orders give the rules back", rule.id not in call.answer and f"{call.id} misses {rule}"
 
 
+def _lost_twice(h):
+    """The files for which some reader of the feed has heard of a second bad replica."""
+    pages = (call for call in h.calls["events"] if call.done)
+    losses = Counter(
+        (call.about["reader"], event["did"].partition(":")[2])
+        for call in pages
+        for event in call.answer["events"]
+        if event["kind"] == "replica.bad"
+    )
+    return {name for (_, name), count in losses.items() if count > 1}
+
+
 def losses_are_told(h):
     """From when a file is first listed as lost until its bytes are sent again, and no longer than that takes."""
-    sent_again, back, known = {}, {}, {}
+    sent_again, back, known, anew = {}, {}, {}, _lost_twice(h)
     for call in (call for call in h.calls["sole upload"] if call.about["again"]):
         sent_again.setdefault(call.about["file"], call.sent)
     for call in (call for call in h.calls["sole finish"] if call.about["again"] and call.done):
@@ -51,8 +63,8 @@ def losses_are_told(h):
         name = call.about["file"]
         listed = name in {row["did"].partition(":")[2] for row in call.answer or []}
         if (finish := back.get(name)) and finish.answered <= call.sent:
-            if not h.spells(finish.about["store"], ("corrupt",), finish.sent, call.answered):  # That is a new loss.
-                yield "Lost files come back with their bytes", listed and f"{call}"
+            spoilt = h.spells(finish.about["store"], ("corrupt",), finish.sent, call.answered)
+            yield "Lost files come back with their bytes", listed and not (spoilt and name in anew) and f"{call}"
         elif listed:
             known.setdefault(name, call.answered)
     for call in (call for call in h.calls["problems"] if call.done):

@@ -219,6 +219,16 @@ def sole_copy(problems, listed_afterwards=False):
     ]
 
 
+def lost_again(losses=2, store="A", began=11):
+    """A file is listed as lost after its second upload, and a store has sent wrong bytes."""
+    told = call(14, "events", {"events": [{"kind": "replica.bad", "did": "run:sole"}] * losses}, reader="y")
+    return [
+        *sole_copy(["files_lost"], listed_afterwards=True),
+        told,
+        Fault("corrupt", "store", "host", began, 2, store),
+    ]
+
+
 def breaches(extra):
     gone = {line.path for line in extra if isinstance(line, Damage) or getattr(line, "op", "") == "delete"}
     disks = [OnDisk(store, path, SIZE, SUM, 0) for store, path in PATHS.items() if path not in gone]
@@ -270,7 +280,7 @@ def breaches(extra):
         lapsed(9, call(10, "progress", {}, rules=["r"]), ok(99, "r", final=True)),
         lapsed(8 + ERASURE_WINDOW, at_store(98, "delete", "A"), at_store(99, "delete", "B")),
         sole_copy(["files_lost"]),
-        [*sole_copy(["files_lost"], listed_afterwards=True), Fault("corrupt", "store", "host", 11, 2, "A")],
+        lost_again(),
         complete(6),
         draining(15, done=False),
         draining(21, done=True, final=True),
@@ -361,6 +371,9 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("Lapsed", lapsed(9, call(99, "progress", {}, rules=["r"], final=True))),
         ("Status", sole_copy(["store_sick"])),
         ("Lost", sole_copy(["files_lost"], listed_afterwards=True)),
+        ("Lost", lost_again(losses=1)),
+        ("Lost", lost_again(store="B")),
+        ("Lost", lost_again(began=5)),
         ("P1", complete(4)),
         ("P2", [call(10, "drain"), Call("status", "drain status", {}, 11, 12, 404)]),
         ("Drains", draining(15, done=True)),
