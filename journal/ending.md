@@ -39,6 +39,7 @@ writing a story for the fault test found it by reading. Now one sequence numbers
 counts only if it is older than the order. Times would have let a wrong clock decide. A scope that was given away and back before
 the expirer looked kept its owner's orders in the same way, so the giving of a scope is numbered too. Lapsing all of the account's orders
 would have been simpler, but would have taken those on what it made itself, which it owned throughout.
+Only the scope of the thing that was named is looked at, and by today's maker: another's files in a returned scope still go with the account's own dataset.
 
 ## Undo windows without the history
 A window starts anew when a rule above comes and goes, or files join. That was read from the table of events, which also

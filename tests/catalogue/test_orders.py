@@ -164,6 +164,19 @@ async def test_a_scope_that_is_given_back_before_the_expirer_looks_revives_no_or
     assert len(await under_way(rig)) == (0 if case == "left alone" else 1)
 
 
+@pytest.mark.parametrize("demoted", [True, False])
+async def test_a_scope_does_not_revive_the_order_of_a_former_administrator(rig, demoted):
+    await rig.upload("f", "A")
+    giver = Author(await new_account(rig, "boss", {}), admin=True)
+    await rig.db.run(lambda tx: accounts.change(tx, "boss", admin=True))
+    await give_lifetime(rig, "f", giver)
+    await rig.db.run(lambda tx: accounts.change(tx, "boss", admin=not demoted))
+    await rig.db.run(lambda tx: scopes.assign(tx, {"t": "boss"}))
+    await pass_time(rig, 40 * DAY)
+    await rig.db.run(erasing.begin_due)
+    assert len(await under_way(rig)) == (0 if demoted else 1)
+
+
 async def test_all_of_an_accounts_orders_lapse_however_many_they_are(rig, monkeypatch):
     monkeypatch.setattr(erasing, "BATCH", 2)
     for name in "abcde":

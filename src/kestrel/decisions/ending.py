@@ -41,7 +41,7 @@ class Order(NamedTuple):
     cause: Cause
     account: int  # The owner in whose name it is given. That is the giver, unless an administrator gave it.
     giver: Giver
-    disowned: bool = False  # `account` has at some time since then not been an owner.
+    disowned: bool = False  # It would rest on a scope that was given, or given back, since.
 
 
 class Cover(NamedTuple):

@@ -1,8 +1,11 @@
 -- name: orders
 -- A right that was given, or given back, after the order does not count.
 SELECT e.did, e.cause, e.account,
-    EXISTS (SELECT FROM dids d JOIN rights_given r ON (r.account, r.kind) = (e.account, 'scope ' || d.scope)
-            WHERE d.id = e.did AND d.owner <> e.account AND r.serial > e.serial),
+    e.stage <> 'final' AND EXISTS (
+        SELECT FROM dids d JOIN rights_given r ON r.kind = 'scope ' || d.scope
+        WHERE d.id = e.did AND d.owner <> r.account AND r.serial > e.serial
+            AND r.account IN (e.account, CASE WHEN NOT g.admin OR 'admin' = ANY(since) THEN e.giver END)
+    ),
     g.id, g.name, g.admin AND 'admin' <> ALL(since), g.status = 'active' AND 'active' <> ALL(since)
 FROM erasures e JOIN accounts g ON g.id = e.giver,
     LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later
