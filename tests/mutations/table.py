@@ -40,8 +40,8 @@ MUTATIONS = {
     "kept-by-rule": Mutation(ENDING, "return not rule.draining", "return False", KEEPS),
     "right-given-back": Mutation(
         "catalogue/erasure/orders.sql",
-        "serial > e.serial",
-        "false",
+        "AND serial > e.serial",
+        "AND false",
         "catalogue/test_orders.py::test_a_right_that_is_given_back_before_the_expirer_looks_revives_no_order",
     ),
     "kept-by-monotonic": skipping(ENDING, "parent.monotonic", KEEPS),
