@@ -14,7 +14,7 @@ from benchmarks.mix.records import Seen
 from benchmarks.mix.scenario import LEAD, LOOKUPS, OLDEST, PAUPER, RULE_LIMIT, SCOPE, UPLOADS
 from kestrel.standin.spec import PREFIX
 
-K_A_PROCESS = 60  # It uses at most one core. Its parts wake together, and waking is much of their cost.
+K_A_PROCESS = 30  # It uses at most one core, and its own queueing counts as delay: at 50 it was 70% busy.
 
 
 class Load:

@@ -16,6 +16,7 @@ from kestrel.model.node import NodeConfig
 from kestrel.net.loop import run_loop
 from kestrel.runner.context import Context
 from kestrel.runner.logs import start_logging
+from kestrel.runner.pace import pressure
 
 log = logging.getLogger(__name__)
 
@@ -100,8 +101,10 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
 
 async def _beat(context: Context) -> None:
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
-    latest_event, now, context.worst_arrears, reports = await context.db.peek(lambda tx: workers.beat(tx, *who))
-    context.presence.note_beat(now)
-    context.sightings.note(reports)
+    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, pressure.measure()))
+    context.worst_arrears = pulse.worst_arrears
+    context.presence.note_beat(pulse.now)
+    context.sightings.note(pulse.reports)
+    pressure.note(pulse.cores)
     await context.db.refresh_grid()
-    context.calm.note((latest_event, context.db.grid.version))
+    context.calm.note((pulse.latest_event, context.db.grid.version))

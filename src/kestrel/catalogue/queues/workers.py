@@ -24,6 +24,7 @@ class Pulse(NamedTuple):
     now: datetime
     worst_arrears: dict[int, int]  # Of any live worker.
     reports: dict[int, Report]  # Of every live mover, and of any other worker that doubts a store.
+    cores: float  # That all live workers use.
 
 
 async def beat(
@@ -34,15 +35,16 @@ async def beat(
     pid: int,
     arrears: dict[int, int],
     sightings: Mapping[int, Sighting] | None = None,
+    busy: float = 0.0,
 ) -> Pulse:
     """It also sets this process's `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
-    [(latest_event, now, worst, reports, skews)] = await tx.rows(
-        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time
+    [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
+        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy
     )
     clock.note(now.timestamp() + median_skew(skews), asked, steady())
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
-    return Pulse(latest_event, now, dict(worst), by_worker)
+    return Pulse(latest_event, now, dict(worst), by_worker, cores)
 
 
 async def neighbours(tx: Tx, role: str, host: str) -> dict[int, int]:

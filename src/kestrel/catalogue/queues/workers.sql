@@ -1,7 +1,8 @@
 -- name: beat
-INSERT INTO workers (id, role, host, pid, arrears, sightings, skew)
-SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM now()) FROM set_config('synchronous_commit', 'off', true)
-ON CONFLICT (id) DO UPDATE SET seen_at = now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew
+INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy)
+SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM now()), $9 FROM set_config('synchronous_commit', 'off', true)
+ON CONFLICT (id) DO UPDATE
+SET seen_at = now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew, busy = excluded.busy
 RETURNING pg_sequence_last_value('events_id_seq'), now(),
     ARRAY(SELECT (key::int, max(value::bigint)) FROM workers, jsonb_each(arrears)
           WHERE seen_at > now() - make_interval(secs => $6) GROUP BY key),
@@ -9,7 +10,8 @@ RETURNING pg_sequence_last_value('events_id_seq'), now(),
           WHERE seen_at > now() - make_interval(secs => $6) AND (role = 'mover' OR sightings <> '{}')),
     -- A heartbeat that is held up on its way makes its clock seem behind, so a machine's vote is its highest.
     skew || ARRAY(SELECT max(skew) FROM workers
-          WHERE seen_at > now() - make_interval(secs => $6) AND host <> $3 AND skew IS NOT NULL GROUP BY host);
+          WHERE seen_at > now() - make_interval(secs => $6) AND host <> $3 AND skew IS NOT NULL GROUP BY host),
+    (SELECT coalesce(sum(busy), 0) FROM workers WHERE seen_at > now() - make_interval(secs => $6));
 
 -- name: neighbours
 SELECT id, pid FROM workers WHERE role = $1 AND host = $2;
