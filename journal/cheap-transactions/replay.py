@@ -26,12 +26,12 @@ import uvloop
 
 from benchmarks import background
 from kestrel.catalogue.audit import check
-from kestrel.catalogue.copies import deletion, files, lookups, replicas, uploads
-from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.catalogue.copies import files, lookups
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
-from kestrel.catalogue.names import collections
+from kestrel.catalogue.lifecycle import collections, deletion, replicas, uploads
+from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, progress, rules
 from kestrel.decisions import sparing, transitions

@@ -9,8 +9,8 @@ import pytest
 
 from kestrel.catalogue.audit import dark, dark_verdicts
 from kestrel.catalogue.audit.dark_verdicts import Sighting
-from kestrel.catalogue.copies import adoption, early_paths
 from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.lifecycle import adoption, early_paths
 from kestrel.daemons import verifier
 from kestrel.daemons.auditor import comparing
 from kestrel.model.audit import DarkState

@@ -9,7 +9,8 @@ from datetime import timedelta
 import duckdb
 import pytest
 
-from kestrel.catalogue.audit import findings, lost_files, scrubbing
+from kestrel.catalogue.audit import findings, scrubbing
+from kestrel.catalogue.lifecycle import lost_files
 from kestrel.daemons import verifier
 from kestrel.daemons.auditor import judging
 from kestrel.daemons.auditor.comparing import OWN_PATH

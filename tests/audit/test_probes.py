@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.copies import replicas, reports
+from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.daemons import reaper, verifier
 from kestrel.model.errors import InvalidObject
 from kestrel.standin.log import read_log

@@ -5,7 +5,7 @@ import os
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
-from kestrel.catalogue.copies import reports
+from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.daemons import verifier

@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 from itertools import count
 
 from kestrel.catalogue.audit import dumps
-from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.model.names import incarnation_of, replica_path
 from kestrel.standin.log import read_log
 from tests.support.rig import eventually

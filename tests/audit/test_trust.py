@@ -5,9 +5,9 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.copies import replicas
 from kestrel.catalogue.erasure import pausing, restore
 from kestrel.catalogue.grid import settings
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.daemons import reaper, verifier
 from kestrel.daemons.auditor.judging import judge
 from kestrel.model.files import ReplicaState

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from kestrel.catalogue.queues import transfers
+from kestrel.catalogue.lifecycle import transfers
 from kestrel.model.tasks import Later
 from kestrel.model.transfers import WHOLE
 from tests.support.rule_steps import sql

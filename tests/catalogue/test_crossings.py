@@ -7,9 +7,8 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.audit import lost_files
-from kestrel.catalogue.copies import adoption, reports
 from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.lifecycle import adoption, lost_files, reports
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules, shortfalls
 from kestrel.daemons import evaluator, reaper

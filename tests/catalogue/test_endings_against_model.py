@@ -13,11 +13,11 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.audit import lost_files
-from kestrel.catalogue.copies import files, replicas, uploads
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.erasure import erasures, held
-from kestrel.catalogue.grid import draining
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.lifecycle import collections, lost_files, replicas, uploads
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules

@@ -8,9 +8,9 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.copies import reports
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.grid import store_removal
+from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.views import measures
 from kestrel.daemons import reaper, verifier

@@ -6,9 +6,10 @@ from uuid import uuid4
 
 import pytest
 
+from kestrel.catalogue.admin import draining
 from kestrel.catalogue.erasure import erasing, erasures
-from kestrel.catalogue.grid import draining
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
 from kestrel.daemons import evaluator, expirer, mover, reaper, verifier

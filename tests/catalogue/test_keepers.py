@@ -4,10 +4,11 @@ from functools import partial
 
 import pytest
 
+from kestrel.catalogue.admin import handover
 from kestrel.catalogue.erasure import erasures, held
-from kestrel.catalogue.names import collections
+from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import handover, scopes
+from kestrel.catalogue.people import scopes
 from kestrel.catalogue.policy import keepers
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.policy import pending
 from kestrel.daemons import verifier
 from kestrel.model.errors import DataIdentifierNotFound, FileConsistencyMismatch, InsufficientAccountLimit

@@ -5,10 +5,9 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.catalogue.audit import lost_files
-from kestrel.catalogue.copies import reports, uploads
 from kestrel.catalogue.erasure import erasing, erasures, held
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.lifecycle import collections, lost_files, reports, uploads
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules

@@ -1,7 +1,7 @@
 import asyncio
 
-from kestrel.catalogue.copies import deletion
 from kestrel.catalogue.erasure import pausing
+from kestrel.catalogue.lifecycle import deletion
 from kestrel.daemons import evaluator, mover
 from kestrel.model.tasks import Later
 

@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.copies import uploads
+from kestrel.catalogue.lifecycle import uploads
 from kestrel.catalogue.policy import evaluation, limits, planning, quotas, rules
 from kestrel.model.errors import (
     Duplicate,

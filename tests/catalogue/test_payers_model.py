@@ -9,8 +9,8 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.copies import files, uploads
-from kestrel.catalogue.names import collections
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, keepers, limits, rules
 from kestrel.model.errors import DuplicateRule, InsufficientAccountLimit

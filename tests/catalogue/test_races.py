@@ -9,12 +9,13 @@ from operator import attrgetter
 import aiohttp
 import pytest
 
-from kestrel.catalogue.copies import deletion, files, replicas, skipping
-from kestrel.catalogue.copies.deletion import Intent, Warrant
-from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.catalogue.copies import files, skipping
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db import database
 from kestrel.catalogue.db.transaction import Gate, Retry
+from kestrel.catalogue.lifecycle import deletion, replicas
+from kestrel.catalogue.lifecycle.deletion import Intent, Warrant
+from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import evaluation, pending, progress, quotas, rules
 from kestrel.daemons import mover, reaper, verifier
 from kestrel.model.errors import InsufficientAccountLimit

@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.names import completeness
 from kestrel.catalogue.policy import evaluation, revision, rules
 from kestrel.daemons import evaluator

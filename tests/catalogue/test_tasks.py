@@ -1,4 +1,4 @@
-from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.queues import tasks
 from kestrel.model.tasks import Job, Queue
 

@@ -84,7 +84,7 @@ MUTATIONS = {
         f"{OF_DOOMING}rules_keep_what_they_are_owed",
     ),
     "pause-at-commit": skipping(
-        "catalogue/copies/deletion.py",
+        "catalogue/lifecycle/deletion.py",
         "tx.grid[DELETION_PAUSED]",
         "catalogue/test_pausing.py::test_no_deletion_can_land_after_the_time_that_a_pause_names",
     ),
@@ -163,7 +163,7 @@ MUTATIONS = {
         "audit/test_dark_then_lost.py::test_a_dark_file_is_looked_at_again_when_its_original_is_lost",
     ),
     "upload-confirmed-under-lock": Mutation(
-        "catalogue/copies/uploads.py",
+        "catalogue/lifecycle/uploads.py",
         "room.charged, with_held=True",
         "()",
         "catalogue/test_payers.py::test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened",

@@ -13,7 +13,7 @@ from dataclasses import astuple
 import psycopg
 import requests
 
-from kestrel.catalogue.db.bootstrap import bootstrap
+from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.launcher.certificates import Authority

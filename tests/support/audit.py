@@ -5,8 +5,8 @@ import zlib
 from datetime import UTC, datetime, timedelta
 
 from kestrel.catalogue.audit import dumps, findings
-from kestrel.catalogue.copies.adoption import Existing
-from kestrel.catalogue.copies.uploads import Upload
+from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.daemons.auditor.cleaning import clean
 from kestrel.daemons.auditor.inspecting import inspect
 from kestrel.daemons.auditor.judging import judge

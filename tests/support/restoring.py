@@ -3,8 +3,9 @@
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
+from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import ledger, replaced, reprieves
+from kestrel.catalogue.restoring import replaced, reprieves
 from kestrel.launcher import backup
 from tests.support.database import fresh_database
 from tests.support.rig import Rig

@@ -10,10 +10,11 @@ from pathlib import Path
 
 from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
-from kestrel.catalogue.copies import files, uploads
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.lifecycle import collections, uploads
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier

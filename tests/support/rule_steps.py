@@ -4,9 +4,10 @@ from dataclasses import replace
 from datetime import timedelta
 from functools import partial
 
+from kestrel.catalogue.admin import handover
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.people import accounts, handover, scopes
+from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import limits, revision, rules
 from kestrel.daemons import evaluator, expirer
 from kestrel.model.rules import Clause

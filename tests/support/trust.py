@@ -1,7 +1,7 @@
 """Steps for tests in which a store of the rig misleads."""
 
-from kestrel.catalogue.copies import reports
 from kestrel.catalogue.grid import stores
+from kestrel.catalogue.lifecycle import reports
 from kestrel.model.tasks import Task
 from tests.support.rig import did, eventually, only
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from kestrel.catalogue.copies import replicas
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from tests.support.rule_steps import revising
 

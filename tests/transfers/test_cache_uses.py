@@ -3,7 +3,7 @@
 import os
 import time
 
-from kestrel.catalogue.queues.space import USE_PRECISION
+from kestrel.catalogue.copies.space import USE_PRECISION
 
 CLUSTER = {
     "grid": """

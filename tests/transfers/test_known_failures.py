@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.queues import transfers
+from kestrel.catalogue.lifecycle import transfers
 from kestrel.daemons import evaluator, expirer, mover, reaper
 from kestrel.decisions import transitions
 from kestrel.model.errors import ServiceUnavailable

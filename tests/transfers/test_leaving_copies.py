@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.grid import drain_reports, draining
 from kestrel.catalogue.policy import rules
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import did, eventually

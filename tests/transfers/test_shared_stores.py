@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.queues import transfers
+from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.daemons import evaluator, mover
 from kestrel.daemons.mover import store_leases

@@ -1,7 +1,7 @@
 import asyncio
 from datetime import timedelta
 
-from kestrel.catalogue.queues import space
+from kestrel.catalogue.copies import space
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.storage.driver import Driver
 

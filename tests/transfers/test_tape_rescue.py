@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.copies import files, replicas
-from kestrel.catalogue.copies.replicas import Observation, Verdict
-from kestrel.catalogue.names import collections
+from kestrel.catalogue.copies import files
+from kestrel.catalogue.lifecycle import collections, replicas
+from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import verifier
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Job

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from functools import partial
 
+from kestrel.catalogue.copies import space
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.connections import for_everyone
-from kestrel.catalogue.queues import space
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
 

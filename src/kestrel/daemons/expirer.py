@@ -8,13 +8,13 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.copies import setbacks
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
-from kestrel.catalogue.grid import draining
 from kestrel.catalogue.policy import keepers, revision, rules
-from kestrel.catalogue.queues import setbacks
 from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context

@@ -4,8 +4,8 @@ from collections import Counter
 from datetime import timedelta
 
 from kestrel.catalogue.audit import probes, scrubbing
-from kestrel.catalogue.copies import replicas, uploads
-from kestrel.catalogue.copies.replicas import Observation, Verdict
+from kestrel.catalogue.lifecycle import replicas, uploads
+from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE, READ_DIRECTLY

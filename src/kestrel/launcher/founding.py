@@ -6,13 +6,13 @@ from urllib.parse import urlsplit
 
 import asyncpg
 
-from kestrel.catalogue.db.bootstrap import bootstrap
+from kestrel.catalogue.admin.apply import apply
+from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import settings, stores
-from kestrel.catalogue.grid.apply import apply
 from kestrel.launcher.plan import Contents, Founding
 from kestrel.launcher.postgres import OWNER, connect_when_accepting, connected
 from kestrel.storage.tokens import new_signing_key

@@ -8,13 +8,13 @@ from functools import partial
 from uuid import UUID
 
 from kestrel.catalogue.audit import findings
-from kestrel.catalogue.copies.adoption import Existing
-from kestrel.catalogue.copies.uploads import Upload
-from kestrel.catalogue.grid import settings
+from kestrel.catalogue.grid import ledger, settings
+from kestrel.catalogue.grid.ledger import Restore
+from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring import ledger, newer, replaced, reprieves
-from kestrel.catalogue.restoring.ledger import Restore
+from kestrel.catalogue.restoring import newer, replaced, reprieves
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import with_database

@@ -15,9 +15,9 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure.restore import pause_deletion
-from kestrel.catalogue.grid import settings, stores
+from kestrel.catalogue.grid import ledger, settings, stores
 from kestrel.catalogue.people import access, passwords, revocations
-from kestrel.catalogue.restoring import ledger, newer, replaced, reprieves
+from kestrel.catalogue.restoring import newer, replaced, reprieves
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable
 from kestrel.catalogue.views import feed
 from kestrel.client.private_files import write_private

@@ -5,8 +5,8 @@ import random
 from datetime import timedelta
 from functools import partial
 
-from kestrel.catalogue.audit import lost_files
 from kestrel.catalogue.copies import absences
+from kestrel.catalogue.lifecycle import lost_files
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import PATIENCE

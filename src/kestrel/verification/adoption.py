@@ -6,11 +6,11 @@ from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.audit import dark
-from kestrel.catalogue.copies import adoption
-from kestrel.catalogue.copies.adoption import Existing
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
+from kestrel.catalogue.lifecycle import adoption
+from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
     Duplicate,

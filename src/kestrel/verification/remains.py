@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 
-from kestrel.catalogue.grid import draining
+from kestrel.catalogue.admin import draining
 from kestrel.decisions.ending import Remains
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import READ_DIRECTLY

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from datetime import timedelta
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.restoring import ledger
+from kestrel.catalogue.grid import ledger
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER, check_setting

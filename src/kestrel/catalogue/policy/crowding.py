@@ -6,10 +6,10 @@ Stores are chosen for a dataset as it is, often empty, so no choice can be sure 
 from collections import defaultdict
 from datetime import timedelta
 
+from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import planning, rules
-from kestrel.catalogue.queues import space
 
 SQL = statements_beside(__file__)
 

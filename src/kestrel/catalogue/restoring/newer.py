@@ -10,10 +10,11 @@ import asyncpg
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.grid.ledger import Restore
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
-from kestrel.catalogue.restoring.ledger import Restore
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did

@@ -11,9 +11,9 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, subjects
+from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.names import dids, members
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring.ledger import Restore
 from kestrel.catalogue.restoring.newer import fill
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.decisions.ending import Cause, Subject

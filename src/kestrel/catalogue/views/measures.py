@@ -3,10 +3,10 @@
 import math
 from collections.abc import Collection
 
+from kestrel.catalogue.admin import drain_reports
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import drain_reports
 from kestrel.catalogue.policy import quotas, subscriptions
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.catalogue.views import overview

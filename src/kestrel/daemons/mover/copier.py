@@ -5,8 +5,8 @@ import time
 from collections.abc import Iterable
 from functools import partial
 
-from kestrel.catalogue.copies import replicas
-from kestrel.catalogue.queues.transfers import Ending, NoRoom
+from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle.transfers import Ending, NoRoom
 from kestrel.daemons.mover import room
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
 from kestrel.daemons.mover.writer import Writer

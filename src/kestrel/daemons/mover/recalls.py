@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter, defaultdict
 
-from kestrel.catalogue.copies import replicas
-from kestrel.catalogue.queues import transfers
+from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of

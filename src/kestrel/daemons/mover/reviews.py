@@ -6,7 +6,7 @@ from collections.abc import Collection
 from functools import partial
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.queues import transfers
+from kestrel.catalogue.lifecycle import transfers
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling import reviews

@@ -3,7 +3,7 @@
 import asyncio
 from functools import partial
 
-from kestrel.catalogue.queues import space
+from kestrel.catalogue.copies import space
 from kestrel.model.tasks import Later, Obstructed
 from kestrel.model.transfers import Ticket
 from kestrel.model.units import format_size

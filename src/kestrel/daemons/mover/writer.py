@@ -8,9 +8,9 @@ from operator import attrgetter
 from typing import NamedTuple, cast
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.queues import transfers
+from kestrel.catalogue.lifecycle import transfers
+from kestrel.catalogue.lifecycle.transfers import Answer, Ending, NoRoom, Request, Result, Transfer
 from kestrel.catalogue.queues.tasks import Remainder
-from kestrel.catalogue.queues.transfers import Answer, Ending, NoRoom, Request, Result, Transfer
 from kestrel.decisions.scheduling.flows import OpenTask
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler

@@ -13,12 +13,13 @@ from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.uploads import Md5, Size
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.audit import findings
-from kestrel.catalogue.copies.adoption import Existing
 from kestrel.catalogue.copies.files import MOST_HELD
-from kestrel.catalogue.copies.uploads import Upload
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import restore
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.catalogue.lifecycle.uploads import Upload
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path

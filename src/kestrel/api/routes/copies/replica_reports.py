@@ -14,9 +14,9 @@ from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named, rucio_date
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.api.urls import replica_at
-from kestrel.catalogue.copies import reports
-from kestrel.catalogue.copies.reports import Report
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import reports
+from kestrel.catalogue.lifecycle.reports import Report
 from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.names import parse_did
 from kestrel.net.clock import clock

@@ -6,8 +6,9 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.admin import apply
 from kestrel.catalogue.audit import check
-from kestrel.catalogue.grid import apply, settings
+from kestrel.catalogue.grid import settings
 from kestrel.model.grid_file import parse_grid_file
 from kestrel.model.settings import SETTINGS
 from kestrel.runner.context import Context

@@ -11,9 +11,10 @@ from msgspec import Meta
 from kestrel.api.call import Call
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, nothing, route
-from kestrel.catalogue.audit import dark, findings, lost_files
+from kestrel.catalogue.audit import dark, findings
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import lost_files
 from kestrel.catalogue.people import accounts
 from kestrel.model.audit import DarkState, LossOutcome
 from kestrel.model.errors import Conflict, InvalidObject

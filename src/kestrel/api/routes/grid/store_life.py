@@ -7,7 +7,8 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.grid import drain_reports, draining, stores
+from kestrel.catalogue.admin import drain_reports, draining
+from kestrel.catalogue.grid import stores
 from kestrel.net.clock import clock
 
 Moment = Annotated[datetime, msgspec.Meta(tz=True)]

@@ -3,7 +3,8 @@
 from kestrel.api.call import Call
 from kestrel.api.subjects import ENTRIES
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.names import collections, completeness
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.names import completeness
 from kestrel.catalogue.names.completeness import Holding
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.files import DidKind

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from kestrel.api.authentication import TRUSTED_FOR
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.people import handover
+from kestrel.catalogue.admin import handover
 from kestrel.model.errors import UnsupportedOperation
 
 

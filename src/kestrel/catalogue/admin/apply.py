@@ -2,9 +2,10 @@
 
 from typing import Any, NamedTuple
 
+from kestrel.catalogue.admin import handover
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings, stores
-from kestrel.catalogue.people import access, accounts, handover, scopes
+from kestrel.catalogue.people import access, accounts, scopes
 from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import ROOT, Membership
 from kestrel.model.errors import InvalidObject

@@ -8,10 +8,10 @@ import secrets
 from dataclasses import replace
 from datetime import timedelta
 
-from kestrel.catalogue.copies import uploads
-from kestrel.catalogue.copies.uploads import Attempt, Upload
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import uploads
+from kestrel.catalogue.lifecycle.uploads import Attempt, Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import quotas

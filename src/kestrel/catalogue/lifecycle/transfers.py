@@ -5,10 +5,10 @@ from collections.abc import Collection
 from enum import Enum, auto
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import files
+from kestrel.catalogue.copies import files, space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.queues import backlog, leases, space, tasks
+from kestrel.catalogue.queues import backlog, leases, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import transitions
 from kestrel.decisions.consequences import needs

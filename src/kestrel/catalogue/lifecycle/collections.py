@@ -7,10 +7,9 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.erasure import windows
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entries, Entry
-from kestrel.catalogue.policy import keepers, pending
+from kestrel.catalogue.policy import keepers, pending, windows
 from kestrel.model.errors import (
     DataIdentifierAlreadyExists,
     DataIdentifierNotFound,

@@ -9,12 +9,13 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import dark
-from kestrel.catalogue.copies import files, paths, uploads
+from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
-from kestrel.catalogue.copies.uploads import Upload
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.names import collections, dids
+from kestrel.catalogue.lifecycle import collections, uploads
+from kestrel.catalogue.lifecycle.uploads import Upload
+from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.policy import pending
 from kestrel.decisions import ending, transitions

@@ -1,0 +1,1 @@
+"""Administrators' changes that reach across the catalogue: grid files, drains and handovers."""
