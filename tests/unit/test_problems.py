@@ -13,6 +13,7 @@ from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT, StoreAudit
 from kestrel.model.grid import Grid
 from kestrel.model.measures import (
+    Backup,
     Blockage,
     Contents,
     Failing,
@@ -52,6 +53,11 @@ def found(**changes):
     return problems(replace(Measures(grid(), NOW, WORKERS, stored={1: Contents(1, 50, 50)}), **changes))
 
 
+def backup(seconds_behind, **changes):
+    then = NOW - timedelta(seconds=seconds_behind)
+    return Backup("catalogue", "/backups", timedelta(days=1), then, then, then)._replace(**changes)
+
+
 WRONG = [
     ("files_lost", {"lost": [Lost("mei", 1, 10)], "survey": audited(waiting=[f"{NO_COPY_LEFT}: 1."])}),
     ("part_missing", {"workers": WORKERS[1:]}),
@@ -64,6 +70,11 @@ WRONG = [
     ("standby_missing", {"server": Server(standbys=1, synchronous=True)}),
     ("vacuum_held_back", {"server": Server(oldest_transaction=8000)}),
     ("vacuum_held_back", {"server": Server(xid_age=1_100_000_000)}),
+    ("backup_behind", {"backups": [backup(61)]}),
+    ("backup_behind", {"backups": [backup(61, error="Full."), backup(61, reached=None)]}),
+    ("backup_failing", {"backups": [backup(2), backup(61)]}),
+    ("backup_failing", {"backups": [backup(2, error="Full.")]}),
+    ("backup_failing", {"backups": [backup(2, base_at=NOW - timedelta(days=3))]}),
     ("store_sick", {"grid": grid(sick_writing_since=NOW), "failing": FAILING}),
     ("store_full", {"stored": FULL}),
     ("rules_stuck", {"stuck_rules": 1}),
@@ -96,6 +107,7 @@ def test_each_condition_is_one_problem(kind, changes):
         {"grid": grid(cache=True), "stored": FULL},
         {"grid": grid(can_read=False), "stored": {1: Contents()}},
         {"server": Server(standbys=2, synchronous=True)},
+        {"backups": [backup(59), backup(59, reached=None, base_at=None)]},
         {"waits": Waits(small_locks=5, bulk_locks=100)},
         {"survey": audited(dark={DarkState.DELETED: 9})},
         {"survey": Survey(quotas=[QuotaUse("mei", "*", 0, 0), QuotaUse("omar", "*", 8, 10)])},

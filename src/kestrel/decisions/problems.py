@@ -13,7 +13,7 @@ import msgspec
 from kestrel.decisions.throttle import WORTH_SLOWING
 from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT
-from kestrel.model.measures import Cause, Measures
+from kestrel.model.measures import Backup, Cause, Measures
 from kestrel.model.node import ROLES
 from kestrel.model.settings import AUDIT_EVERY, DELETION_PAUSED
 from kestrel.model.units import format_duration, format_size
@@ -27,6 +27,7 @@ QUEUE_WAIT = 86400.0
 LONGEST_TRANSACTION = 7200.0
 OLDEST_XID = 10**9  # Half of what stops PostgreSQL.
 AUDITS_MISSED = 3
+BACKUP_LAG = timedelta(minutes=1)
 _STILL_DARK = (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED, DarkState.DELETING)
 
 
@@ -139,6 +140,34 @@ def vacuum_held_back(now: Measures) -> Iterator[Case]:
         yield Case("Catalogue", f"A transaction has been open for {_span(now.server.oldest_transaction)}.")
     if now.server.xid_age > OLDEST_XID:
         yield Case("Catalogue", f"Its oldest unfrozen row is {now.server.xid_age:,} transactions old.")
+
+
+def _backup_is_late(one: Backup, now: Measures) -> bool:
+    return now.time - (one.reached or one.since) > BACKUP_LAG
+
+
+def _backup_case(one: Backup, now: Measures) -> Case:
+    state = "Nothing can be restored from it yet."
+    if one.reached and one.base_at:
+        lag, age = (_span(max(0, (now.time - moment).total_seconds())) for moment in (one.reached, one.base_at))
+        state = f"It is {lag} behind, and its last base is {age} old."
+    return Case(f"{one.folder} on {one.writer}", f"{state} {one.error or ''}".strip())
+
+
+@_kind("urgent", "The backup is over a minute behind", "kestrel ps", "the-backup-falls-behind")
+def backup_behind(now: Measures) -> Iterator[Case]:
+    if all(_backup_is_late(one, now) for one in now.backups):
+        yield from (_backup_case(one, now) for one in now.backups)
+
+
+@_kind("warning", "The backup is failing on {n} machine{s}", "kestrel ps", "the-backup-falls-behind")
+def backup_failing(now: Measures) -> Iterator[Case]:
+    """Little is at risk yet: the failure is new, or only of the bases, or another machine keeps up."""
+    if not any(backup_behind(now)):
+        for one in now.backups:
+            overdue = one.base_at and now.time - one.base_at > 2 * one.every + BACKUP_LAG
+            if one.error or overdue or _backup_is_late(one, now):
+                yield _backup_case(one, now)
 
 
 @_kind("warning", "{n} sick store{s}", "kestrel store list", "a-store-is-sick")

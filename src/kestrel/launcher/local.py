@@ -33,7 +33,9 @@ class Request:
 
 def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
     """Returns the plan to run, and the changes to make in the catalogue. Writes nothing."""
-    options, settings = sort_settings(request.settings)
+    folder = request.settings.get("backup.to")
+    whole_path = {"backup.to": os.path.abspath(os.path.expanduser(folder))} if folder else {}
+    options, settings = sort_settings(request.settings | whole_path)
     plan = copy.deepcopy(previous) if previous else _new_plan(request)
     _check_catalogue(plan, request)
     if plan.deployed and (settings or request.grid):
@@ -41,6 +43,10 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
             "This machine is one of several. Change the grid or the cluster's settings with `kestrel apply`."
         )
     plan.given_options = plan.given_options | options
+    if plan.options["backup.to"] and isinstance(plan.catalogue, External):
+        raise LaunchError(
+            "backup.to needs a catalogue that Kestrel runs. Use your server's own backups, or `kestrel backup`."
+        )
     changes = Contents(settings=settings)
     if request.grid or not previous:
         changes.grid = _place_standins(plan, request.grid or DEFAULT_GRID)

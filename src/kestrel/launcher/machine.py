@@ -11,14 +11,14 @@ import psutil
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher import founding, programs, roster
+from kestrel.launcher.archive import upkeep
 from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
-from kestrel.launcher.ha.patroni import keep_slots, raise_connection_limit
+from kestrel.launcher.ha.patroni import keep_slots, keep_wal, raise_connection_limit
 from kestrel.launcher.plan import Contents, Plan
 from kestrel.launcher.ports import require_free
-from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
 from kestrel.launcher.readiness import wait_until_serving
 from kestrel.launcher.roster import Roster, Running
 from kestrel.launcher.supervisor import Supervisor
@@ -68,10 +68,11 @@ class Machine:
 
     async def _start(self, supervisor: Supervisor) -> None:
         plan, directory, catalogue = self._plan, self._directory, self._plan.catalogue
-        for stage in catalogue.stages(directory, self._sizing()) if catalogue else []:
+        for stage in catalogue.stages(directory, plan.sizing) if catalogue else []:
             supervisor.start(stage)
         supervisor.start(stores := programs.stores(plan, directory))
-        await self._prepare_catalogue()
+        backed_up = await self._prepare_catalogue()
+        supervisor.start(upkeep.programs(plan, directory))
         supervisor.start(services := programs.services(plan, directory))
         self._awaited = "the API, the daemons and the stores"
         await wait_until_serving(plan, directory, [program.name for program in stores + services])
@@ -79,33 +80,34 @@ class Machine:
             self._awaited = "the catalogue's standbys"
             await wait_until_redundant(node := catalogue.node(directory, catalogue.hosted[0]), catalogue.hosted)
             await keep_slots(node)
-            if await raise_connection_limit(node, self._sizing().connections):
+            await keep_wal(node, plan.sizing.kept_wal_size if backed_up else None)
+            if await raise_connection_limit(node, plan.sizing.connections):
                 log.warning(
                     "The catalogue needs more connections. On each of its machines, run: kestrel restart catalogue"
                 )
+        self._awaited = "the backup"
+        await upkeep.wait_for_first_cut(plan, directory)
 
-    async def _prepare_catalogue(self) -> None:
+    async def _prepare_catalogue(self) -> bool:
+        """Returns whether any machine backs it up."""
         catalogue = self._plan.catalogue
         if not catalogue:
-            return
+            return False
         url, admin_url = catalogue.url(self._directory), catalogue.admin_url(self._directory)
         if not self._plan.founding:
-            return await founding.wait_until_founded(url)
+            await founding.wait_until_founded(url)
+            return False
         while True:
             try:
                 if admin_url:
                     await founding.create_database(admin_url, url)
-                return await founding.fill(url, self._plan.founding, self._changes)
+                await founding.fill(url, self._plan.founding, self._changes)
+                return await upkeep.declare(self._plan, self._directory)
             except (*CONNECTION_ERRORS, ServiceUnavailable) as error:
                 if not admin_url:  # Someone else's server, which we cannot expect to come up.
                     raise LaunchError(f"The catalogue at the given URL cannot be reached: {error}") from None
                 log.warning("The catalogue went away while it was being prepared: %s", error)
                 await asyncio.sleep(1)
-
-    def _sizing(self) -> Sizing:
-        plan = self._plan
-        connections = CONNECTIONS_PER_PROCESS * (sum(plan.processes.values()) + plan.processes_elsewhere)
-        return Sizing(plan.options["catalogue.memory"], connections + plan.options["catalogue.spare_connections"])
 
 
 async def _until_stopped(stop: asyncio.Event, owner: Running | None) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 from kestrel.model.errors import InvalidObject
@@ -62,11 +63,29 @@ def _silence(text: str) -> timedelta:
     return duration
 
 
+def _folder(text: str) -> Path | None:
+    if text and not (Path(text).is_absolute() and text.isprintable()):
+        raise InvalidObject(f"{text!r} is not the whole path of a folder, such as /var/backups/kestrel.")
+    return Path(text) if text else None
+
+
+def _kept_wal(text: str) -> int | None:
+    if text == "auto":
+        return None
+    if not parse_size("128MiB") <= (size := parse_size(text)) <= parse_size("1PB"):
+        raise InvalidObject(f"{text!r} is not from 128MiB to 1PB, or auto.")
+    return size
+
+
 KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     **{f"processes.{role}": (_count(1 if role == "api" else 0, 256), "1") for role in ROLES},
     "catalogue.memory": (_memory, "512MiB"),
     "catalogue.spare_connections": (_count(10, 5000), "100"),
     "catalogue.failover_after": (_silence, "3s"),
+    "catalogue.kept_wal": (_kept_wal, "auto"),
+    "backup.to": (_folder, ""),
+    "backup.every": (parse_duration, "1d"),
+    "backup.keep": (parse_duration, "7d"),
     "standin.sync": (parse_flag, "true"),
     "standin.synthetic": (parse_flag, "false"),
     "standin.stores_per_process": (_count(1, 10_000), "1"),

@@ -7,6 +7,7 @@ from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.options import Options
+from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
 from kestrel.launcher.standins import Standin
 from kestrel.model.grid_file import GridFile, StoreEntry
 from kestrel.model.stores import StoreKind
@@ -65,6 +66,15 @@ class Plan(msgspec.Struct, kw_only=True):
     @property
     def processes(self) -> dict[str, int]:
         return {role: self.options[f"processes.{role}"] for role in self.roles}
+
+    @property
+    def sizing(self) -> Sizing:
+        options = self.options
+        connections = CONNECTIONS_PER_PROCESS * (sum(self.processes.values()) + self.processes_elsewhere)
+        connections += options["catalogue.spare_connections"]
+        return Sizing(
+            options["catalogue.memory"], connections, options["catalogue.kept_wal"], bool(options["backup.to"])
+        )
 
     def host_standin(self, name: str, entry: StoreEntry, port: int) -> None:
         """Gives the entry its URL. A store that is already here keeps its port, and its table if none is given."""

@@ -17,7 +17,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure.restore import pause_deletion
 from kestrel.catalogue.grid import ledger, settings, stores
 from kestrel.catalogue.people import access, passwords, revocations
-from kestrel.catalogue.restoring import newer, replaced, reprieves
+from kestrel.catalogue.restoring import newer, replaced, reports, reprieves
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable
 from kestrel.catalogue.views import feed
 from kestrel.client.private_files import write_private
@@ -42,7 +42,7 @@ class Comparison(NamedTuple):
 
 
 async def restore(plan: Plan, directory: Directory, folder: Path) -> tuple[str, Comparison]:
-    """Loads the backup beside the catalogue, and swaps the two in one step. Returns the old database's new name."""
+    """Loads a dump beside the catalogue, and swaps the two in one step. Returns the old database's new name."""
     backup.verify(folder)
     if not plan.catalogue or not plan.founding:
         raise LaunchError("Restore on a machine that has a catalogue node.")
@@ -52,6 +52,8 @@ async def restore(plan: Plan, directory: Directory, folder: Path) -> tuple[str, 
     admin_url = plan.catalogue.admin_url(directory) or with_database(url, ADMIN)
     async with connected(admin_url) as admin:
         owner = await admin.fetchval("SELECT datdba::regrole::text FROM pg_database WHERE datname = $1", live)
+        await _drop_abandoned(admin, live)
+        await admin.execute("SELECT pg_advisory_lock(hashtext($1))", staged)
         await admin.execute(f"CREATE DATABASE {quoted(staged)} OWNER {owner} TEMPLATE template0")
         try:
             await _load(folder, staged_url := with_database(url, staged), plan)
@@ -97,6 +99,15 @@ async def compare(url: str, directory: Directory) -> Comparison:
     return Comparison(notes, lost, str(path) if path else None)
 
 
+async def _drop_abandoned(admin: asyncpg.Connection, live: str) -> None:
+    """What restores had loaded when they were killed. One that is running holds the lock of its database's name."""
+    for (name,) in await admin.fetch(
+        "SELECT datname FROM pg_database WHERE starts_with(datname, $1)", f"{live}_restoring_"
+    ):
+        if await admin.fetchval("SELECT pg_try_advisory_lock(hashtext($1))", name):
+            await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
+
+
 async def _load(folder: Path, url: str, plan: Plan) -> None:
     """The backup may come from another cluster."""
     assert plan.founding
@@ -116,11 +127,13 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
 
 async def _take_over(old: Replaced, staged_url: str, retired: str, root_password: str) -> list[str]:
     """What must be in force from the first moment. The cluster waits meanwhile, so none of it grows with the data."""
-    token_life, unfinished, rights, notes = timedelta(), [], None, []
+    token_life, unfinished, backups, rights, notes = timedelta(), [], [], None, []
     with suppress(Unreadable):
         token_life = await old.read(_delete_token_life)
     with suppress(Unreadable):
         unfinished = await old.read(ledger.uncompared)
+    with suppress(Unreadable):
+        backups = await old.read(reports.listed)
     try:
         rights = await old.read(revocations.read)
     except Unreadable as error:
@@ -131,6 +144,7 @@ async def _take_over(old: Replaced, staged_url: str, retired: str, root_password
         await access.set_password(tx, ROOT, password_hash)
         await pause_deletion(tx, token_life)
         await ledger.begin(tx, retired, unfinished)
+        await reports.replace(tx, backups)
         return await revocations.repeat(tx, rights) if rights else notes
 
     with closing(Database(staged_url, "restore", size=1)) as database:

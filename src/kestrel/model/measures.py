@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Literal, NamedTuple
 
 from kestrel.model.findings import StoreAudit
@@ -73,6 +73,18 @@ class Server(NamedTuple):
     oldest_transaction: float = 0
     xid_age: int = 0
     synchronous: bool = False  # Commits wait for a standby.
+
+
+class Backup(NamedTuple):
+    """One machine's continuous backup."""
+
+    writer: str
+    folder: str
+    every: timedelta  # Between bases.
+    since: datetime
+    reached: datetime | None = None  # The last moment that can be restored.
+    base_at: datetime | None = None
+    error: str | None = None
 
 
 class Waits(NamedTuple):
@@ -159,6 +171,7 @@ class Measures:
     lost: Sequence[Lost] = ()
     held: Amount = field(default_factory=Amount)
     server: Server = field(default_factory=Server)
+    backups: Sequence[Backup] = ()
     stored: Mapping[int, Contents] = field(default_factory=dict)  # Every store's.
     inflows: Mapping[int, Inflow] = field(default_factory=dict)
     survey: Survey = field(default_factory=Survey)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from kestrel.model.errors import InvalidObject
 
 ROLES = ("api", "evaluator", "mover", "verifier", "expirer", "reaper", "auditor")
+BACKUP_CLIENT = "kestrel-backup"  # How the connections that copy WAL and bases begin their names. They are no standbys.
 
 
 @dataclass(frozen=True, slots=True)

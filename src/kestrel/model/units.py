@@ -96,8 +96,10 @@ def parse_period(text: str) -> timedelta | None:
 
 
 def parse_moment(text: str) -> datetime | None:
-    if text.lower() == "never":
-        return None
+    return None if text.lower() == "never" else parse_time(text)
+
+
+def parse_time(text: str) -> datetime:
     with suppress(ValueError):
         if (moment := datetime.fromisoformat(text)).tzinfo:
             return moment

@@ -9,6 +9,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas, subscriptions
 from kestrel.catalogue.queues.workers import SILENCE
+from kestrel.catalogue.restoring import reports
 from kestrel.catalogue.views import overview
 from kestrel.model.counts import Occupancy
 from kestrel.model.measures import (
@@ -28,6 +29,7 @@ from kestrel.model.measures import (
     Waits,
     Worker,
 )
+from kestrel.model.node import BACKUP_CLIENT
 from kestrel.model.tasks import INTERNAL_ERROR, STUCK_AFTER
 
 SQL = statements_beside(__file__)
@@ -48,7 +50,8 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         refused=[Refused(*row) for row in await tx.rows(SQL.refused)] + await subscriptions.unable_to_match(tx),
         lost=await overview.lost(tx),
         held=Amount(*(await tx.rows(SQL.held))[0]),
-        server=Server(*(await tx.rows(SQL.server))[0]),
+        server=Server(*(await tx.rows(SQL.server, BACKUP_CLIENT))[0]),
+        backups=await reports.listed(tx),
         stored=await stored(tx, tx.grid.stores),
         inflows={store: Inflow(*rates) for store, *rates in await tx.rows(SQL.copies)},
         survey=survey,

@@ -68,7 +68,8 @@ WHERE bucket >= date_bin('10s', now(), 'epoch') - interval '1 minute' AND bucket
 GROUP BY destination;
 
 -- name: server
-SELECT (SELECT count(*) FROM pg_stat_replication), pg_database_size(current_database()),
+SELECT (SELECT count(*) FROM pg_stat_replication WHERE NOT starts_with(application_name, $1)),
+    pg_database_size(current_database()),
     (SELECT coalesce(extract(epoch FROM now() - min(xact_start)), 0)::float8 FROM pg_stat_activity
      WHERE backend_xid IS NOT NULL OR backend_xmin IS NOT NULL),
     (SELECT max(age(datfrozenxid)) FROM pg_database), current_setting('synchronous_standby_names') <> '';

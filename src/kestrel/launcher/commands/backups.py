@@ -1,24 +1,29 @@
 """Backing the catalogue up, restoring it, and recovering what the backup lacked."""
 
 from dataclasses import asdict
+from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
 from kestrel.cli import failures, output
+from kestrel.cli.arguments import Parsed
 from kestrel.launcher.commands import FOLDER, ServerCommand, directory_option, in_catalogue, node_config
 from kestrel.launcher.directory import Directory
+from kestrel.model.units import parse_time
 
 if TYPE_CHECKING:
     from kestrel.launcher.restore import Comparison
+
+MOMENT = Parsed("TIME", parse_time)
 
 
 @click.command(cls=ServerCommand)
 @directory_option
 @click.argument("folder", type=FOLDER)
 def backup(directory: Directory, folder: Path) -> None:
-    """Save the running catalogue in a new folder. It holds signing keys and password hashes."""
+    """Dump the running catalogue into a new folder, once. It holds signing keys and password hashes."""
     from kestrel.launcher.backup import back_up
 
     in_catalogue(back_up(node_config(directory).database_url, folder))
@@ -29,16 +34,22 @@ def backup(directory: Directory, folder: Path) -> None:
 @click.command(cls=ServerCommand)
 @directory_option
 @click.argument("folder", type=FOLDER)
+@click.option("--to", type=MOMENT, help="The moment to go back to, such as 2027-01-05T12:00:00Z. Default: the latest.")
 @click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
-def restore(directory: Directory, folder: Path) -> None:
-    """Replace the running cluster's catalogue with a backup, and pause all deletion."""
-    from kestrel.launcher.plan import Plan
-    from kestrel.launcher.restore import restore
+def restore(directory: Directory, folder: Path, to: datetime | None) -> None:
+    """Replace the running cluster's catalogue with a backup, and pause all deletion.
 
-    replaced, comparison = in_catalogue(restore(Plan.load(directory), directory, folder))
+    FOLDER is one that the setting backup.to has named, or one that `kestrel backup` has written.
+    """
+    from kestrel.launcher.archive.replay import stamp
+    from kestrel.launcher.archive.restoring import restore
+    from kestrel.launcher.plan import Plan
+
+    moment, replaced, comparison = in_catalogue(restore(Plan.load(directory), directory, folder, to, output.warn))
     output.show(
-        {"replaced": replaced} | comparison._asdict(),
-        f"Restored. The catalogue that it replaced is kept as the database {replaced}.\n"
+        {"replaced": replaced, "restored_to": moment and stamp(moment)} | comparison._asdict(),
+        f"Restored{f' to {stamp(moment)}' if moment else ''}. "
+        f"The catalogue that it replaced is kept as the database {replaced}.\n"
         f"{_losses(comparison)}"
         "Expiry, erasure and deletion are paused, because the stores are now ahead of the catalogue.\n"
         "`kestrel recover` gives the newer files back to their owners. The page docs/backup.md has all the steps.",

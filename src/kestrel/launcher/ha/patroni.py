@@ -24,7 +24,6 @@ _REPLICATION = {
     "wal_receiver_timeout": "5s",
     "wal_receiver_status_interval": "1s",
     "wal_retrieve_retry_interval": "500ms",
-    "wal_keep_size": "128MB",
 }
 _CLONING = "-c wal_sender_timeout=10min"  # Else one stall of a disk, in hours of copying, starts the clone again.
 # An absent standby's slot keeps the WAL that it needs, up to a limit in bytes. Patroni would drop it after 30 minutes.
@@ -49,6 +48,15 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
 async def keep_slots(node: Node) -> None:
     """For a cluster that was founded without this setting."""
     await _share(node, _SLOTS, lambda shared: _SLOTS.items() <= shared.items())
+
+
+async def keep_wal(node: Node, size: str | None) -> None:
+    """On every node, so that a backup finds it after any failover. Patroni takes this only from the shared settings."""
+    await _share(
+        node,
+        {"postgresql": {"parameters": {"wal_keep_size": size}}},
+        lambda shared: shared.get("postgresql", {}).get("parameters", {}).get("wal_keep_size") == size,
+    )
 
 
 async def raise_connection_limit(node: Node, wanted: int) -> bool:
@@ -85,7 +93,7 @@ def _configuration(node: Node, sizing: postgres.Sizing) -> dict[str, Any]:
     }
     own_parameters = {"ssl": "on", "ssl_cert_file": str(service.cert_file), "ssl_key_file": str(service.key_file)}
     # A standby that falls further behind than this is cloned again, rather than filling the primary's disk.
-    own_parameters["max_slot_wal_keep_size"] = f"{4 * sizing.wal_megabytes}MB"
+    own_parameters["max_slot_wal_keep_size"] = sizing.kept_wal_size
     return {
         "scope": SCOPE,
         "name": node.name,

@@ -1,0 +1,108 @@
+"""What a continuous backup can restore, where its WAL must go on, and what may be removed.
+
+Positions are bytes of WAL. Segments are known by number, and by PostgreSQL's name, which adds the timeline.
+"""
+
+from collections.abc import Container, Iterable, Sequence
+from datetime import datetime
+from typing import NamedTuple
+
+SEGMENT = 16 * 2**20
+_SEGMENTS_PER_NAME = 2**32 // SEGMENT
+
+History = tuple[tuple[int, int], ...]  # A timeline and its ancestors, the oldest first, each with where it began.
+
+
+class Base(NamedTuple):
+    """A copy of the server's files. It is whole once the WAL from `start` to `end` has been replayed over it."""
+
+    name: str
+    timeline: int
+    start: int
+    end: int
+    at: datetime  # No earlier than its end.
+
+
+class Cut(NamedTuple):
+    """A named restore point, which a commit follows. Both lie before `position`."""
+
+    number: int
+    at: datetime
+    position: int
+    history: History
+
+    @property
+    def name(self) -> str:
+        return f"cut-{self.at:%Y%m%dT%H%M%S.%f}"
+
+    @property
+    def segment(self) -> int:
+        return (self.position - 1) // SEGMENT
+
+
+class Span(NamedTuple):
+    """Every moment from the base to the cut can be restored."""
+
+    base: Base
+    cut: Cut
+
+
+def parse_position(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def parse_history(timeline: int, text: str) -> History:
+    """Each line of PostgreSQL's history file names an ancestor, and where it ended."""
+    lines = [line.split() for line in text.splitlines() if line.strip() and not line.startswith("#")]
+    timelines = [*(int(line[0]) for line in lines), timeline]
+    return tuple(zip(timelines, [0, *(parse_position(line[1]) for line in lines)], strict=True))
+
+
+def segment_name(history: History, number: int) -> str:
+    """The segment in which a timeline began has a copy of what came before, and replaces its parent's."""
+    timeline = max(timeline for timeline, began in history if began // SEGMENT <= number)
+    return f"{timeline:08X}{number // _SEGMENTS_PER_NAME:08X}{number % _SEGMENTS_PER_NAME:08X}"
+
+
+def segment_number(name: str) -> int:
+    return int(name[8:16], 16) * _SEGMENTS_PER_NAME + int(name[16:24], 16)
+
+
+def leads_to(base: Base, history: History) -> bool:
+    """Not if it was taken from a primary that had been deposed."""
+    return any(timeline == base.timeline for timeline, _ in history) and all(
+        base.end <= began for timeline, began in history if timeline > base.timeline
+    )
+
+
+def newest_base(bases: Iterable[Base], history: History) -> Base | None:
+    return max((base for base in bases if leads_to(base, history)), key=lambda base: base.start, default=None)
+
+
+def first_missing(base: Base, history: History, archived: Container[str]) -> int:
+    number = base.start // SEGMENT
+    while segment_name(history, number) in archived:
+        number += 1
+    return number
+
+
+def spans(bases: Iterable[Base], cuts: Sequence[Cut], archived: Container[str]) -> list[Span]:
+    """For each base, the last cut that it reaches. A cut's own segment is kept with it, and need not be archived."""
+    found = []
+    for base in bases:
+        gaps = {history: first_missing(base, history, archived) for history in {cut.history for cut in cuts}}
+        reached = [
+            cut
+            for cut in cuts
+            if leads_to(base, cut.history) and base.end <= cut.position and cut.segment <= gaps[cut.history]
+        ]
+        if reached:
+            found.append(Span(base, max(reached)))
+    return found
+
+
+def expired(bases: Sequence[Base], usable: Iterable[Span], horizon: datetime) -> list[Base]:
+    """Those that no moment since the horizon needs. The newest base that can be restored is never among them."""
+    anchors = [span.base.at for span in usable if span.base.at <= horizon]
+    return [base for base in bases if anchors and base.at < max(anchors)]

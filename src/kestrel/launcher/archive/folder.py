@@ -1,0 +1,185 @@
+"""The layout of a backup folder. Several machines may write to one at once.
+
+FOLDER/GROUP/SERIES/base/NAME/           pg_basebackup's files, and base.json
+                    wal/NAME.zst         whole segments, and timelines' histories
+                    streams/NODE.ID/     the segment that a machine is receiving, and cut.json, its last cut
+
+A group is one replicated PostgreSQL. A series is one unbroken life of it: a restore into a new cluster begins the next.
+"""
+
+import asyncio
+import fcntl
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from kestrel.client.private_files import move_durably, sync, write_private
+from kestrel.decisions import backups
+from kestrel.decisions.backups import SEGMENT, Base, Cut, Span
+from kestrel.launcher import binaries, tools
+
+T = TypeVar("T")
+
+GROUP = "catalogue"
+SEGMENT_NAME = re.compile(r"[0-9A-F]{24}")
+_SERIES_NAME = re.compile(r"[0-9]{4,}-[0-9]+")
+_FINISHED = re.compile(r"[0-9A-F]{24}|[0-9A-F]{8}\.history")
+
+
+def zstd() -> str | Path:
+    """It comes with conda-forge's PostgreSQL. A folder of programs from elsewhere may lack it."""
+    beside = binaries.program("postgres").with_name("zstd")
+    return beside if beside.exists() else "zstd"
+
+
+@dataclass(frozen=True)
+class Contents:
+    bases: list[Base]
+    cuts: dict[Cut, Path]  # With their streams' folders.
+    segments: set[str]
+    spans: list[Span]
+
+
+@dataclass(frozen=True)
+class Series:
+    root: Path
+
+    @property
+    def name(self) -> str:
+        return self.root.name
+
+    @property
+    def number(self) -> int:
+        return int(self.name.partition("-")[0])
+
+    @property
+    def bases(self) -> Path:
+        return self.root / "base"
+
+    @property
+    def wal(self) -> Path:
+        return self.root / "wal"
+
+    @property
+    def streams(self) -> Path:
+        return self.root / "streams"
+
+    def archived(self, name: str) -> Path:
+        return self.wal / f"{name}.zst"
+
+    def make(self) -> None:
+        """It holds signing keys and password hashes."""
+        for folder in (self.root.parents[1], self.root.parent, self.root, self.bases, self.wal, self.streams):
+            if not folder.is_dir():
+                folder.mkdir(0o700, parents=True, exist_ok=True)
+                sync(folder.parent)
+
+    def cuts(self) -> dict[Cut, Path]:
+        return {cut: stream for stream in _children(self.streams) if (cut := _read(stream / "cut.json", Cut))}
+
+    def contents(self) -> Contents:
+        """Cuts are read first, since all that a cut needs is there before it."""
+        cuts = self.cuts()
+        whole = (folder for folder in _children(self.bases) if not folder.suffix)
+        bases = [base for folder in whole if (base := _read(folder / "base.json", Base))]
+        segments = {name[:24] for name in _names(self.wal) if SEGMENT_NAME.fullmatch(name.removesuffix(".zst"))}
+        return Contents(bases, cuts, segments, backups.spans(bases, list(cuts), segments))
+
+    async def archive_finished(self, stream: Path) -> list[str]:
+        """Moves what pg_receivewal has finished into the archive, in order. Another machine may have been quicker."""
+        names = sorted(filter(_FINISHED.fullmatch, await asyncio.to_thread(_names, stream)))
+        for name in names:
+            draft = stream / "compressing"
+            if not await asyncio.to_thread(self.archived(name).exists):
+                await tools.run(zstd(), "-1", "--quiet", "--force", "--check", stream / name, "-o", draft)
+                await asyncio.to_thread(move_durably, draft, self.archived(name))
+            await asyncio.to_thread((stream / name).unlink)
+        return names
+
+    def note_cut(self, stream: Path, cut: Cut) -> None:
+        """Once its WAL has been received, and the finished segments archived. The last may have been finished since."""
+        name = backups.segment_name(cut.history, cut.segment)
+        try:
+            sync(stream / f"{name}.partial")
+        except FileNotFoundError:
+            sync(stream / name if (stream / name).exists() else self.archived(name))
+        sync(self.wal)
+        write_private(stream / "cut.json", msgspec.json.encode(cut))
+
+    @contextmanager
+    def lock(self, name: str, how: int) -> Iterator[None]:
+        """A dead process holds none."""
+        descriptor = os.open(self.root / f"{name}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            fcntl.flock(descriptor, how)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def prune(self, now: Contents, horizon: datetime) -> None:
+        """Removes the bases and the WAL that no moment since the horizon needs."""
+        with suppress(BlockingIOError), self._unread():
+            gone = backups.expired(now.bases, now.spans, horizon)
+            for base in gone:
+                (self.bases / base.name).rename(self.bases / f"{base.name}.expired")
+            for folder in self.bases.glob("*.expired"):
+                shutil.rmtree(folder)
+            if starts := [base.start // SEGMENT for base in now.bases if base not in gone]:
+                first = min(starts)
+                for name in now.segments:
+                    if backups.segment_number(name) < first:
+                        self.archived(name).unlink(missing_ok=True)
+
+    def prune_streams(self, now: Contents, writer: str, in_use: Path | None) -> None:
+        """Removes a machine's earlier streams, but for those in which a span ends."""
+        with suppress(BlockingIOError), self._unread():
+            needed = {in_use, *(now.cuts[span.cut] for span in now.spans)}
+            if now.cuts:  # The last cut tells a catalogue that has gone back in time.
+                needed.add(now.cuts[max(now.cuts)])
+            for stream in set(self.streams.glob(f"{writer}.*")) - needed:
+                shutil.rmtree(stream)
+
+    def remove_if_older(self, horizon: datetime) -> None:
+        with suppress(BlockingIOError), self._unread():
+            if all(cut.at < horizon for cut in self.cuts()):
+                shutil.rmtree(self.root)
+
+    def _unread(self) -> AbstractContextManager[None]:
+        """Nothing is removed while a restore reads."""
+        return self.lock("reading", fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def series_in(folder: Path) -> list[Series]:
+    """The oldest first."""
+    found = (Series(root) for root in _children(folder / GROUP) if _SERIES_NAME.fullmatch(root.name))
+    return sorted(found, key=lambda series: (series.number, series.name))
+
+
+def next_series(folder: Path, last: Series | None, system: int) -> Series:
+    """Machines that begin one at the same time choose the same name."""
+    return Series(folder / GROUP / f"{last.number + 1 if last else 1:04d}-{system}")
+
+
+def _names(folder: Path) -> list[str]:
+    try:
+        return os.listdir(folder)
+    except FileNotFoundError:
+        return []
+
+
+def _children(folder: Path) -> list[Path]:
+    return [folder / name for name in _names(folder)]
+
+
+def _read(path: Path, kind: type[T]) -> T | None:
+    with suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=kind)
+    return None

@@ -1,0 +1,179 @@
+"""Brings a continuous backup to a chosen moment in a private server, and dumps the catalogue from there."""
+
+import asyncio
+import fcntl
+import shlex
+import shutil
+import tempfile
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import quote
+
+import asyncpg
+
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.decisions import backups
+from kestrel.decisions.backups import Span
+from kestrel.launcher import backup, binaries, postgres, roster, tether, unprivileged
+from kestrel.launcher.archive import bases
+from kestrel.launcher.archive.folder import Series, series_in, zstd
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
+from kestrel.launcher.tools import ToolFailed
+
+_GREATEST_LOSS = timedelta(minutes=1)  # A moment this soon after a span is given that span's end.
+_NEXT_CUT = timedelta(seconds=8)  # A backup that is running stores one sooner.
+_FETCH = """#!/bin/sh
+[ -e tail/"$1" ] && exec cp tail/"$1" "$2"
+[ -e {wal}/"$1".zst ] || exit 1
+{zstd} --decompress --quiet --stdout {wal}/"$1".zst >"$2" || exit 255  # Damage is not the end of the WAL.
+"""
+
+
+class Choice(NamedTuple):
+    series: Series
+    span: Span
+    stream: Path
+    to: datetime | None  # None for the span's cut.
+
+    @property
+    def moment(self) -> datetime:
+        return self.to or self.span.cut.at
+
+
+async def catch_up(folder: Path, to: datetime | None) -> None:
+    """If the backup is still being written, waits until it has the moment, or the present."""
+    goal = to or datetime.now(UTC)
+    if goal > datetime.now(UTC) + _GREATEST_LOSS:
+        raise LaunchError(f"{stamp(goal)} is in the future. Leave --to out to restore the latest moment.")
+    for _ in range(5 * _NEXT_CUT.seconds):
+        last = max((cut.at for series in series_in(folder)[-1:] for cut in series.cuts()), default=None)
+        if not last or last > goal or datetime.now(UTC) - last > _NEXT_CUT:
+            return
+        await asyncio.sleep(0.2)
+
+
+def choices(folder: Path, to: datetime | None) -> list[Choice]:
+    """The ways to reach the moment, the quickest first. Without one, the ways to the last cut."""
+    every = [
+        Choice(series, span, contents.cuts[span.cut], None)
+        for series in series_in(folder)
+        for contents in [series.contents()]
+        for span in contents.spans
+    ]
+    if not every:
+        raise LaunchError(f"{folder} has no whole base backup with its WAL, so nothing was changed.")
+    every.sort(key=lambda one: (one.series.number, one.span.cut.number, one.span.base.start), reverse=True)
+    if to is None:
+        return [one for one in every if one.span.cut == every[0].span.cut]
+    if exact := [one._replace(to=to) for one in every if one.span.base.at <= to < one.span.cut.at]:
+        return exact
+    if near := [one for one in every if timedelta() <= to - one.span.cut.at <= _GREATEST_LOSS]:
+        return [one for one in near if one.span.cut == near[0].span.cut]
+    starts = {one.span.cut.at: one.span.base.at for one in every}  # The oldest base comes last.
+    held = ", and ".join(f"{stamp(start)} to {stamp(end)}" for end, start in sorted(starts.items()))
+    raise LaunchError(f"{folder} does not hold {stamp(to)}, so nothing was changed. It holds {held}.")
+
+
+def stamp(moment: datetime) -> str:
+    return moment.astimezone(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+async def dump(folder: Path, to: datetime | None, target: Path, sizing: Sizing, say: Callable[[str], None]) -> datetime:
+    """Writes what `kestrel backup` would have written at that moment. Works beside `target`."""
+    data = target.with_name("postgres")
+    with ExitStack() as stack:
+        for series in series_in(folder):
+            with suppress(OSError):  # Nothing is removed from a folder that cannot be written.
+                stack.enter_context(series.lock("reading", fcntl.LOCK_SH))
+        stack.callback(shutil.rmtree, data, ignore_errors=True)
+        choice = await _unpack_first_whole(choices(folder, to), data, say)
+        say(f"Replaying its WAL to {stamp(choice.moment)} ...")
+        # Only this user can reach the socket, so it asks for no password. Its path must be short.
+        sockets = stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-", dir="/tmp"))
+        _prepare(data, choice, sizing, sockets)
+        log = target.with_name("postgres.log")
+        argv = unprivileged.command(*tether.command(binaries.program("postgres"), "-D", data))
+        output = stack.enter_context(log.open("wb"))
+        server = await asyncio.create_subprocess_exec(*argv, stdout=output, stderr=output)
+        try:
+            await _wait_until_replayed(server, url := f"postgresql://{ADMIN}@/{OWNER}?host={quote(sockets)}", log)
+            say("Reading the catalogue out ...")
+            await backup.back_up(url, target)
+        finally:
+            if postmaster := roster.find_postmaster(data):
+                family = roster.family(postmaster)
+                roster.kill(postmaster)
+                roster.wait_until_gone(family)
+        return choice.moment
+
+
+async def _unpack_first_whole(ways: list[Choice], data: Path, say: Callable[[str], None]) -> Choice:
+    for choice in ways:
+        base = choice.series.bases / choice.span.base.name
+        say(f"Unpacking {base} ...")
+        try:
+            await bases.unpack(choice.series, choice.span.base, data)
+        except ToolFailed as error:
+            say(f"{base} cannot be used: {error.message.splitlines()[0]}")
+        else:
+            return choice
+    raise LaunchError("No base backup that leads to that moment could be unpacked whole, so nothing was changed.")
+
+
+def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
+    """The server must not take itself for a node of the cluster that it was copied from."""
+    cut = choice.span.cut
+    last = backups.segment_name(cut.history, cut.segment)
+    (data / "tail").mkdir()
+    for name in (f"{last}.partial", last):  # It moves in this order, and then into the archive.
+        with suppress(FileNotFoundError):
+            shutil.copyfile(choice.stream / name, data / "tail" / last)
+            break
+    (data / "fetch").write_text(_FETCH.format(wal=shlex.quote(str(choice.series.wal)), zstd=shlex.quote(str(zstd()))))
+    settings = postgres.parameters(sizing) | {
+        "listen_addresses": "",
+        "port": 5432,
+        "unix_socket_directories": sockets,
+        "fsync": "off",
+        "autovacuum": "off",
+        "hot_standby": "off",
+        "restart_after_crash": "off",
+        "restore_command": "sh fetch %f %p",
+        "recovery_target_timeline": cut.history[-1][0],
+        "recovery_target_action": "promote",
+    }
+    # PostgreSQL refuses to open if the WAL ends before the target.
+    if choice.to:
+        settings["recovery_target_time"] = choice.to.astimezone(UTC).isoformat(" ")
+    else:
+        settings["recovery_target_name"] = cut.name
+    (data / "postgresql.conf").write_text("".join(f"{name} = '{value}'\n" for name, value in settings.items()))
+    (data / "pg_hba.conf").write_text("local all all trust\n")
+    for name in ("postgresql.auto.conf", "standby.signal"):
+        (data / name).unlink(missing_ok=True)
+    (data / "recovery.signal").touch()
+    unprivileged.hand_over(data)
+
+
+async def _wait_until_replayed(server: asyncio.subprocess.Process, url: str, log: Path) -> None:
+    while server.returncode is None:
+        try:
+            async with postgres.connected(url):
+                return
+        except asyncpg.InvalidCatalogNameError:
+            raise LaunchError(
+                "There was no catalogue at that moment, so nothing was changed. Choose an earlier one."
+            ) from None
+        except CONNECTION_ERRORS:
+            await asyncio.sleep(0.2)
+    lines = log.read_text(errors="replace").splitlines()
+    said = [
+        line for line in lines if "LOG:" not in line and "not yet accepting" not in line and "starting up" not in line
+    ]
+    raise LaunchError(
+        "\n  ".join(["The WAL could not be replayed to that moment, so nothing was changed:", *said[-8:]])
+    )

@@ -1,0 +1,58 @@
+"""A machine's part in the continuous backup, as its supervisor sets it up."""
+
+import asyncio
+import logging
+import time
+from contextlib import closing
+from functools import partial
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.restoring import reports
+from kestrel.launcher.archive.archiver import Job
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.supervisor import Program, kestrel_run
+
+log = logging.getLogger(__name__)
+
+_FIRST_CUT = 30.0  # A large catalogue's first base takes longer, and does not hold a start up.
+
+
+def job(plan: Plan, directory: Directory) -> Job | None:
+    catalogue, options = plan.catalogue, plan.options
+    if not (catalogue and (admin_url := catalogue.admin_url(directory)) and options["backup.to"]):
+        return None
+    policy = options["backup.to"], options["backup.every"], options["backup.keep"]
+    return Job(catalogue.names()[0], *policy, admin_url, catalogue.url(directory), directory.root)
+
+
+def programs(plan: Plan, directory: Directory) -> list[Program]:
+    command = kestrel_run("backup", f"--dir={directory.root}")
+    return [Program("backup", "backup", command, patience=10, background=True)] if job(plan, directory) else []
+
+
+async def declare(plan: Plan, directory: Directory) -> bool:
+    """Says whether a backup is expected of this machine. Returns whether one is of any."""
+    if not (plan.catalogue and (nodes := plan.catalogue.names())):
+        return False
+    folder = plan.options["backup.to"]
+    work = partial(reports.expect, writer=nodes[0], folder=folder and str(folder), every=plan.options["backup.every"])
+    with closing(Database(plan.database_url(directory), "launcher", size=1)) as db:
+        return bool(await db.run(work))
+
+
+async def wait_for_first_cut(plan: Plan, directory: Directory) -> None:
+    """So that whatever is done once the cluster is ready can be restored. If not, it says why."""
+    if not (mine := job(plan, directory)):
+        return
+    deadline = time.monotonic() + _FIRST_CUT
+    with closing(Database(mine.url, "launcher", size=1)) as db:
+        began = await db.read(lambda tx: tx.now())
+        while time.monotonic() < deadline:
+            for one in await db.read(reports.listed):
+                if one.writer == mine.writer and one.error:
+                    return log.warning("The catalogue is NOT being backed up to %s: %s", mine.folder, one.error)
+                if one.writer == mine.writer and one.reached and one.reached > began:
+                    return
+            await asyncio.sleep(0.2)
+    log.warning("The backup in %s is not up to date yet. `kestrel status` lists it if that lasts.", mine.folder)

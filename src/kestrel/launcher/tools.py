@@ -1,0 +1,58 @@
+"""Runs PostgreSQL's programs, and others that a backup needs."""
+
+import asyncio
+import os
+from collections.abc import Mapping
+from contextlib import closing, suppress
+from pathlib import Path
+from urllib.parse import unquote, urlsplit
+
+from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Lookout, servers_in
+from kestrel.launcher import binaries, tether
+from kestrel.launcher.errors import LaunchError
+
+_LAST_WORDS = 2000
+
+
+class ToolFailed(LaunchError):
+    pass
+
+
+async def run(program: str | Path, *arguments: str | Path, environment: Mapping[str, str] | None = None) -> None:
+    """The program ends with this task, and with this process."""
+    child = await asyncio.create_subprocess_exec(
+        *tether.command(program, *arguments),
+        env={**os.environ, **(environment or {})},
+        stdin=asyncio.subprocess.DEVNULL,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    try:
+        _, errors = await child.communicate()
+    finally:
+        with suppress(ProcessLookupError):
+            child.kill()
+        await child.wait()
+    if child.returncode:
+        said = errors.decode(errors="replace").strip()[-_LAST_WORDS:]
+        raise ToolFailed(said or f"{Path(program).name} ended with status {child.returncode}.")
+
+
+async def run_client(program: str, url: str, *options: str, **environment: str) -> None:
+    """One of PostgreSQL's clients, against the primary."""
+    parts = urlsplit(url := await at_primary(url))
+    environment |= {"PGCONNECT_TIMEOUT": "5"}
+    if parts.password:  # Other users can read a command line.
+        environment["PGPASSWORD"] = unquote(parts.password)
+        url = url.replace(f":{parts.password}@", "@", 1)
+    await run(binaries.program(program), f"--dbname={url}", *options, environment=environment)
+
+
+async def at_primary(url: str) -> str:
+    """libpq gives up at the first server that lacks the database, as a standby does just after it was made."""
+    if len(servers_in(url)) < 2:
+        return url
+    with closing(Lookout(url, lambda: None)) as lookout:
+        host, port = await asyncio.wait_for(lookout.primary(), CONNECT_TIMEOUT)
+    parts = urlsplit(url)
+    login, at, _ = parts.netloc.rpartition("@")
+    return parts._replace(netloc=f"{login}{at}{f'[{host}]' if ':' in host else host}:{port}").geturl()

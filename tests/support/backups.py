@@ -1,0 +1,75 @@
+"""For tests of the continuous backup."""
+
+import itertools
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+
+from kestrel.launcher.plan import Plan
+from tests.support.cluster import wait_until
+
+
+def now(cluster):
+    return cluster.sql("SELECT now()")[0]["now"]
+
+
+def backup_problems(cluster):
+    """As text, which is empty if there are none."""
+    problems = cluster.client.get("/v1/status")["problems"]
+    return "".join(json.dumps(one) for one in problems if one["kind"].startswith("backup"))
+
+
+def wait_until_backed_up(cluster):
+    moment = now(cluster)
+    wait_until(
+        lambda: cluster.sql("SELECT FROM backups WHERE reached > %s AND error IS NULL", [moment]), 120, every=0.3
+    )
+
+
+def write_wal(cluster, segments):
+    """Then the server drops whatever it need not keep."""
+    url = Plan.load(cluster.directory).catalogue.admin_url(cluster.directory)
+    with psycopg.connect(url, target_session_attrs="primary", autocommit=True) as admin:
+        for _ in range(segments):
+            admin.execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+        admin.execute("CHECKPOINT")
+
+
+class Ledger:
+    """Commits numbered rows all the while, and remembers when each was acknowledged."""
+
+    def __init__(self, cluster):
+        self._cluster, self._stopping = cluster, False
+        self.acknowledged = {}
+
+    def __enter__(self):
+        self._cluster.sql("CREATE TABLE ledger (number int)")
+        self._thread = ThreadPoolExecutor(1)
+        self._writing = self._thread.submit(self._write)
+        self.wait_for_more()
+        return self
+
+    def __exit__(self, *_):
+        self._stopping = True
+        self._thread.shutdown()
+        self._writing.result()
+
+    def wait_for_more(self):
+        goal = len(self.acknowledged) + 3
+        wait_until(lambda: len(self.acknowledged) >= goal, 120)
+
+    def held(self, cluster=None):
+        return {row["number"] for row in (cluster or self._cluster).sql("SELECT number FROM ledger")}
+
+    def missing(self, cluster=None):
+        return sorted(self.acknowledged.keys() - self.held(cluster))
+
+    def _write(self):
+        for number in itertools.takewhile(lambda _: not self._stopping, itertools.count()):
+            with suppress(psycopg.Error):
+                self._cluster.sql("INSERT INTO ledger VALUES (%s)", [number])
+                self.acknowledged[number] = time.time()
+            time.sleep(0.05)
