@@ -8,26 +8,28 @@ from collections import defaultdict
 import psycopg
 from msgspec import Struct
 
-INSTALL = """
+# The trigger's time counts as the catalogue's, so it keeps the rows packed. It looks at the states of four replicas,
+# and keeps any row that has more.
+INSTALL = r"""
 DROP SCHEMA IF EXISTS mix CASCADE;
 CREATE SCHEMA mix;
-CREATE TABLE mix.steps (began timestamptz, file bigint, incarnation bigint, was text, became text, locked boolean);
-CREATE FUNCTION mix.note() RETURNS trigger LANGUAGE plpgsql SET enable_hashjoin = on AS $$ BEGIN
-    INSERT INTO mix.steps
-    SELECT now(), file, was.incarnation, was.state, became.state,
-        EXISTS (SELECT FROM unpacked_locks(earlier.locks || later.locks) WHERE store = was.store)
-    FROM (SELECT file, replicas, locks FROM later WHERE encode(replicas, 'hex') ~ '^(.{74})*.{24}0[456]' OFFSET 0) later
-    JOIN earlier USING (file), unpacked_replicas(later.replicas) became, unpacked_replicas(earlier.replicas) was
-    WHERE became.state IN ('leftover', 'bad', 'deleting')
-        AND was.incarnation = became.incarnation AND was.state <> became.state;
+CREATE TABLE mix.steps (began timestamptz, file bigint, earlier bytea, later bytea, locks bytea);
+CREATE FUNCTION mix.note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO mix.steps VALUES (now(), NEW.file, OLD.replicas, NEW.replicas, OLD.locks || NEW.locks);
     RETURN NULL;
 END $$;
-CREATE TRIGGER mix_note AFTER UPDATE ON file_states REFERENCING OLD TABLE AS earlier NEW TABLE AS later
+CREATE TRIGGER mix_note AFTER UPDATE ON file_states FOR EACH ROW
+WHEN (substr(NEW.replicas, 13, 1) > '\x03' OR substr(NEW.replicas, 50, 1) > '\x03'
+    OR substr(NEW.replicas, 87, 1) > '\x03' OR substr(NEW.replicas, 124, 1) > '\x03' OR length(NEW.replicas) > 148)
 EXECUTE FUNCTION mix.note();
 """
 READ = """
-SELECT to_hex(file) || '-' || lpad(to_hex(incarnation), 16, '0'), date_part('epoch', began) - %s, was, became, locked
-FROM mix.steps ORDER BY began
+SELECT to_hex(file) || '-' || lpad(to_hex(was.incarnation), 16, '0'), date_part('epoch', began) - %s, was.state::text,
+    became.state::text, EXISTS (SELECT FROM unpacked_locks(locks) WHERE store = was.store)
+FROM mix.steps, unpacked_replicas(later) became, unpacked_replicas(earlier) was
+WHERE became.state IN ('leftover', 'bad', 'deleting')
+    AND was.incarnation = became.incarnation AND was.state <> became.state
+ORDER BY began
 """
 
 
