@@ -39,7 +39,21 @@ writing a story for the fault test found it by reading. Now one sequence numbers
 counts only if it is older than the order. Times would have let a wrong clock decide. A scope that was given away and back before
 the expirer looked kept its owner's orders in the same way, so the giving of a scope is numbered too. Lapsing all of the account's orders
 would have been simpler, but would have taken those on what it made itself, which it owned throughout.
-Only the scope of the thing that was named is looked at, and by today's maker: another's files in a returned scope still go with the account's own dataset.
+
+The first fix for scopes was a flag on the order, `disowned`, worked out in SQL from the DID that was named and from its maker of
+today. It left two holes, both found by reading. Another account's files in the returned scope still went with the account's own
+dataset, since the flag said nothing of them. And inheriting the DID made the account its maker, which cleared the flag. The mistake was to put
+on the order what is a fact about each subject.
+
+| Option | Verdict |
+|---|---|
+| Work the flag out for each file too, and remember the former maker | Two guards beside the comparison of owners, in SQL that no unit test reaches. Not built |
+| Store the owners with the order | A dataset's order covers files that it does not list. Not built |
+| **Each ownership carries the number at which it began** | `judge` compares it with the order's. It costs one column, empty until a DID is inherited |
+
+That also closed a hole that nobody had listed: a dataset's erasure took files that became its owner's after it was asked for, with
+a new scope or an inheritance. Asking again takes them, so it starts the window anew if the account has gained any right since.
+The owners of a *parent* are still today's. They only hold an erasure up, and one that stops waiting gets a whole window.
 
 ## Undo windows without the history
 A window starts anew when a rule above comes and goes, or files join. That was read from the table of events, which also
@@ -48,6 +62,18 @@ survive the details: a rule that ends on a container would have to find the eras
 upload would lock the erasure's row while it shares the dataset's gate, the reverse of the expirer's order. So writers
 append to `window_restarts`, within statements that they send anyway, and an erasure takes the latest above it into
 `window_from` when its time seems to be up. We did not time the alternatives.
+
+A file that its own rule or another dataset kept was safe from its dataset's erasure. If it was released a minute before that became
+final, it went with a minute's warning.
+
+| Option | Verdict |
+|---|---|
+| Restart the dataset's window | Each release must find the file's other datasets, or each erasure search all releases. One file holds up millions, and one that is released while the dataset is being emptied is still missed. Not built |
+| Leave the file as a held copy | Safe, but what an erasure takes would depend on timing that the user cannot see. Not built |
+| **The file gets an erasure of its own, for the rest of a window** | One more statement for each 1,000 files that are emptied. Listing, undo, tape copies and restores need nothing new |
+
+That erasure lapses where another would wait, since the dataset's own would have left such a file for good. A dataset of the same
+owner that is erased does not count as a release, or erasing two that share files would take two windows.
 
 ## Writing off
 An administrator must be able to write off past locked rules, or a burnt store keeps them stuck for ever. So rights alone
@@ -104,5 +130,4 @@ The same held for restores. Thirty-three seeds passed, while reading the code wi
 lose a file of a threatened dataset: since the backup its scope was given away, its own "delete after" was made permanent,
 or it left the one dataset that had the right to take it. Each now has a test in `tests/catalogue/test_orders.py`.
 
-**What would reopen it:** sites that want an administrator's orders to survive a retirement, or a need to give a file its own
-window when it becomes its owner's, or loses its last other dataset, late in its dataset's window.
+**What would reopen it:** sites that want an administrator's orders to survive a retirement.

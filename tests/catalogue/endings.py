@@ -1,8 +1,11 @@
 """Who may end what, as the manual says it. It shares no code with the product, and knows only what was acknowledged."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from itertools import count
 
 WINDOW = 60  # Minutes, like every time here.
+MOMENTS = count(1)  # They put orders and the giving of rights in order.
+WITH_DATASET = "with its dataset"
 
 
 @dataclass
@@ -13,6 +16,8 @@ class Thing:
     parents: set[str] = field(default_factory=set)
     monotonic: bool = False
     lost: bool = False
+    inherited: int = 0  # A moment.
+    released: int = -WINDOW  # When it last left a dataset, or a rule of its own was removed.
 
 
 @dataclass
@@ -34,6 +39,7 @@ class Order:
     begun: bool = False
     clear_since: int | None = None  # Since when nothing has held it up, and no file has joined it.
     ended: dict = field(default_factory=dict)
+    given: int = field(default_factory=MOMENTS.__next__)
 
 
 @dataclass
@@ -45,6 +51,15 @@ class Model:
     things: dict[str, Thing] = field(default_factory=dict)
     rules: dict[object, Rule] = field(default_factory=dict)
     orders: dict[str, Order] = field(default_factory=dict)
+    gained: dict[tuple[str, str], int] = field(default_factory=dict)  # The moment at which each right was last given.
+
+    def gain(self, account, right):
+        self.gained[account, right] = next(MOMENTS)
+
+    def give_scope(self, scope, account):
+        if self.scopes[scope] != account:
+            self.scopes[scope] = account
+            self.gain(account, scope)
 
     def owners(self, name):
         return {self.things[name].maker, self.scopes[self.things[name].scope]}
@@ -64,8 +79,16 @@ class Model:
         return bool(self.covering(name)) or self.kept_by_a_collection(name, self.orders[name].owner)
 
     def has_right(self, order, name):
-        entitled = order.giver in self.admins or order.giver in self.owners(name)
-        return order.giver in self.active and entitled and order.owner in self.owners(name)
+        def has_had(account, right, holders):
+            return account in holders and self.gained.get((account, right), 0) < order.given
+
+        def has_owned(account):
+            thing = self.things[name]
+            made = account == thing.maker and thing.inherited < order.given
+            return made or has_had(account, thing.scope, {self.scopes[thing.scope]})
+
+        entitled = has_had(order.giver, "admin", self.admins) or has_owned(order.giver)
+        return has_had(order.giver, "active", self.active) and entitled and has_owned(order.owner)
 
     def may_write_off(self, name, account):
         kept = any(rule.locked or rule.account != account for rule in self.covering(name))
@@ -110,7 +133,8 @@ class Model:
                 if rule.erases and rule.account in self.owners(rule.on):
                     self.order_unless_begun(rule.on, "delete after", rule.account, rule.account)
         for name, order in list(self.orders.items()):
-            if not self.has_right(order, name):
+            kept = order.cause == WITH_DATASET and (self.things[name].parents or self.covering(name))
+            if kept or not self.has_right(order, name):
                 self.call_off(name)
             elif not order.begun and order.begins <= self.now:
                 self.begin(name)
@@ -120,8 +144,11 @@ class Model:
         order = self.orders.get(name)
         return bool(order) and order.clear_since is not None and self.now - order.clear_since >= WINDOW
 
-    def follow(self, gone):
-        """Fails unless these may all have been erased together, and they are all that had to go with them."""
+    def follow(self, gone, put_off):
+        """Fails unless these may all have been erased together, and they are all that had to go with them.
+
+        `put_off` has the files that are left with a window of their own, each with the owner in whose name that runs.
+        """
         collections = {name for name in gone if self.things[name].kind != "file"}
         assert all(map(self.is_ripe, collections)), f"one of {collections} was erased without a ripe order"
         for name, thing in self.things.items():
@@ -129,8 +156,16 @@ class Model:
                 orphaned = thing.parents and thing.parents <= collections and not self.covering(name)
                 rights = [self.has_right(self.orders[parent], name) for parent in thing.parents] if orphaned else []
                 if name in gone:
-                    assert self.is_ripe(name) or any(rights), f"{name} was erased, and no order allowed it"
-                else:
+                    warned = any(rights) and self.now - thing.released >= WINDOW
+                    assert self.is_ripe(name) or warned, f"{name} was erased, and no order allowed it"
+                elif name in put_off and thing.parents & collections:
+                    allowed = [
+                        self.orders[parent] for parent, right in zip(thing.parents, rights, strict=True) if right
+                    ]
+                    order = next(order for order in allowed if order.owner == put_off[name])
+                    own = {"cause": WITH_DATASET, "clear_since": thing.released, "ended": {}, "given": next(MOMENTS)}
+                    self.orders[name] = replace(order, **own)
+                elif name not in self.orders:
                     assert not (rights and all(rights)), f"{name} outlived its datasets"
         self.forget(gone)
 
@@ -146,9 +181,11 @@ class Model:
         self.admins.discard(leaver)
         for name in [name for name, order in self.orders.items() if order.owner == leaver]:
             self.call_off(name)
-        self.scopes = {scope: heir if owner == leaver else owner for scope, owner in self.scopes.items()}
+        for scope in [scope for scope, owner in self.scopes.items() if owner == leaver]:
+            self.give_scope(scope, heir)
         for thing in self.things.values():
-            thing.maker = heir if thing.maker == leaver else thing.maker
+            if thing.maker == leaver:
+                thing.maker, thing.inherited = heir, next(MOMENTS)
         for rule in self.rules.values():
             if rule.account == leaver:
                 rule.account, rule.erases = heir, False

@@ -26,7 +26,7 @@ from kestrel.launcher import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
-from tests.catalogue.endings import WINDOW, Model, Rule, Thing
+from tests.catalogue.endings import WINDOW, WITH_DATASET, Model, Rule, Thing
 from tests.support.restoring import restored_beside
 from tests.support.rig import only
 from tests.support.rule_steps import expire, new_account, pass_time, retire, revising, settle
@@ -127,6 +127,7 @@ class History:
         author = self.author(self.someone(self.model.owners(parent)))
         await self.run(lambda tx: collections.detach(tx, self.dids[parent], [self.dids[child]], author))
         self.model.things[child].parents.remove(parent)
+        self.model.things[child].released = self.model.now
 
     async def pass_through(self):
         """In and out of a collection, before the expirer looks."""
@@ -162,7 +163,9 @@ class History:
         uuid = self.rule()
         author = self.author(self.someone([self.model.rules[uuid].account]))
         await self.run(lambda tx: rules.remove(tx, uuid, author))
-        assert not self.model.rules.pop(uuid).locked
+        rule = self.model.rules.pop(uuid)
+        assert not rule.locked
+        self.model.things[rule.on].released = self.model.now
 
     async def extend(self):
         rule, left = self.model.rules[uuid := self.rule()], self.chance.choice([None, None, 85])
@@ -242,7 +245,7 @@ class History:
     async def give_scope(self):
         scope, account = self.pick(self.model.scopes), self.someone()
         await self.run(lambda tx: scopes.assign(tx, {scope: account}))
-        self.model.scopes[scope] = account
+        self.model.give_scope(scope, account)
 
     async def suspend(self):
         """Or lets one in again."""
@@ -250,12 +253,14 @@ class History:
         status = "suspended" if account in self.model.active else "active"
         await self.run(lambda tx: accounts.change(tx, account, status=status))
         self.model.active ^= {account}
+        self.model.gain(account, "active")
 
     async def demote(self):
         """Or promotes."""
         account = self.pick(self.model.admins or self.model.active)
         await self.run(lambda tx: accounts.change(tx, account, admin=account not in self.model.admins))
         self.model.admins ^= {account}
+        self.model.gain(account, "admin")
 
     async def retire(self):
         if len(self.retired) < 2:
@@ -289,7 +294,9 @@ class History:
         self.model.expire()
         gone = self.model.things.keys() - await self.live()
         self.done.update(f"erased {self.model.things[name].kind}" for name in gone)
-        self.model.follow(gone)
+        listed = await self.rig.db.read(lambda tx: erasures.page(tx, did=None, account=None, after=0, size=1000))
+        put_off = {row["did"].partition(":")[2]: row["account"] for row in listed if row["cause"] == WITH_DATASET}
+        self.model.follow(gone, put_off)
 
     async def live(self):
         return {did.name for did in await self.rig.db.read(lambda tx: dids.find(tx, self.dids.values()))}

@@ -163,6 +163,77 @@ async def test_a_scope_that_is_given_back_before_the_expirer_looks_revives_no_or
     assert len(await under_way(rig)) == (0 if case == "left alone" else 1)
 
 
+@pytest.mark.parametrize("gain", ["scope given back", "scope given", "inherited"])
+@pytest.mark.parametrize("asked_again", [False, True])
+async def test_a_dataset_takes_only_the_files_that_were_its_owners_when_it_was_asked_for(rig, bob, gain, asked_again):
+    await rig.create("set")
+    await rig.upload("mine", "A", dataset="set")
+    theirs = did("theirs") if gain == "scope given back" else Did("bob", "theirs")
+    await upload_as(rig, bob._replace(admin=True), theirs)
+    await attach_as(rig, rig.author, did("set"), theirs)
+    await give_lifetime(rig, "set", rig.author)
+    if gain == "inherited":
+        await retire(rig, "bob", "ada")
+    else:
+        await rig.db.run(lambda tx: scopes.assign(tx, {theirs.scope: "bob"}))
+        await rig.db.run(lambda tx: scopes.assign(tx, {theirs.scope: "ada"}))
+    if asked_again:
+        await give_lifetime(rig, "set", rig.author)
+    await wait_months(rig)
+    assert not rig.on_disk("mine") and list(rig.on_disk("theirs")) == ([] if asked_again else ["A"])
+
+
+@pytest.mark.parametrize("kind", ["file", "dataset"])
+async def test_inheriting_it_revives_no_order_that_rested_on_a_scope(rig, bob, kind):
+    maker = bob._replace(admin=True)
+    await upload_as(rig, maker, did("f"))
+    if kind == "dataset":
+        await rig.db.run(lambda tx: collections.create(tx, did("set"), DidKind.DATASET, maker))
+        await rig.attach("set", "f")
+    await give_lifetime(rig, "f" if kind == "file" else "set", rig.author)
+    await rig.db.run(lambda tx: scopes.assign(tx, {"t": "bob"}))
+    await retire(rig, "bob", "ada")
+    await expire(rig)
+    assert await under_way(rig) == []
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ["A"]
+
+
+@pytest.mark.parametrize("release", ["its rule ends", "it is detached", "another account's dataset goes"])
+@pytest.mark.parametrize("then", ["nothing", "undo", "attach"])
+async def test_a_file_that_is_released_late_in_its_datasets_window_gets_its_own(rig, bob, release, then):
+    other = Did("bob", "other")
+    await rig.create("set")
+    for name in ("early", "late"):
+        await rig.upload(name, "A", dataset="set")
+    if "rule" in release:
+        rule = await rig.add_rule("late", "A")
+    else:
+        await rig.db.run(lambda tx: collections.create(tx, other, DidKind.DATASET, bob))
+        await attach_as(rig, bob, other, did("late"))
+    if "goes" in release:
+        await rig.db.run(lambda tx: erasures.erase(tx, other, bob))
+    await pass_time(rig, 60)
+    await erase(rig, "set", rig.author)
+    await pass_time(rig, 3 * DAY - 30)
+    if "rule" in release:
+        await rig.remove_rule(rule)
+    elif "detached" in release:
+        await rig.db.run(lambda tx: collections.detach(tx, other, [did("late")], bob))
+    for minutes in (0, 60, 2 * DAY):
+        await pass_time(rig, minutes)
+        await expire(rig)
+    assert [(one.did, one.stage) for one in await under_way(rig)] == [("t:late", "window")]
+    if then == "undo":
+        await rig.db.run(lambda tx: erasures.undo(tx, did("late"), rig.author))
+    elif then == "attach":
+        await rig.create("saved")
+        await rig.attach("saved", "late")
+    await wait_months(rig)
+    assert await under_way(rig) == []
+    assert not rig.on_disk("early") and list(rig.on_disk("late")) == ([] if then == "nothing" else ["A"])
+
+
 @pytest.mark.parametrize("demoted", [True, False])
 async def test_a_scope_does_not_revive_the_order_of_a_former_administrator(rig, demoted):
     await rig.upload("f", "A")
@@ -195,6 +266,22 @@ async def test_an_order_in_another_owners_name_gets_a_whole_window(rig, bob):
     await pass_time(rig, 2 * DAY)
     await expire(rig)
     assert (await rig.file("f")).available
+
+
+@pytest.mark.parametrize("gain", ["scope", "inheritance"])
+async def test_asking_again_with_more_rights_starts_the_window_anew(rig, bob, gain):
+    await rig.create("set")
+    await upload_as(rig, bob, Did("bob", "f"))
+    await attach_as(rig, rig.author, did("set"), Did("bob", "f"))
+    await new_account(rig, "cho", {})
+    await rig.db.run(lambda tx: scopes.assign(tx, {"bob": "cho"}))  # So that only the file is inherited.
+    await erase(rig, "set", rig.author)  # It would leave Bob's file.
+    await pass_time(rig, 3 * DAY - 1)
+    await (rig.db.run(lambda tx: scopes.assign(tx, {"bob": "ada"})) if gain == "scope" else retire(rig, "bob", "ada"))
+    await erase(rig, "set", rig.author)
+    await pass_time(rig, 2 * DAY)
+    await expire(rig)
+    assert [(one.did, one.stage) for one in await under_way(rig)] == [("t:set", "window")]
 
 
 @pytest.mark.parametrize("store", [None, "A"])

@@ -35,8 +35,19 @@ OF_RESTORE = "launcher/test_after_restore.py::test_"
 MUTATIONS = {
     # Ending a file.
     "giver-suspended": skipping(ENDING, "not giver.active", RIGHT),
-    "giver-without-right": skipping(ENDING, "not giver.admin and giver.account not in subject.owners", RIGHT),
-    "owner-changed": skipping(ENDING, "order.account not in subject.owners", RIGHT),
+    "giver-without-right": skipping(ENDING, "not giver.admin and giver.account not in owners", RIGHT),
+    "owner-changed": skipping(ENDING, "order.account not in owners", RIGHT),
+    "owned-since-the-order": Mutation(
+        ENDING,
+        " if tenure.since <= as_of",
+        "",
+        "unit/test_ending.py::test_only_an_ownership_that_is_older_than_the_order_counts",
+    ),
+    "released-late": skipping(
+        "catalogue/erasure/erasing.py",
+        "file.id in released",
+        "catalogue/test_orders.py::test_a_file_that_is_released_late_in_its_datasets_window_gets_its_own",
+    ),
     "kept-by-rule": Mutation(ENDING, "return not rule.draining", "return False", KEEPS),
     "right-given-back": Mutation(
         "catalogue/erasure/orders.sql",

@@ -6,13 +6,13 @@ from uuid import uuid4
 import pytest
 
 from kestrel.decisions import ending
-from kestrel.decisions.ending import Cause, Cover, Giver, Order, Parent, Remains, Subject
+from kestrel.decisions.ending import Cause, Cover, Giver, Order, Parent, Remains, Subject, Tenure
 from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
 
 ME, YOU, ADMIN = 1, 2, 3
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
 ERASURES = (Cause.ERASE, Cause.LIFETIME, Cause.DELETE_AFTER, Cause.HELD)
-MINE = Subject(7, "t:f", DidKind.FILE, frozenset({ME}))
+MINE = Subject(7, "t:f", DidKind.FILE, frozenset({Tenure(ME)}))
 
 
 def rule(account=ME, **marks):
@@ -60,7 +60,14 @@ def test_what_keeps_a_file(facts, erased, with_its_dataset, written_off):
 def test_no_order_outlives_the_right_to_give_it(cause):
     assert not ends(MINE, cause, Giver(ME, active=False))
     assert not ends(MINE, cause, Giver(ADMIN, admin=False))
-    assert not ends(MINE._replace(owners=frozenset({YOU})), cause, Giver(ADMIN, admin=True))
+    assert not ends(MINE._replace(tenures=frozenset({Tenure(YOU)})), cause, Giver(ADMIN, admin=True))
+
+
+@pytest.mark.parametrize("giver", [Giver(ME), Giver(ADMIN, admin=True)])
+@pytest.mark.parametrize(("since", "counts"), [([4], True), ([6], False), ([4, 6], True), ([6, 7], False)])
+def test_only_an_ownership_that_is_older_than_the_order_counts(giver, since, counts):
+    subject = MINE._replace(tenures=frozenset(Tenure(ME, serial) for serial in since))
+    assert ending.judge(subject, Order(Cause.ERASE, ME, giver, serial=5)).clear == counts
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ from uuid import UUID
 from hypothesis import given
 from hypothesis import strategies as st
 
-from kestrel.decisions.ending import Cause, Cover, Parent, Subject
+from kestrel.decisions.ending import Cause, Cover, Parent, Subject, Tenure
 from kestrel.decisions.reprieving import Threat, Threatened, still_stands, was_saved
 from kestrel.model.files import DidKind
 
@@ -19,7 +19,7 @@ BEGUN = Threat(Cause.ERASE, OWNER, None)
 def subject(datasets=(), rules=(), kind=DidKind.FILE, owner=OWNER, account=OWNER):
     parents = tuple(Parent(id_, f"t:set{id_}", DidKind.DATASET, frozenset({OWNER})) for id_ in datasets)
     covers = tuple(Cover(id_, UUID(int=id_), ID, "t:it", account, str(account)) for id_ in rules)
-    return Subject(ID, "t:it", kind, frozenset({owner}), covers, parents)
+    return Subject(ID, "t:it", kind, frozenset({Tenure(owner)}), covers, parents)
 
 
 @given(older=DATASETS, newer=DATASETS, threatened=DATASETS, erased=DATASETS, new_rule=st.booleans())

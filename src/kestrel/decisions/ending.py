@@ -4,6 +4,7 @@ Once a file has ended, its last copy goes without a witness. So the conditions a
 facts. journal/ending.md has the reasons for them.
 """
 
+import math
 from collections.abc import Mapping
 from datetime import datetime, timedelta
 from enum import IntEnum, StrEnum, auto
@@ -41,7 +42,14 @@ class Order(NamedTuple):
     cause: Cause
     account: int  # The owner in whose name it is given. That is the giver, unless an administrator gave it.
     giver: Giver
-    disowned: bool = False  # It would rest on a scope that was given, or given back, since.
+    serial: float = math.inf  # Its place in the one sequence of orders and rights. By default it is being given now.
+
+
+class Tenure(NamedTuple):
+    """An account owns a DID as its maker or that one's heir, or through its scope."""
+
+    account: int
+    since: int = 0  # In the sequence of orders and rights.
 
 
 class Cover(NamedTuple):
@@ -82,12 +90,16 @@ class Subject(NamedTuple):
     id: int
     name: str
     kind: DidKind
-    owners: frozenset[int]  # The account that made it, and that of its scope.
+    tenures: frozenset[Tenure]
     rules: tuple[Cover, ...] = ()
     parents: tuple[Parent, ...] = ()
     file: File | None = None  # Needed to write it off or to give it up.
     remains: Remains = Remains.NONE_SOUND
     lost_at: datetime | None = None
+
+    def owners(self, as_of: float = math.inf) -> set[int]:
+        """The accounts that own it now, by a right that they have had without a break since then."""
+        return {tenure.account for tenure in self.tenures if tenure.since <= as_of}
 
 
 class Verdict(NamedTuple):
@@ -107,6 +119,14 @@ def judge(subject: Subject, order: Order) -> Verdict:
     return Verdict(None, (*rules, *parents))
 
 
+def judge_standing(subject: Subject, order: Order) -> Verdict:
+    """For an order on record. A dataset leaves for good a file that something keeps, so its order never waits."""
+    verdict = judge(subject, order)
+    if order.cause is Cause.WITH_DATASET and verdict.obstacles:
+        return Verdict(f"{subject.name} is kept by {verdict.obstacles[0]}")
+    return verdict
+
+
 def end(file: File, subject: Subject, order: Order) -> bool:
     """Unregisters the held file if it may end. Its replicas then need no witness to be deleted."""
     if file.state not in LIVE or not judge(subject._replace(file=file), order).clear:
@@ -124,7 +144,7 @@ def abandon_if_hopeless(file: File) -> bool:
     """Ends a file that was never verified and has no attempt left. No rule or dataset can keep what never arrived."""
     if file.state is not DidState.PROVISIONAL:
         return False
-    subject = Subject(file.id, file.name, DidKind.FILE, frozenset({file.owner}))
+    subject = Subject(file.id, file.name, DidKind.FILE, frozenset({Tenure(file.owner)}))
     return end(file, subject, Order(Cause.NEVER_ARRIVED, file.owner, Giver(file.owner)))
 
 
@@ -161,14 +181,12 @@ def is_doomed(file: Subject, clear: Mapping[int, Order], emptying: Order | None 
 
 def _lost_right(subject: Subject, order: Order) -> str | None:
     """Anyone may put anyone's file in a dataset, so the right is tested for each file too."""
-    giver = order.giver
+    giver, owners = order.giver, subject.owners(order.serial)
     if not giver.active:
         return f"the account {giver.name}, which asked for it, is no longer active"
-    if not giver.admin and giver.account not in subject.owners:
-        return f"the account {giver.name}, which asked for it, neither owns {subject.name} nor is an administrator"
-    if order.account not in subject.owners:
-        return f"{subject.name} has another owner now"
-    if order.disowned:
+    if not giver.admin and giver.account not in owners:
+        return f"the account {giver.name} has not been the owner of {subject.name}, or an administrator, since it asked"
+    if order.account not in owners:
         return f"{subject.name} has had another owner since it was asked for"
     return None
 

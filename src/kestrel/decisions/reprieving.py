@@ -22,11 +22,13 @@ class Threat(NamedTuple):
     rule: UUID | None = None
     locked: bool = False  # Its rule does not expire meanwhile.
     final: bool = False
+    serial: int | None = None  # A rule gives its order only when it expires.
 
     @property
     def order(self) -> Order:
         """With all the right that its giver could have had, so that no danger is overlooked."""
-        return Order(self.cause, self.account, Giver(self.account, admin=True))
+        order = Order(self.cause, self.account, Giver(self.account, admin=True))
+        return order if self.serial is None else order._replace(serial=self.serial)
 
 
 class Threatened(NamedTuple):

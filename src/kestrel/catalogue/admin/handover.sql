@@ -19,7 +19,8 @@ UPDATE subscriptions s SET account = $2, updated_at = now(),
 WHERE account = $1 RETURNING name;
 
 -- name: collections
-WITH given AS (UPDATE dids SET owner = $2 WHERE kind <> 'file' AND owner = $1 RETURNING 1),
+WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT nextval('orders_and_rights'))
+    WHERE kind <> 'file' AND owner = $1 RETURNING 1),
 kept AS (INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1)
 SELECT count(*) FROM given;
 
@@ -32,7 +33,10 @@ SELECT queued.id FROM (
 WHERE owner = $1 AND state = 'provisional';
 
 -- name: set_owner
-UPDATE dids SET owner = $2 WHERE id = ANY($1::bigint[]);
+WITH gained AS (
+    INSERT INTO rights_given (account, kind) VALUES ($2, 'files')
+    ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial RETURNING serial)
+UPDATE dids SET owner = $2, inherited = (SELECT serial FROM gained) WHERE id = ANY($1::bigint[]);
 
 -- name: rules
 SELECT id, uuid FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended IS NOT TRUE

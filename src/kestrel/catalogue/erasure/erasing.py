@@ -9,7 +9,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.erasure import erasures, orders, subjects
-from kestrel.catalogue.policy import pending
+from kestrel.catalogue.policy import pending, windows
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Order, Subject
 from kestrel.model.events import Event
@@ -99,20 +99,37 @@ async def make_final(tx: Tx) -> bool:
 
 
 async def empty_datasets(tx: Tx) -> bool:
-    """Takes files out of an erased dataset, and unregisters those of its owner that nothing else wants."""
+    """Takes files out of an erased dataset, and unregisters those of its owner that nothing else wants.
+
+    A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
+    """
     if not (due := await tx.rows(SQL.take_due, "final", 1)):
         return False
     dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):
         await tx.execute(SQL.finish, [dataset])
         return True
-    order = ending.for_members((await orders.of(tx, [dataset]))[dataset])
+    order, window = ending.for_members((await orders.of(tx, [dataset]))[dataset]), tx.grid[ERASURE_WINDOW]
     async with files.hold(tx, ids) as held:
         members = await subjects.load(tx, held)
+        released = {row[0]: row[1] for row in await tx.rows(SQL.lately_released, ids, window)}
+        late = []
         for file in held.values():
-            if dataset in file.datasets:  # It may have ended while we waited for it.
-                file.datasets -= {dataset}
-                _end(tx, file, members.get(file.id), order, person)
+            if dataset not in file.datasets:  # It may have ended while we waited for it.
+                continue
+            file.datasets -= {dataset}
+            if not (member := members.get(file.id)):
+                continue
+            verdict = ending.judge(member, order)
+            if verdict.clear and file.id in released:
+                late.append(file.id)
+            elif verdict.clear:
+                _end(tx, file, member, order, person)
+            elif file.datasets and verdict.void:
+                windows.note_release(tx, [file.id])  # This window was no warning to its owner.
+    if late:
+        for id_, until in await tx.rows(SQL.own_windows, dataset, late, [released[id_] for id_ in late], window):
+            tx.events.append(Event("erasure.due", id_, detail=f"can be undone until {until:%F %T} UTC"))
     await pending.add_files(tx, {dataset: [file.id for file in held.values() if file.locks]}, releasing=True)
     await tx.execute(SQL.yield_turn, dataset)
     return True

@@ -27,6 +27,18 @@ DELETE FROM links WHERE parent = ANY($1) RETURNING child;
 -- name: next_files
 SELECT file FROM contents WHERE dataset = $1 ORDER BY dataset, file LIMIT $2;
 
+-- name: lately_released
+SELECT did, max(at) FROM window_restarts WHERE did = ANY($1::bigint[]) AND at > now() - $2::interval GROUP BY did;
+
+-- name: own_windows
+-- An erasure of the file that has begun stays as it is.
+INSERT INTO erasures AS e (did, account, giver, person, cause, stage, window_from, due)
+SELECT late.did, account, giver, person, 'with its dataset', 'window', at, at + $4::interval
+FROM erasures, unnest($2::bigint[], $3::timestamptz[]) late (did, at) WHERE erasures.did = $1
+ON CONFLICT (did) DO UPDATE SET account = excluded.account, giver = excluded.giver, person = excluded.person,
+    cause = excluded.cause, stage = excluded.stage, window_from = excluded.window_from, due = excluded.due
+WHERE e.stage = 'scheduled' AND e.due > now() RETURNING did, due;
+
 -- name: yield_turn
 UPDATE erasures SET due = now() WHERE did = $1;
 

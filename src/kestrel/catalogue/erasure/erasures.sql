@@ -1,10 +1,12 @@
 -- name: schedule
--- Asking again does not restart a window, unless it is in another owner's name and so takes other files.
+-- Asking again does not restart a window, unless it may take other files: in another owner's name, or by newer rights.
 INSERT INTO erasures AS e (did, account, giver, person, cause, stage, due)
 VALUES ($1, $2, $3, $4, $5, 'scheduled', now() + $6)
 ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5,
-    stage = CASE WHEN e.stage = 'window' AND e.account = $2 THEN e.stage ELSE excluded.stage END,
-    due = CASE WHEN e.stage = 'window' AND e.account = $2 THEN e.due ELSE excluded.due END
+    (stage, due) = (
+        SELECT CASE WHEN goes_on THEN e.stage ELSE excluded.stage END, CASE WHEN goes_on THEN e.due ELSE excluded.due END
+        FROM (SELECT e.stage = 'window' AND e.account = $2 AND NOT EXISTS (
+            SELECT FROM rights_given WHERE account IN (e.account, e.giver) AND serial > e.serial) AS goes_on) same)
 WHERE e.stage <> 'final' RETURNING now() + $6;
 
 -- name: begin

@@ -70,7 +70,7 @@ async def erase(tx: Tx, selection: Selection, after: int, author: Author) -> Hel
     found, last = await page(tx, selection, after)
     for id_, subject in (await subjects.load(tx, found)).items():
         # Under a rule, it has no lock yet or the rule is stuck.
-        if selection.account not in subject.owners or any(not rule.draining for rule in subject.rules):
+        if selection.account not in subject.owners() or any(not rule.draining for rule in subject.rules):
             del found[id_]
     stores = [tx.grid.store_named(file.store).id for file in found.values()]
     asked = await tx.column(SQL.erase, list(found), stores, selection.account, author.account, author.person)

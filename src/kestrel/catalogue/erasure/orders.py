@@ -24,13 +24,13 @@ class Case(NamedTuple):
 
     @property
     def verdict(self) -> Verdict:
-        return ending.judge(self.subject, self.order) if self.subject else Verdict("it is gone already")
+        return ending.judge_standing(self.subject, self.order) if self.subject else Verdict("it is gone already")
 
 
 async def of(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     """For those of these DIDs that have one."""
     rows = await tx.for_all(SQL.orders, ((id_,) for id_ in ids))
-    return {did: Order(Cause(cause), account, Giver(*giver), gap) for did, cause, account, gap, *giver in rows}
+    return {did: Order(Cause(cause), account, Giver(*giver), serial) for did, cause, account, serial, *giver in rows}
 
 
 async def cases(tx: Tx, ids: Collection[int]) -> dict[int, Case]:

@@ -1,11 +1,6 @@
 -- name: orders
 -- A right that was given, or given back, after the order does not count.
-SELECT e.did, e.cause, e.account,
-    e.stage <> 'final' AND EXISTS (
-        SELECT FROM dids d JOIN rights_given r ON r.kind = 'scope ' || d.scope
-        WHERE d.id = e.did AND d.owner <> r.account AND r.serial > e.serial
-            AND r.account IN (e.account, CASE WHEN NOT g.admin OR 'admin' = ANY(since) THEN e.giver END)
-    ),
+SELECT e.did, e.cause, e.account, e.serial,
     g.id, g.name, g.admin AND 'admin' <> ALL(since), g.status = 'active' AND 'active' <> ALL(since)
 FROM erasures e JOIN accounts g ON g.id = e.giver,
     LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later

@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.ending import Cover, Parent, Subject
+from kestrel.decisions.ending import Cover, Parent, Subject, Tenure
 from kestrel.model.files import DidKind
 
 SQL = statements_beside(__file__)
@@ -32,7 +32,7 @@ async def load(tx: Tx, ids: Collection[int]) -> dict[int, Subject]:
             id_,
             name,
             DidKind(kind),
-            frozenset(owners),
+            frozenset(Tenure(*owner) for owner in owners),
             tuple(sorted({rule for did in (id_, *above) for rule in covers[did]})),
             tuple(parents[parent] for parent in above if parent in parents),
         )

@@ -1,5 +1,9 @@
 -- name: subjects
-SELECT d.id, d.scope || ':' || d.name, d.kind, ARRAY[d.owner, coalesce((SELECT account FROM scopes WHERE name = d.scope), d.owner)],
+-- Each owner comes with the number at which it became one, or 0.
+SELECT d.id, d.scope || ':' || d.name, d.kind,
+    ARRAY[(d.owner, coalesce((SELECT inherited FROM dids WHERE id = d.id), 0))] || ARRAY(
+        SELECT (s.account, coalesce((SELECT serial FROM rights_given WHERE (account, kind) = (s.account, 'scope ' || s.name)), 0))
+        FROM scopes s WHERE s.name = d.scope),
     ARRAY(SELECT dataset FROM contents WHERE file = d.id UNION ALL SELECT parent FROM links WHERE child = d.id) AS parents
 FROM names d WHERE d.id = ANY($1::bigint[]);
 

@@ -82,7 +82,7 @@ SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;
 WITH ended AS (
     UPDATE rules SET ended = true, updated_at = now(), shortfall = NULL, stuck_since = NULL
     WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE RETURNING id, uuid, did),
-noted AS (INSERT INTO window_restarts (did) SELECT did FROM ended WHERE EXISTS (SELECT FROM erasures WHERE stage = 'window'))
+noted AS (INSERT INTO window_restarts (did) SELECT did FROM ended WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window'))
 TABLE ended;
 
 -- name: history

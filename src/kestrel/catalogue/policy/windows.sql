@@ -1,5 +1,5 @@
 -- name: note_release
-INSERT INTO window_restarts (did) SELECT unnest($1::bigint[]) WHERE EXISTS (SELECT FROM erasures WHERE stage = 'window');
+INSERT INTO window_restarts (did) SELECT unnest($1::bigint[]) WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window');
 
 -- name: note_growth
 INSERT INTO window_restarts (did) SELECT did FROM unnest($1::bigint[]) grown (did)

@@ -2,10 +2,10 @@
 SELECT did FROM erasures UNION SELECT did FROM rules WHERE erases AND NOT ended ORDER BY did;
 
 -- name: threats
-SELECT did, cause, account, CASE stage WHEN 'scheduled' THEN due END, NULL::uuid, false, stage = 'final'
+SELECT did, cause, account, CASE stage WHEN 'scheduled' THEN due END, NULL::uuid, false, stage = 'final', serial
 FROM erasures WHERE did = ANY($1::bigint[])
 UNION ALL
-SELECT did, 'delete after', account, coalesce(expires_at, 'infinity'), uuid, locked, false
+SELECT did, 'delete after', account, coalesce(expires_at, 'infinity'), uuid, locked, false, NULL
 FROM rules WHERE did = ANY($1) AND erases AND NOT ended;
 
 -- name: disarm
