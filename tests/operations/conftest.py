@@ -59,7 +59,10 @@ def upload(site, tmp_path):
 
         def stores():
             """Those whose folders have every file, with the right bytes."""
-            found = {s: {path.read_bytes() for path in site.store_root(s).rglob(f"{tag}-*")} for s in site.stores}
+            try:
+                found = {s: {path.read_bytes() for path in site.store_root(s).rglob(f"{tag}-*")} for s in site.stores}
+            except FileNotFoundError:  # Deleted between listing and reading.
+                return stores()
             return {store for store, there in found.items() if there == set(contents.values())}
 
         own_rule = next((one.id for one in client.rules(did)), None)
