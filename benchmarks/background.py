@@ -23,7 +23,7 @@ import asyncpg
 import click
 import psycopg
 
-from kestrel.catalogue.copies import packing
+from kestrel.catalogue.copies import by_store, packing
 from kestrel.catalogue.db import transaction
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
@@ -40,6 +40,7 @@ COLUMNS = {
     "links": "parent child",
     "contents": "file dataset",
     "file_states": "file noted replicas locks datasets",
+    "store_changes": "stores files",
     "rules": "id uuid did account clauses grouping stores activity priority locked purge created_at announced",
 }
 
@@ -89,7 +90,7 @@ def load(database_url, scope, datasets, *, container=None, jobs=None):
     jobs = min(jobs or max(1, len(os.sched_getaffinity(0)) // 2), len(chunks))
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as pool:
         list(pool.map(write, chunks))
-        list(pool.map(partial(_vacuum, database_url), [*COLUMNS, "counters"]))
+        list(pool.map(partial(_vacuum, database_url), [*COLUMNS, "counters", "store_files"]))
     return loaded
 
 
@@ -142,6 +143,7 @@ class _Rows:
     def __init__(self):
         self.text = defaultdict(list)
         self.counts = defaultdict(lambda: [0, 0])
+        self.arrivals = []  # Of a store and a file.
 
     def add(self, table, *fields):
         self.text[table].append(_tabbed(fields))
@@ -178,6 +180,7 @@ class _Rows:
             packing.pack_ids(frozenset([loaded.id] if dataset.attached else [])),
         )
         self._add_for_each("file_states", ids, [(False, *(rf"\\x{value.hex()}" for value in packed))])
+        self.arrivals += [(str(store), id_) for store in loaded.store_ids for id_ in ids]
         keys = [(Counter.CONTENT, loaded.id, 0)]
         for store in loaded.store_ids:
             keys += [(Counter.PRESENT, loaded.id, store), (Counter.STORED, store, Occupancy.AVAILABLE)]
@@ -194,6 +197,8 @@ class _Rows:
         self.text[table] += [id_ + ending for id_ in ids for ending in endings]
 
     async def write(self, database_url):
+        if self.arrivals:
+            self.add("store_changes", *("{" + ",".join(column) + "}" for column in zip(*self.arrivals, strict=True)))
         connection = await asyncpg.connect(database_url, target_session_attrs="primary")
         async with connection.transaction():
             for table, lines in self.text.items():
@@ -201,6 +206,10 @@ class _Rows:
                 await connection.copy_to_table(table, source=source, columns=COLUMNS[table].split())
             if counts := [(*key, *total) for key, total in self.counts.items()]:
                 await connection.execute(transaction.SQL.add_counts, *zip(*counts, strict=True))
+        async with connection.transaction():
+            await connection.execute(transaction.SQL.lock, transaction.Gate.STORE_FILES, [0])
+            await connection.execute("SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off")
+            await connection.execute(by_store.SQL.fold, by_store.FOLDED_AT_ONCE)
         await connection.close()
 
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from kestrel.catalogue.audit import check
+from kestrel.catalogue.copies import by_store
 from tests.support.rule_steps import sql
 
 F = "(SELECT id FROM dids WHERE name = 'f')"
@@ -29,6 +30,8 @@ DAMAGE = [
     ("a store has one available replica of a file", NEW_REPLICA.format(F, 1, "available")),
     ("every file has a state that names its datasets", f"DELETE FROM file_states WHERE file = {LOOSE}"),
     ("every file has a state that names its datasets", f"UPDATE file_states SET datasets = '' WHERE file = {F}"),
+    ("every replica is in the list of its store", "DELETE FROM store_changes"),
+    ("every replica is in the list of its store", f"UPDATE store_files SET bits = bits & ~bit_of({F})"),
     ("datasets hold live files", f"UPDATE dids SET state = 'erased' WHERE id = {F}"),
     ("datasets hold live files", f"INSERT INTO contents VALUES ({F}, 1e12)"),
     *(
@@ -52,6 +55,7 @@ DAMAGE = [
     ),
 ]
 TABLES = ("dids", "contents", "links", "file_states", "rules", "counters", "tasks", "reservations", "erasures")
+TABLES += ("store_files", "store_changes")
 
 
 @pytest.fixture
@@ -61,6 +65,7 @@ async def filled(rig):
     await rig.attach("top", "set")
     for name in "efg":
         await rig.upload(name, "A", dataset="set")
+    await by_store.fold(rig.db)
     await rig.upload("loose", "A")
     for name, store in (("top", "A"), ("set", "B"), ("f", "A")):
         await rig.add_rule(name, store)

@@ -9,6 +9,7 @@ BEGIN
         || CASE TG_OP WHEN 'DELETE' THEN ''
            ELSE packed_replica(NEW.incarnation, NEW.store, NEW.state, NEW.verified_at, NEW.read_at, NEW.keep_until) END
     WHERE file = coalesce(OLD.file, NEW.file);
+    INSERT INTO store_changes (stores, files) SELECT ARRAY[NEW.store], ARRAY[NEW.file] WHERE TG_OP <> 'DELETE';
     RETURN coalesce(NEW, OLD);
 END $$;
 CREATE TRIGGER edit INSTEAD OF INSERT OR UPDATE OR DELETE ON replicas FOR EACH ROW EXECUTE FUNCTION edit_replica();

@@ -1,6 +1,6 @@
 """The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
 
-It also brings queued work forward when the catalogue's clock has been set back.
+It also brings queued work forward when the catalogue's clock has been set back, and folds the stores' lists of files.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ from functools import partial
 from typing import Any
 
 from kestrel.catalogue.admin import draining
-from kestrel.catalogue.copies import setbacks
+from kestrel.catalogue.copies import by_store, setbacks
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Tx
@@ -77,6 +77,7 @@ async def main(context: Context) -> None:
         poll(partial(end_moves, context.db), every=1),
         poll(partial(setbacks.recover, context.db), every=2),
         poll(partial(context.db.run, erasing.watch_clock), every=10),  # Also while deletion is paused.
+        poll(partial(by_store.fold, context.db), every=3),
         poll(partial(trim_events, context.db), every=1),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),

@@ -10,7 +10,7 @@ from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import files
+from kestrel.catalogue.copies import by_store, files
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -36,7 +36,6 @@ from kestrel.model.settings import DRAIN_WINDOW
 SQL = statements_beside(__file__)
 
 ACCOUNT = "kestrel-drain"  # Owns the rules that carry last copies away. Nobody can sign in as it.
-IDS_A_STEP = 200_000  # No index leads from a store to its replicas, so a pass reads them all, in ranges.
 FILES_A_STEP = 500
 MOVES_A_STEP = 2000
 
@@ -100,14 +99,13 @@ async def _step(tx: Tx, store: int) -> Step | None:
         return None
     drain = Drain(store, row["destination"], row["move_rules"], row["pass"])
     empty = not (await stores.contents(tx, [store]))[store][0]
-    if empty or (first := await tx.value(SQL.first_file, row["after_file"])) is None:
+    if empty or not (ids := await by_store.page(tx, store, row["after_file"], FILES_A_STEP)):
         done = empty and not await tx.value(SQL.drifting, store)
         await tx.execute(SQL.end_pass, store, drain.pass_number, done)
         if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
         return Step(drain, [], await _pinned_rules(tx, store) if drain.move_rules else {})
-    ids = await tx.column(SQL.files_at, store, first, first + IDS_A_STEP, FILES_A_STEP)
-    await tx.execute(SQL.advance, store, ids[-1] if len(ids) == FILES_A_STEP else first + IDS_A_STEP)
+    await tx.execute(SQL.advance, store, ids[-1])
     found = await files.look(tx, ids)
     found |= await _let_go(tx, store, found.values(), dead=row["dead"])
     moves = await tx.rows(SQL.moves_of, ids)

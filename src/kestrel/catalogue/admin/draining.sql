@@ -22,12 +22,6 @@ SELECT store FROM drains WHERE pass_from <= now();
 -- name: take
 SELECT * FROM drains WHERE store = $1 AND pass_from <= now() FOR UPDATE SKIP LOCKED;
 
--- name: first_file
-SELECT min(file) FROM file_states WHERE file > $1;
-
--- name: files_at
-SELECT DISTINCT file FROM replicas_at($1) WHERE file BETWEEN $2 AND $3 ORDER BY file LIMIT $4;
-
 -- name: advance
 UPDATE drains SET after_file = $2 WHERE store = $1;
 

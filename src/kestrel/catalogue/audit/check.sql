@@ -93,6 +93,14 @@ FULL JOIN (SELECT file, string_agg(int8send(dataset), '' ORDER BY dataset) AS da
     ON c.file = s.file
 WHERE id IS NULL OR s.datasets IS DISTINCT FROM coalesce(c.datasets, '')
 
+-- name: every_replica_is_in_the_list_of_its_store
+SELECT file, store FROM replicas r LEFT JOIN (
+    SELECT store AS of_store, block, bits FROM store_files
+    WHERE store = ANY(ARRAY(SELECT DISTINCT store FROM replicas)) AND block BETWEEN $1 >> 9 AND $2 >> 9) listed
+    ON (of_store, block) = (r.store, r.file >> 9)
+WHERE get_bit(bits, (file & 511)::int) IS DISTINCT FROM 1
+EXCEPT SELECT unnest(files), unnest(stores) FROM store_changes WHERE $1 <= ANY(files) AND $2 > ANY(files)
+
 -- name: datasets_hold_live_files
 SELECT dataset, file FROM contents c
 WHERE NOT EXISTS (SELECT FROM files f WHERE f.id = c.file AND f.kind = 'file' AND f.state IN ('provisional', 'registered'))

@@ -1,17 +1,18 @@
 """Reads one store's replicas out of the catalogue.
 
-No index lists them, and an old snapshot would slow every queue, so they are read in short statements by file id.
+An old snapshot would slow every queue, so they are read in short statements by file id.
 """
 
 from datetime import datetime
 from typing import BinaryIO
 
+from kestrel.catalogue.copies import by_store
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 
 SQL = statements_beside(__file__)
 
-STRIDE = 100_000
+PAGE = 50_000  # Files.
 COLUMNS = {
     "file": "BIGINT",
     "bytes": "BIGINT",
@@ -24,10 +25,11 @@ COLUMNS = {
 }
 
 
-async def next_range(tx: Tx, start: int) -> range | None:
-    """The next file ids that have replicas, from `start` on."""
-    first = await tx.value(SQL.first_file, start)
-    return None if first is None else range(first, first + STRIDE)
+async def next_range(tx: Tx, store: int, start: int) -> range | None:
+    """The file ids of the store's next page, from `start` on."""
+    if start > by_store.LAST_ID:
+        return None
+    return range(start, await by_store.end_of_page(tx, store, start - 1, PAGE) + 1)
 
 
 async def write_csv(tx: Tx, store: int, ids: range, verified_before: datetime, output: BinaryIO) -> None:
@@ -37,5 +39,5 @@ async def write_csv(tx: Tx, store: int, ids: range, verified_before: datetime, o
         output.write(data)
 
     await tx.connection.copy_from_query(
-        SQL.replicas.rstrip(";\n"), store, ids.start, ids.stop, verified_before, output=write, format="csv"
+        SQL.replicas.rstrip(";\n"), store, ids.start, ids.stop - 1, verified_before, output=write, format="csv"
     )

@@ -34,6 +34,7 @@ class Gate(IntEnum):
     EVICTION = 21
     LOANS = 22
     STORE = 23
+    STORE_FILES = 62
 
 
 def _keys(ids: Iterable[int]) -> list[int]:

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import files, paths
+from kestrel.catalogue.copies import by_store, files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import subjects
@@ -25,7 +25,7 @@ from kestrel.model.urls import path_in
 
 SQL = statements_beside(__file__)
 
-STRIDE = 200_000  # File ids that one call scans for a store's replicas.
+NEAR = 100_000  # File ids on either side, among which neighbours are chosen.
 
 
 class Declared(NamedTuple):
@@ -54,15 +54,18 @@ def _as_did(name: str) -> Did | None:
 
 async def page_at(tx: Tx, store: Store, after: int, verified_before: datetime) -> tuple[list[File], int | None]:
     """Some of the files that are available at the store, and where to go on from, or None at the end."""
-    if (first := await tx.value(SQL.next_file, after)) is None:
-        return [], None
-    ids = await tx.column(SQL.at_store, store.id, first, first + STRIDE, verified_before, files.MOST_HELD)
-    return list((await files.look(tx, ids)).values()), ids[-1] if len(ids) == files.MOST_HELD else first + STRIDE
+    ids = await by_store.page(tx, store.id, after, files.MOST_HELD)
+    found = [
+        file
+        for file in (await files.look(tx, ids)).values()
+        if any(r.verified_at and r.verified_at < verified_before for r in file.at(store.id, ReplicaState.AVAILABLE))
+    ]
+    return found, ids[-1] if len(ids) == files.MOST_HELD else None
 
 
 async def neighbours(tx: Tx, store: Store, id_: int, count: int) -> list[str]:
     """Random paths of available replicas at the store, of files that were registered at about the same time."""
-    found = await files.look(tx, await tx.column(SQL.neighbours, store.id, id_ - STRIDE // 2, id_ + STRIDE // 2, count))
+    found = await files.look(tx, await tx.column(SQL.neighbours, store.id, id_ - NEAR, id_ + NEAR, count))
     return [file.path(replica) for file in found.values() for replica in file.at(store.id, ReplicaState.AVAILABLE)]
 
 

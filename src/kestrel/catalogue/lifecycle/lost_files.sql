@@ -1,10 +1,3 @@
--- name: next_file
-SELECT min(file) FROM file_states WHERE file > $1;
-
--- name: at_store
-SELECT file FROM replicas_at($1) WHERE file >= $2 AND file <= $3 AND state = 'available' AND verified_at < $4
-ORDER BY file LIMIT $5;
-
 -- name: forget_marker
 UPDATE stores SET marker = NULL WHERE id = $1;
 
@@ -13,8 +6,7 @@ SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN
 WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
 
 -- name: neighbours
-SELECT file FROM replicas_at($1) WHERE file >= $2 AND file <= $3 AND state = 'available'
-ORDER BY random() LIMIT $4;
+SELECT file FROM replicas_at($1, $2, $3) WHERE state = 'available' ORDER BY random() LIMIT $4;
 
 -- name: lost_at
 SELECT file, max(found_at) FROM losses WHERE file = ANY($1::bigint[]) AND outcome <= 'lost' GROUP BY file;

@@ -50,7 +50,7 @@ class ReplicaExport:
 
     async def _take_range(self) -> range | None:
         async with self._turn:
-            if ids := await self._db.read(lambda tx: export.next_range(tx, self._next)):
+            if ids := await self._db.read(lambda tx: export.next_range(tx, self._dump.store, self._next)):
                 self._next = ids.stop
             return ids
 
