@@ -143,7 +143,7 @@ def subscriptions_act_once(h):
             yield "A subscription gives its rule once", not (call.done and len(call.answer) in allowed) and f"{call}"
 
 
-def _feeds(h):
+def feeds(h):
     """Each reader follows the feed from its start, through the faults. Yields its events, and until when it has all."""
     pages = defaultdict(list)
     for call in (call for call in h.calls["events"] if call.done):
@@ -169,7 +169,7 @@ def replica_events_match_the_stores(h):
     places = defaultdict(list)
     for copy in (copy for file in h.files.values() for copy in file.copies):
         places[file_of(copy.path), copy.store].append(copy)
-    for reader, events, read_until in _feeds(h):
+    for reader, events, read_until in feeds(h):
         seen = defaultdict(Counter)
         for event in (event for event in events if event.get("did")):
             seen[event["did"].partition(":")[2], event.get("store")][event["kind"].removeprefix("replica.")] += 1
@@ -188,7 +188,7 @@ def replica_events_match_the_stores(h):
 def events_come_once(h):
     """An undo states its rules a second time."""
     removed = {call.about["rule"] for call in h.calls["remove rule"]}
-    for reader, events, read_until in _feeds(h):
+    for reader, events, read_until in feeds(h):
         seen = Counter((e["kind"], e["rule"].replace("-", "")) for e in events if e["kind"].startswith("rule."))
         for rule in h.rules.values():
             for kind, acknowledged, most in [

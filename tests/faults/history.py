@@ -148,11 +148,15 @@ class History:
             for ancestor, since, until in self.above(parent):
                 yield ancestor, max(since, link.since), min(until, link.until)
 
+    def clock_error(self, start, end):
+        """The most by which the catalogue's clocks were wrong in that time."""
+        wrong = [f for f in self.skews if f.began <= end and f.began + f.seconds + SKEW_LINGERS >= start]
+        return sum(abs(fault.detail) for fault in wrong)
+
     def soonest(self, start, seconds):
         """When a wait of Kestrel's may end at the earliest, given the catalogue's clocks that were wrong meanwhile."""
         end = start + seconds
-        wrong = [f for f in self.skews if f.began <= end and f.began + f.seconds + SKEW_LINGERS >= start]
-        return max(start, end - sum(abs(fault.detail) for fault in wrong)) - self.slack
+        return max(start, end - self.clock_error(start, end)) - self.slack
 
     def clock_was_wrong(self, call):
         return any(f.began <= call.answered and f.began + f.seconds + SKEW_LINGERS >= call.sent for f in self.skews)

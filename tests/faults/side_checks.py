@@ -1,7 +1,9 @@
 """Checks of side_stories.py. P1 to P4 judge its crowds of rules, and the files whose erasure lapsed."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
+from datetime import datetime
 
+from tests.faults.further_checks import feeds
 from tests.faults.record import NEVER
 from tests.faults.terms import UPLOAD_WINDOW
 
@@ -39,21 +41,28 @@ def lapsed_orders_give_the_rules_back(h):
                 yield "Lapsed orders give the rules back", rule.id not in call.answer and f"{call.id} misses {rule}"
 
 
-def _lost_twice(h):
-    """The files for which some reader of the feed has heard of a second bad replica."""
-    pages = (call for call in h.calls["events"] if call.done)
-    losses = Counter(
-        (call.about["reader"], event["did"].partition(":")[2])
-        for call in pages
-        for event in call.answer["events"]
-        if event["kind"] == "replica.bad"
-    )
-    return {name for (_, name), count in losses.items() if count > 1}
+def _lost_twice(h, finish, listing):
+    """Whether the feed tells of a second bad replica of the file, at the store of `finish` and before `listing` ended.
+
+    Some reader must have heard so, and so must each that has read all of that time.
+    """
+    ahead = h.clock_error(finish.sent, listing.answered + h.slack)  # The catalogue's clock stamps the events.
+    heard = []
+    for _, events, read_until in feeds(h):
+        bad = [e for e in events if e["kind"] == "replica.bad" and e["did"].partition(":")[2] == finish.about["file"]]
+        told = any(
+            event["store"] == finish.about["store"]
+            and datetime.fromisoformat(event["at"]).timestamp() <= listing.answered + h.slack + ahead
+            for event in bad[1:]
+        )
+        if told or listing.answered < read_until:
+            heard.append(told)
+    return bool(heard) and all(heard)
 
 
 def losses_are_told(h):
     """From when a file is first listed as lost until its bytes are sent again, and no longer than that takes."""
-    sent_again, back, known, anew = {}, {}, {}, _lost_twice(h)
+    sent_again, back, known = {}, {}, {}
     for call in (call for call in h.calls["sole upload"] if call.about["again"]):
         sent_again.setdefault(call.about["file"], call.sent)
     for call in (call for call in h.calls["sole finish"] if call.about["again"] and call.done):
@@ -64,7 +73,8 @@ def losses_are_told(h):
         listed = name in {row["did"].partition(":")[2] for row in call.answer or []}
         if (finish := back.get(name)) and finish.answered <= call.sent:
             spoilt = h.spells(finish.about["store"], ("corrupt",), finish.sent, call.answered)
-            yield "Lost files come back with their bytes", listed and not (spoilt and name in anew) and f"{call}"
+            excused = spoilt and _lost_twice(h, finish, call)
+            yield "Lost files come back with their bytes", listed and not excused and f"{call}"
         elif listed:
             known.setdefault(name, call.answered)
     for call in (call for call in h.calls["problems"] if call.done):

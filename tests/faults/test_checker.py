@@ -1,5 +1,7 @@
 """The checker on small made-up records: one good story, and that story with one thing wrong."""
 
+from datetime import UTC, datetime
+
 import pytest
 
 from tests.faults.checker import judge
@@ -219,9 +221,13 @@ def sole_copy(problems, listed_afterwards=False):
     ]
 
 
-def lost_again(losses=2, store="A", began=11):
+def lost_again(losses=2, store="A", began=11, bad_at=("A", 11.5)):
     """A file is listed as lost after its second upload, and a store has sent wrong bytes."""
-    told = call(14, "events", {"events": [{"kind": "replica.bad", "did": "run:sole"}] * losses}, reader="y")
+    bad = [
+        {"kind": "replica.bad", "did": "run:sole", "store": where, "at": datetime.fromtimestamp(at, UTC).isoformat()}
+        for where, at in [("A", 7), bad_at][:losses]
+    ]
+    told = call(14, "events", {"events": bad}, reader="y")
     return [
         *sole_copy(["files_lost"], listed_afterwards=True),
         told,
@@ -374,6 +380,8 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("Lost", lost_again(losses=1)),
         ("Lost", lost_again(store="B")),
         ("Lost", lost_again(began=5)),
+        ("Lost", lost_again(bad_at=("B", 11.5))),
+        ("Lost", lost_again(bad_at=("A", 13))),
         ("P1", complete(4)),
         ("P2", [call(10, "drain"), Call("status", "drain status", {}, 11, 12, 404)]),
         ("Drains", draining(15, done=True)),
@@ -394,6 +402,12 @@ def test_what_the_promises_allow_is_no_breach(extra):
 )
 def test_a_breach_is_found_and_named(promise, extra):
     assert breaches(extra) == {promise}
+
+
+@pytest.mark.parametrize("final", [True, False])
+def test_a_second_loss_must_be_heard_by_every_reader_that_has_read_so_far(final):
+    deaf = call(15, "events", {"events": []}, reader="z", final=final)
+    assert ("Lost" in breaches([*lost_again(), deaf])) == final
 
 
 @pytest.mark.parametrize(("unmounted_at", "excused"), [(8.15, True), (8.25, False)])
