@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.daemons import reaper, verifier
 from kestrel.model.errors import InvalidObject
@@ -64,3 +65,16 @@ async def test_a_slow_scratch_copy_is_deleted_only_when_it_has_ended(database_ur
         async with rig.running(verifier, reaper):
             assert await eventually(logged) == [("copy", "ok"), ("delete", "ok")]
         assert Audit(rig).paths("A") == [file.path(file.available[0])]
+
+
+@pytest.mark.parametrize(("capacity", "copies"), [(19_999, 0), (20_000, 1)])
+async def test_a_large_replica_is_read_by_a_copy_only_if_its_store_has_room(rig, audit, capacity, copies):
+    await rig.set("verify.read_directly", "1kB")
+    file = await rig.upload("f", "A", bytes(10_000))
+    await rig.db.run(lambda tx: stores.change(tx, "A", capacity=capacity))
+    await rig.db.refresh_grid()
+    await rig.db.run(lambda tx: replicas.suspect(tx, [(file.id, rig.store("A").id)]))
+    async with rig.running(verifier):
+        await audit.until_probed()
+    assert sum(event.op == "copy" for event in read_log(rig.sites["A"].state)) == copies
+    assert (await rig.file("f")).available[0].read_at > file.available[0].read_at

@@ -78,6 +78,21 @@ async def test_a_copy_that_hangs_does_not_keep_a_busy_store_from_gaining_a_helpe
         await rig.until_state(rule)
 
 
+async def test_a_helper_goes_when_the_store_has_no_slot_left_for_it(start, eager, monkeypatch):
+    monkeypatch.setattr(balancing, "HELP_ABOVE", 0.01)
+    monkeypatch.setattr(balancing, "HELP_BELOW", -1)  # It would never go for being idle.
+    rig = await start(B={"delay": 0.05})
+    await rig.fill("set", "A", 200)
+    await rig.change("B", max_inbound=2)
+    async with rig.running(evaluator, mover, mover):
+        await rig.until("SELECT count(DISTINCT mover) = 2 FROM leases")
+        rule = await rig.add_rule("set", "B")
+        await rig.until(HELPERS, 1)
+        await rig.change("B", max_inbound=1)
+        await rig.until(HELPERS, 0)
+        await rig.until_state(rule)
+
+
 @pytest.mark.parametrize("dying", ["mover", "helpers[1]"])
 async def test_the_survivor_makes_the_copies_of_a_dead_partner(start, eager, dying):
     rig = await start(B={"delay": 0.05})
@@ -127,10 +142,11 @@ async def test_a_mover_settles_and_reviews_only_its_portion_of_a_task(start):
 
 def test_only_a_store_that_is_more_than_a_movers_share_gets_a_helper():
     even = [Lease(store, store, 2000) for store in range(3)]
-    assert balancing.helpers_for(even[0], even, range(3)) == ()
+    assert balancing.helpers_for(even[0], even, range(3), 200) == ()
     uneven = [Lease(0, 0, 2000), Lease(1, 1, 900), Lease(2, 2, 300)]
-    assert balancing.helpers_for(uneven[0], uneven, range(3)) == (2,)
-    assert balancing.helpers_for(uneven[0], uneven, {0, 1}) == (1,)
+    assert balancing.helpers_for(uneven[0], uneven, range(3), 200) == (2,)
+    assert balancing.helpers_for(uneven[0], uneven, {0, 1}, 200) == (1,)
+    assert balancing.helpers_for(uneven[0], uneven, range(3), 1) == ()
 
 
 def test_a_helper_hands_its_own_stores_to_an_idle_mover():

@@ -112,3 +112,19 @@ def test_copies_that_turn_out_long_do_not_keep_paths_being_prepared_and_given_ba
     for _ in range(20):
         world.run_for(0.25)
         assert len(world.paths) == world.flying["in", 2]
+
+
+@pytest.mark.parametrize(("now_from", "copied"), [(1, True), (2, False), (3, True)])
+def test_a_recall_at_one_tape_store_lets_no_copy_start_from_another(now_from, copied):
+    """Stores 1 and 2 are tape, and 3 is a disk. The route changes while store 1 is recalling the file."""
+    world = World({1: {"tape": True}, 2: {"tape": True}, 3: {"can_read": False}, 4: {}})
+    world.queue(files := world.files([1000]), (1, 2, 3), 4)
+    backlog = world.scheduler.backlog
+    [flow] = backlog.flows.values()
+    task = backlog.open(flow, *backlog.take(flow, 1), files)
+    task.on_finish, task.recalled_at = lambda file: None, 1
+    for store in (1, 2, 3):
+        world.change(store, can_read=store == now_from)
+    backlog.make_ready(task, *files)
+    world.run_for(2)
+    assert [source for _, _, source in world.started] == [now_from] * copied

@@ -96,7 +96,7 @@ class Verifier:
                     return
                 await self._recall(file, replica)
             # A late DELETE may still land on a path that was handed to deletion, so those bytes get a new one.
-            found = await self._scratches.copy(file, replica) if replica.state is ReplicaState.DELETING else replica
+            found = await self._scratches.rescue(file, replica) if replica.state is ReplicaState.DELETING else replica
             if not await fault_of(self._context, file, found, read=True):
                 await self._record(Observation(id_, found, Verdict.READ, "its bytes were found and verified"))
                 return

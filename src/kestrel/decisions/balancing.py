@@ -71,12 +71,13 @@ def assign(
     return plan
 
 
-def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int]) -> tuple[int, ...]:
+def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int], slots: int) -> tuple[int, ...]:
     """One more if the store alone is well over a mover's share of all work, and one fewer once it is quiet.
 
     `able` are the live movers that reach the store. Each change has its movers read their tasks again, so few are made.
+    Each needs one of the store's inbound `slots`, since no other mover copies its files.
     """
-    if (helpers := tuple(helper for helper in lease.helpers if helper in able)) != lease.helpers:
+    if (helpers := tuple(helper for helper in lease.helpers if helper in able)[: max(0, slots - 1)]) != lease.helpers:
         return helpers
     if helpers and lease.load * (len(helpers) + 1) / len(helpers) < HELP_BELOW:
         return helpers[:-1]
@@ -85,7 +86,8 @@ def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int]) ->
         for mover in loads.keys() & {other.mover, *other.helpers}:
             loads[mover] += other.load
     free = [mover for mover in loads if mover != lease.mover and mover not in helpers]
-    if free and lease.load > max(HELP_ABOVE, (1 + TOLERANCE) * sum(loads.values()) / len(loads)):
+    wanted = free and lease.load > max(HELP_ABOVE, (1 + TOLERANCE) * sum(loads.values()) / len(loads))
+    if wanted and len(helpers) + 1 < slots:
         return (*helpers, min(free, key=loads.__getitem__))
     return helpers
 

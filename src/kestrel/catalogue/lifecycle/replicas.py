@@ -6,7 +6,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import losses, probes
-from kestrel.catalogue.copies import files
+from kestrel.catalogue.copies import files, space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.decisions import ending, transitions
@@ -37,6 +37,7 @@ class Scratch(NamedTuple):
     file: int
     store: int
     keep_for: timedelta
+    rescue: bool = False  # It may hold a lost file's only bytes, and so needs no room.
 
 
 async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
@@ -113,15 +114,32 @@ async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]], *, afresh: bool = Tr
     return [None] * len(pairs)
 
 
+async def delete_again(tx: Tx, written: File, attempt: Replica) -> None:
+    """Lists a forgotten path at which bytes have landed since. An earlier DELETE may yet land too, so it is doomed."""
+    async with files.hold(tx, [written.id]) as held:
+        file = held.get(written.id)
+        if not file or file.path(attempt) != written.path(attempt):  # A restore may have given its id to another.
+            return
+        if attempt.store in tx.grid.stores and all(one.incarnation != attempt.incarnation for one in file.replicas):
+            transitions.begin(file, attempt.store, ReplicaState.DELETING, incarnation=attempt.incarnation)
+
+
 async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
-    """Records paths for copies that no lock asks for. Each is a leftover from birth, so a crash leaves nothing dark."""
+    """Records paths for copies that no lock asks for. Each is a leftover from birth, so a crash leaves nothing dark.
+
+    None means that the file is gone, or that its store has no room for the copy.
+    """
+    begun: list[Replica | None] = []
     async with files.hold(tx, (one.file for one in wanted)) as held:
-        return [
-            transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=file.seen_at + keep_for)
-            if (file := held.get(id_))
-            else None
-            for id_, store, keep_for in wanted
-        ]
+        room = await space.hold_room(tx, {one.store for one in wanted} & tx.grid.stores.keys())
+        for id_, store, keep_for, rescue in wanted:
+            if (file := held.get(id_)) and (rescue or file.bytes <= room.get(store, file.bytes)):
+                begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=file.seen_at + keep_for))
+                if store in room:
+                    room[store] -= file.bytes
+            else:
+                begun.append(None)
+    return begun
 
 
 async def keep_scratch(tx: Tx, terms: list[tuple[int, Replica, timedelta | None]]) -> list[None]:

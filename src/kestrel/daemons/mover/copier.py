@@ -7,7 +7,7 @@ from functools import partial
 
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.transfers import Ending, NoRoom
-from kestrel.daemons.mover import room
+from kestrel.daemons.mover import room, strays
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.scheduling.lanes import Copy
@@ -98,19 +98,21 @@ class Copier:
         finally:
             del self._deadlines[copy]
         if mishap:
-            raise await self._give_up(copy, replica, mishap)
+            raise await self._give_up(copy, file, replica, mishap)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(lane, file.bytes, now)
         detail = f"from {stores[lane.source].name}"
         if not await self._writer.record(copy, replica, Ending.VERIFIED, detail, source):
+            await strays.hand_to_reaper(self._context, file, replica)
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
 
-    async def _give_up(self, copy: Copy, replica: Replica, mishap: Mishap) -> Later:
+    async def _give_up(self, copy: Copy, file: File, replica: Replica, mishap: Mishap) -> Later:
         self._blame(copy, mishap)
         self._scheduler.release(copy)
-        if not copy.unchecked:  # Else it stays open, and the next try checks it as an orphan.
-            await self._writer.record(copy, replica, Ending.FAILED)
+        # An unchecked one stays open, and the next try checks it as an orphan.
+        if not copy.unchecked and not await self._writer.record(copy, replica, Ending.FAILED):
+            await strays.hand_to_reaper(self._context, file, replica)
         if mishap.suspect:
             await self._suspect((copy.file, copy.lane.source))
         blamed = copy.lane.store if mishap.side is Side.DESTINATION else copy.lane.source

@@ -116,7 +116,7 @@ class _Request:
 
     def add(self, opened: OpenTask, file: int, path: str | None) -> None:
         """Without a path there is nothing to wait for."""
-        opened.on_finish = self._finished
+        opened.on_finish, opened.recalled_at = self._finished, self.store
         if path:
             self._awaited[path].append((opened, file))
         else:

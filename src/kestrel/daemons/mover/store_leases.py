@@ -109,13 +109,14 @@ class StoreLeases:
         return bool(changes)
 
     async def _review_helpers(self, rows: list[Lease], due: bool) -> bool:
-        """Helpers that are dead or blind go at once. Other changes must be called for in two rounds."""
-        changes, wanted, now = {}, {}, time.monotonic()
-        for lease in rows:
+        """Helpers that are dead, blind or have no slot go at once. Other changes must be called for in two rounds."""
+        changes, wanted, now, stores = {}, {}, time.monotonic(), self._db.grid.stores
+        for lease in (lease for lease in rows if lease.store in stores):
             if lease.mover == self._me and (lease.helpers or lease.load > balancing.HELP_ABOVE):
                 able = {mover for mover in self._movers if lease.store not in self._sightings.blind.get(mover, ())}
-                helpers = balancing.helpers_for(lease, rows, able)
-                if not able.issuperset(lease.helpers):
+                slots = stores[lease.store].max_inbound
+                helpers = balancing.helpers_for(lease, rows, able, slots)
+                if lease.helpers and (len(lease.helpers) >= slots or not able.issuperset(lease.helpers)):
                     changes[lease.store] = helpers
                 elif helpers != lease.helpers and due and now > self._kept_until.get(lease.store, 0):
                     wanted[lease.store] = helpers
