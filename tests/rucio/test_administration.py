@@ -8,6 +8,8 @@ from tests.support.api import ROOT_PASSWORD, running_api
 from tests.support.database import fresh_database
 from tests.support.rucio import Rucio, RucioError
 
+ROOT_DOOR = {"scheme": "root", "hostname": "localhost", "port": 1094, "prefix": "//data"}
+
 
 @pytest.fixture(scope="module")
 def api(postgres_server, tmp_path_factory):
@@ -133,6 +135,18 @@ def test_an_rse_is_removed_only_when_nothing_uses_it(root):
     assert "UNUSED" not in root.get_local_account_limits("root")
 
 
+def test_a_protocol_for_reading_comes_and_goes_and_leaves_the_store_on(root):
+    root.add_protocol("B", ROOT_DOOR)
+    with pytest.raises(RucioError, match="Duplicate"):
+        root.add_protocol("B", ROOT_DOOR | {"port": 1095})
+    https, door = root.get_protocols("B")
+    assert (https["scheme"], door["prefix"]) == ("https", "//data/")
+    assert door["domains"]["wan"] == {"read": 2, "write": 0, "delete": 0}
+    assert root.get_protocols("B", operation="write") == [https]
+    root.delete_protocols("B", "root", "localhost", 1094)
+    assert root.get_protocols("B") == [https] and root.get_rse("B")["availability_write"]
+
+
 def test_distances(root):
     root.cli("rse", "distance", "set", "A", "B", "--distance", "3", "--bidirectional")
     root.update_distance("A", "B", {"distance": 7})
@@ -147,7 +161,9 @@ def test_distances(root):
         ("update_rse", ["A", {"deterministic": False}], "deterministic"),
         ("update_rse", ["A", {"city": "Geneva"}], "city"),
         ("set_rse_limits", ["A", "MinFreeSpace", 1], "MinFreeSpace"),
-        ("add_protocol", ["A", {"scheme": "root", "hostname": "localhost", "prefix": "/"}], "root"),
+        ("add_protocol", ["A", {"scheme": "srm", "hostname": "localhost", "prefix": "/"}], "srm"),
+        ("add_protocol", ["A", ROOT_DOOR | {"domains": {"wan": {"read": 1, "write": 1}}}], "only be for reading"),
+        ("add_protocol", ["A", ROOT_DOOR | {"prefix": "/a/../b"}], "must have the form"),
         ("add_identity", ["root", "/CN=x", "X509", "x@example.org"], "X509"),
         ("list_rses", ["teir=1"], "teir"),
         ("list_archive_content", ["s", "n"], "/archives/"),

@@ -49,6 +49,11 @@ base_path = /data
 """
 
 
+def programs():
+    """The folder with the servers, and with the clients xrdcp and xrdfs."""
+    return binaries.install("xrootd 5.9.2.*")
+
+
 def _configure(folder, port, url, issuer_url, identity, more=""):
     for made in ("root/data", "run"):
         (folder / made).mkdir(parents=True)
@@ -62,7 +67,7 @@ def _configure(folder, port, url, issuer_url, identity, more=""):
 def _running(program, folder, port=None):
     with (folder / f"{program}.log").open("a") as log:
         process = subprocess.Popen(
-            unprivileged.command(binaries.install("xrootd 5.9.2.*") / program, "-c", folder / "xrootd.cfg"),
+            unprivileged.command(programs() / program, "-c", folder / "xrootd.cfg"),
             cwd=folder,
             # It keeps issuers' keys in its cache, and is redirected to under its own name.
             env=os.environ | {"XDG_CACHE_HOME": str(folder / "cache"), "XRDNET_IDENTITY": "localhost"},

@@ -1,5 +1,6 @@
 """From a URL that Kestrel gave out back to its replica."""
 
+from collections import Counter
 from functools import lru_cache
 
 from kestrel.api.call import Call
@@ -10,18 +11,23 @@ from kestrel.model.errors import ReplicaNotFound
 from kestrel.model.files import File, Replica
 from kestrel.model.grid import Grid
 from kestrel.model.stores import Store
-from kestrel.model.urls import place_of
+from kestrel.model.urls import Place, place_of
 
 
 @lru_cache(maxsize=1)
-def _roots(grid: Grid) -> dict[tuple[str, str], Store]:
-    return {place_of(store.url): store for store in grid.stores.values()}
+def _roots(grid: Grid) -> dict[Place, Store]:
+    """A read address that several stores share, as a mount point may be, names none of them."""
+    stores = grid.stores.values()
+    aliases = {(place_of(url), store.id) for store in stores for url in store.read_urls}
+    sharers = Counter(place for place, _ in aliases)
+    own = {place_of(store.url): store for store in stores}
+    return {place: grid.stores[id_] for place, id_ in aliases if sharers[place] == 1} | own
 
 
 def store_and_path(grid: Grid, url: str) -> tuple[Store, str]:
     host, path = place_of(url[:4000])
     for end, character in enumerate(path, start=1):
-        if character == "/" and (store := _roots(grid).get((host, path[:end]))):
+        if character == "/" and (store := _roots(grid).get(Place(host, path[:end]))):
             return store, path[end:]
     raise ReplicaNotFound("This URL is at none of the stores.")
 

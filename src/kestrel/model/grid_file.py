@@ -30,6 +30,7 @@ _CHOICES = {
 
 class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     url: str | None = None  # Without one, the store is a stand-in, and the launcher fills it in.
+    read_urls: list[str] | None = None
     type: Literal["disk", "tape"] | None = None
     kind: StoreKind | None = None
     site: str | None = None  # This and `continent` are attributes with keys of their own. An empty one is removed.
@@ -52,6 +53,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
                 raise InvalidObject(f"With no url, a stand-in would replace {old.url}. Give the url.")
         fields = {
             "url": self.url,
+            "read_urls": self.read_urls,
             "tape": self.type and self.type == "tape",
             "attributes": self._attributes(old.attributes if old else {}),
             "kind": self.kind,

@@ -51,11 +51,13 @@ class Store:
     sick_writing_since: datetime | None = None
     sickness: str | None = None
     marker: str | None = None  # A folder that Kestrel made under the root. A store that lacks it has lost its mount.
+    read_urls: tuple[str, ...] = ()  # The same root in other schemes, for readers that ask for them.
     rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
     kind: StoreKind | None = None  # None if it was never stated.
 
     def __post_init__(self) -> None:
         """The catalogue gives plain lists and text."""
+        object.__setattr__(self, "read_urls", tuple(self.read_urls))
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
 

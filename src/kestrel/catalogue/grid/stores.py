@@ -12,6 +12,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.decisions import downtimes
+from kestrel.model import read_urls
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
@@ -97,6 +98,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
             await _refuse_change_of_medium(tx, before, store)
         detail = f"{store.name}: {differences.between(before, store)}" if before else f"{store.name} at {store.url}"
         tx.events.append(Event("store.changed" if before else "store.added", store=store.id, detail=detail))
+    await tx.for_all(SQL.save_read_urls, [(store.id, " ".join(store.read_urls)) for store in changed])
     await tx.for_all(SQL.save, map(_columns, changed))
     return stores
 
@@ -134,6 +136,7 @@ def _checked(store: Store) -> Store:
         check_store_word(word)
     if computed := [key for key in _COMPUTED if key in store.attributes]:
         raise InvalidObject(f"Store {store.name}: the attribute {computed[0]!r} follows from its name or its type.")
+    store = replace(store, read_urls=read_urls.checked(store.name, store.read_urls))
     if not store.url and not (store.can_read or store.can_write or store.can_delete):
         return store  # Rucio's client adds a store first and its address afterwards.
     address = _URL.fullmatch(store.url)

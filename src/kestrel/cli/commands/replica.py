@@ -32,6 +32,29 @@ def list_replicas(dids: tuple[Did, ...], where: str | None, all_states: bool) ->
     )
 
 
+@replica.command()
+@click.argument("dids", type=DID, metavar="DID...", nargs=-1, required=True)
+@click.option("--scheme", "schemes", metavar="SCHEME", multiple=True, help="Such as root. By default, https.")
+@click.option("--where", metavar="EXPRESSION", help="Only at these stores.")
+@click.option("--site", help="The reader's site, whose nearest store is preferred.")
+def urls(dids: tuple[Did, ...], schemes: tuple[str, ...], where: str | None, site: str | None) -> None:
+    """Print one signed URL for each file, from which a job can read it."""
+    if len(dids) > 1:
+        for did in dids:
+            connect().get(route("dids", *did))
+    body = {"dids": list(map(str, dids)), "schemes": schemes, "where": where, "site": site}
+    files = connect().post("/v1/downloads", body)
+    best = {file["did"]: next((one["url"] for one in file["sources"] if not one["tape"]), None) for file in files}
+    found = {did: url for did, url in best.items() if url}
+    output.show(found, "\n".join(found.values()))
+    if missing := [did for did in best if did not in found]:
+        output.warn(
+            f"No copy on disk can be read by {' or '.join(schemes) or 'https'} for "
+            f"{output.plural(len(missing), 'file')}, such as {missing[0]}."
+        )
+        click.get_current_context().exit(Exit.FAILED)
+
+
 def _stores(file: FileReplicas) -> str:
     named = [store if state == "AVAILABLE" else f"{store} ({state.lower()})" for store, state in file.states.items()]
     return ", ".join(sorted(named)) or "none"

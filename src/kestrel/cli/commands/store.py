@@ -11,8 +11,16 @@ from kestrel.model.errors import Duplicate
 from kestrel.model.stores import StoreKind
 
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
-GRID_KEYS = ("kind", "capacity", "cache", "settling", "max_inbound", "max_outbound")
+GRID_KEYS = ("kind", "capacity", "cache", "settling", "max_inbound", "max_outbound", "read_urls")
 SWITCHES = ("read", "write", "delete")
+READ_URLS = click.option(
+    "--read-url",
+    "read_urls",
+    metavar="URL",
+    multiple=True,
+    callback=lambda _, __, urls: [url for url in urls if url] if urls else None,
+    help="The same folder for jobs, as root://HOST:PORT//PATH/. Give all that it has, or '' for none.",
+)
 KIND = click.option(
     "--kind",
     type=click.Choice([str(kind) for kind in StoreKind]),
@@ -51,6 +59,7 @@ def show(name: str) -> None:
     shown = {
         "Store": one["name"],
         "URL": one["url"],
+        "Also read at": " ".join(one.get("read_urls", ())) or None,
         "Type": one["type"],
         "Kind": one["kind"] or "not stated, so it is believed least",
         "State": one["state"],
@@ -71,7 +80,8 @@ def show(name: str) -> None:
 @click.option("--site")
 @click.option("--continent")
 @click.option("--capacity", metavar="SIZE")
-def add(name: str, **entry: str | None) -> None:
+@READ_URLS
+def add(name: str, **entry: object) -> None:
     """Add a store. For many, use a grid file and `kestrel apply`."""
     if any(one["name"] == name for one in connect().get("/v1/stores")):
         raise Duplicate(f"There is a store {name} already. To change it: kestrel store set {name}")
@@ -87,6 +97,7 @@ def add(name: str, **entry: str | None) -> None:
 @click.option("--settling", metavar="DURATION", help="How long after a write the store may still lose it.")
 @click.option("--max-inbound", type=int, help="Copies in flight to it.")
 @click.option("--max-outbound", type=int, help="Copies in flight from it.")
+@READ_URLS
 @click.option("--read/--no-read", default=None)
 @click.option("--write/--no-write", default=None)
 @click.option("--delete/--no-delete", default=None)

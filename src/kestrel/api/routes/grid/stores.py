@@ -13,6 +13,7 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import store_removal, stores
 from kestrel.catalogue.views import measures
+from kestrel.model import read_urls
 from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
@@ -85,7 +86,7 @@ class Export(msgspec.Struct):
 
 
 class ProtocolFilter(Input):
-    """The one protocol serves every domain and operation."""
+    """Each protocol serves both domains. Only the first writes and deletes."""
 
     protocol_domain: str | None = None
     operation: str | None = None
@@ -112,11 +113,23 @@ def _protocols(store: Store) -> list[Protocol]:
         return []
     domains: dict[str, dict[str, int | None]] = {domain: {**_EVERY_OPERATION} for domain in ("lan", "wan")}
     port = url.port or 443
-    return [
-        Protocol(
-            scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=IMPLEMENTATION, domains=domains
-        )
-    ]
+    own = Protocol(
+        scheme="https", hostname=url.hostname, port=port, prefix=url.path, impl=IMPLEMENTATION, domains=domains
+    )
+    return [own, *(_for_reading(url, priority) for priority, url in enumerate(store.read_urls, start=2))]
+
+
+def _for_reading(address: str, priority: int) -> Protocol:
+    url = urlsplit(address)
+    module = "xrootd" if url.scheme in read_urls.XROOTD_SCHEMES else "posix" if url.scheme == "file" else "gfal"
+    return Protocol(
+        scheme=url.scheme,
+        hostname=url.hostname or "localhost",
+        port=url.port or 0,
+        prefix=url.path,
+        impl=f"rucio.rse.protocols.{module}.Default",
+        domains={domain: {"read": priority, "write": 0, "delete": 0} for domain in ("lan", "wan")},
+    )
 
 
 def _info(store: Store) -> RseInfo:
@@ -170,17 +183,21 @@ async def remove_rse(call: Call, rse: str) -> None:
 
 @route("GET", "/rses/{rse}/protocols", Who.USER)
 async def list_protocols(call: Call, rse: str, query: ProtocolFilter) -> list[Protocol]:
-    return _protocols(await call.store(rse))
+    protocols = _protocols(await call.store(rse))
+    return protocols[:1] if query.default or query.operation not in (None, "read") else protocols
 
 
 @route("POST", "/rses/{rse}/protocols/{scheme}", Who.ADMIN, status=201)
 async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> None:
-    """Gives the store its address, and switches it on. Clients are always told to use WebDAV, whatever `impl` says."""
+    """With https or davs, gives the store its address and switches it on. Other schemes are for reading only.
+
+    Kestrel tells clients which implementation to use, whatever `impl` says.
+    """
     refuse_options(body, "extended_attributes")
-    if scheme not in ("https", "davs"):
-        raise UnsupportedOperation(f"Kestrel does not support the scheme {scheme!r}, only https and davs.")
+    if scheme not in read_urls.OWN_SCHEMES:
+        return await _add_read_url(call, rse, scheme, body)
     if body.domains and not all(body.domains.get("wan", {}).get(operation) for operation in _EVERY_OPERATION):
-        raise UnsupportedOperation("A store's one protocol must allow read, write and delete in the domain wan.")
+        raise UnsupportedOperation("A store's https protocol must allow read, write and delete in the domain wan.")
     url = f"https://{body.hostname}:{body.port or 443}/{body.prefix.strip('/')}"
 
     async def work(tx: Tx) -> None:
@@ -191,19 +208,43 @@ async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> Non
     await call.write(work)
 
 
+async def _add_read_url(call: Call, rse: str, scheme: str, body: Protocol) -> None:
+    if scheme not in read_urls.SCHEMES:
+        known = ", ".join((*read_urls.OWN_SCHEMES, *read_urls.SCHEMES))
+        raise UnsupportedOperation(f"Kestrel does not support the scheme {scheme!r}, only {known}.")
+    if any(rank for ranks in (body.domains or {}).values() for use, rank in ranks.items() if use != "read"):
+        raise UnsupportedOperation(f"A {scheme} protocol can only be for reading. Kestrel writes and copies by https.")
+    host = "" if scheme == "file" else f"{body.hostname}:{body.port}" if body.port else body.hostname
+
+    async def work(tx: Tx) -> None:
+        tx.grid.store_named(rse)
+        known = (await stores.hold(tx))[rse].read_urls
+        if scheme in map(read_urls.scheme_of, known):
+            raise Duplicate(f"{rse} has a {scheme} address already. Remove that first.")
+        await stores.change(tx, rse, read_urls=(*known, f"{scheme}://{host}/{body.prefix.lstrip('/')}"))
+
+    await call.write(work)
+
+
 @route("DELETE", "/rses/{rse}/protocols/{scheme}", Who.ADMIN)
 @route("DELETE", "/rses/{rse}/protocols/{scheme}/{hostname}", Who.ADMIN)
 @route("DELETE", "/rses/{rse}/protocols/{scheme}/{hostname}/{port}", Who.ADMIN)
 async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "", port: int = 0) -> None:
-    """Switches the store off. Its replicas stay in the catalogue."""
+    """Removing its https protocol switches the store off. Its replicas stay in the catalogue."""
+    wanted = "https" if scheme in read_urls.OWN_SCHEMES else scheme
 
     async def work(tx: Tx) -> None:
-        if scheme not in ("https", "davs") or not any(
-            hostname.lower() in ("", one.hostname) and port in (0, one.port)
-            for one in _protocols(tx.grid.store_named(rse))
+        tx.grid.store_named(rse)
+        store = (await stores.hold(tx))[rse]
+        if not any(
+            one.scheme == wanted and hostname.lower() in ("", one.hostname) and port in (0, one.port)
+            for one in _protocols(store)
         ):
             raise NotFound(f"{rse} has no such protocol.")
-        await stores.change(tx, rse, url="", **SWITCHED_OFF)
+        if wanted == "https":
+            await stores.change(tx, rse, url="", **SWITCHED_OFF)
+        else:
+            await stores.change(tx, rse, read_urls=[u for u in store.read_urls if read_urls.scheme_of(u) != scheme])
 
     await call.write(work)
 

@@ -26,6 +26,7 @@ StoreState = Literal["ok", "sick", "downtime", "draining", "off"]
 class StoreInfo(msgspec.Struct):
     name: str
     url: str
+    read_urls: Sequence[str]
     type: Literal["disk", "tape"]
     site: str
     attributes: Mapping[str, str]
@@ -63,7 +64,8 @@ def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
 def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> list[StoreInfo]:
     return [
         StoreInfo(
-            *(store.name, store.url, "tape" if store.tape else "disk", store.site, store.attributes, store.capacity),
+            *(store.name, store.url, store.read_urls, "tape" if store.tape else "disk"),
+            *(store.site, store.attributes, store.capacity),
             *contents[store.id],
             *_state(store, time),
             store.kind,
