@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-const remembered = 20_000
+const remembered = 2000 // Most tokens serve for a moment, and a larger heap is slower.
 
 type scope struct{ right, top string }
 
@@ -103,10 +103,16 @@ func (a *access) grantOf(token string) (*grant, error) {
 }
 
 func (a *access) verify(token string) (*grant, error) {
-	var header struct{ Alg, Kid string }
+	var header struct {
+		Alg string `json:"alg"`
+		Kid string `json:"kid"`
+	}
 	var claims struct {
-		Iss, Aud, Scope string
-		Exp, Nbf        float64
+		Iss   string  `json:"iss"`
+		Aud   string  `json:"aud"`
+		Scope string  `json:"scope"`
+		Exp   float64 `json:"exp"`
+		Nbf   float64 `json:"nbf"`
 	}
 	parts := strings.Split(token, ".")
 	if len(parts) != 3 || !decodePart(parts[0], &header) || header.Alg != "ES256" || !decodePart(parts[1], &claims) {
@@ -136,7 +142,7 @@ func (a *access) verify(token string) (*grant, error) {
 
 func decodePart(part string, into any) bool {
 	text, err := base64.RawURLEncoding.DecodeString(part)
-	return err == nil && json.Unmarshal(text, into, json.MatchCaseInsensitiveNames(true)) == nil
+	return err == nil && json.Unmarshal(text, into) == nil
 }
 
 func now() float64 { return float64(time.Now().UnixMicro()) / 1e6 }

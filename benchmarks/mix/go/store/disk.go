@@ -1,131 +1,127 @@
-// A store's files, laid out as kestrel.standin.disk does. It makes bare system calls: os.File adds several to each.
+// A store's files, laid out as kestrel.standin.disk does.
 
 package main
 
 import (
 	"encoding/binary"
 	"hash/adler32"
-	"io"
-	"os"
-	"path/filepath"
+	"slices"
 	"syscall"
 
 	"mix/synthetic"
 )
 
-const attribute = "user.kestrel.adler32"
+const attribute, tombstones = "user.kestrel.adler32", "deleted/"
 
 type disk struct {
 	storeSpec
-	log eventLog
+	root, state folder
+	log         eventLog
 }
 
+// What is found stays open until it is closed.
 type found struct {
+	file        openFile
 	size, mtime int64
 	folder      bool
 	background  []byte // The bytes of a background file,
-	adler32     uint32 // and their checksum.
+	sum         uint32 // and their checksum.
 }
 
 func openDisk(of storeSpec) *disk {
-	check(os.MkdirAll(of.Root, 0o755))
-	check(os.MkdirAll(of.State, 0o755))
-	return &disk{of, openLog(of.State)}
+	root, state := openFolder(of.Root), openFolder(of.State)
+	return &disk{of, root, state, openLog(state)}
 }
 
-func (d *disk) locate(path string) string    { return d.Root + "/" + path }
-func (d *disk) tombstone(path string) string { return d.State + "/deleted/" + path }
-
 func (d *disk) find(path string) (found, error) {
-	var status syscall.Stat_t
-	err := syscall.Stat(d.locate(path), &status)
-	if err != syscall.ENOENT && err != syscall.ENOTDIR {
-		return found{size: status.Size, mtime: status.Mtim.Nano(), folder: status.Mode&syscall.S_IFMT == syscall.S_IFDIR}, err
+	file, err := d.root.open(path, syscall.O_RDONLY|syscall.O_NONBLOCK)
+	if err == nil {
+		status := file.status()
+		return found{file: file, size: status.Size, mtime: status.Mtim.Nano(), folder: status.Mode&syscall.S_IFMT == syscall.S_IFDIR}, nil
+	} else if err != syscall.ENOENT && err != syscall.ENOTDIR {
+		return found{}, err
 	}
 	name, is := synthetic.NameIn(path)
-	if !is || !d.Synthetic || syscall.Access(d.tombstone(path), 0) == nil {
+	if !is || !d.Synthetic || d.state.has(tombstones+path) {
 		return found{}, syscall.ENOENT
 	}
 	data, sum := synthetic.File(name)
-	return found{size: int64(len(data)), background: data, adler32: sum}, nil
+	return found{size: int64(len(data)), background: data, sum: sum}, nil
 }
 
-func (d *disk) read(path string, file found, first, size int64) ([]byte, error) {
-	if file.background != nil {
-		return file.background[first:][:size], nil
+func (f found) close() {
+	if f.file != 0 {
+		f.file.close()
 	}
-	descriptor, err := syscall.Open(d.locate(path), syscall.O_RDONLY, 0)
-	if err != nil {
-		return nil, err
+}
+
+// read uses the room of `buffer`, which it enlarges if need be.
+func (f found) read(first, size int64, buffer *[]byte) ([]byte, error) {
+	if f.background != nil {
+		return f.background[first:][:size], nil
 	}
-	defer syscall.Close(descriptor)
-	data := make([]byte, size)
-	count, err := syscall.Pread(descriptor, data, first)
-	if err == nil && count < len(data) {
-		err = io.ErrUnexpectedEOF
-	}
-	return data, err
+	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
+	return *buffer, f.file.readAt(*buffer, first)
 }
 
 // cachedAdler32 does not see damage that keeps the mtime.
-func (d *disk) cachedAdler32(path string, file found) (uint32, bool) {
-	if file.background != nil {
-		return file.adler32, true
+func (f found) cachedAdler32() (uint32, bool) {
+	if f.background != nil {
+		return f.sum, true
 	}
 	var cached [20]byte
-	count, _ := syscall.Getxattr(d.locate(path), attribute, cached[:])
+	count, _ := f.file.attribute(syscall.SYS_FGETXATTR, attribute, cached[:])
 	mtime, size := int64(binary.LittleEndian.Uint64(cached[:])), int64(binary.LittleEndian.Uint64(cached[8:]))
-	return binary.LittleEndian.Uint32(cached[16:]), count == len(cached) && mtime == file.mtime && file.size <= size
+	return binary.LittleEndian.Uint32(cached[16:]), count == len(cached) && mtime == f.mtime && f.size <= size
 }
 
-func (d *disk) cacheAdler32(path string, mtime int64, of facts) {
+func cacheAdler32(file openFile, mtime int64, of facts) {
 	cached := binary.LittleEndian.AppendUint64(make([]byte, 0, 20), uint64(mtime))
 	cached = binary.LittleEndian.AppendUint64(cached, uint64(of.size))
 	// On a file system without attributes, each request sums the file.
-	syscall.Setxattr(d.locate(path), attribute, binary.LittleEndian.AppendUint32(cached, of.adler32), 0)
+	file.attribute(syscall.SYS_FSETXATTR, attribute, binary.LittleEndian.AppendUint32(cached, of.adler32))
 }
 
-func (d *disk) adler32(path string, file found) (uint32, error) {
-	if sum, cached := d.cachedAdler32(path, file); cached {
+func (f found) adler32() (uint32, error) {
+	if sum, cached := f.cachedAdler32(); cached {
 		return sum, nil
 	}
-	data, err := d.read(path, file, 0, file.size)
+	data, err := f.read(0, f.size, new([]byte))
 	if err != nil {
 		return 0, err
 	}
 	sum := adler32.Checksum(data)
-	d.cacheAdler32(path, file.mtime, facts{file.size, sum})
+	cacheAdler32(f.file, f.mtime, facts{f.size, sum})
 	return sum, nil
 }
 
 // write makes the file under its final name and only then gets its bytes, as real stores do. A failure leaves nothing.
 func (d *disk) write(op, path string, overwrite bool, content func() ([]byte, error)) error {
-	flags := syscall.O_EXCL
+	var flags uintptr = syscall.O_EXCL
 	if overwrite {
 		flags = syscall.O_TRUNC
 	}
-	descriptor, err := create(d.locate(path), flags)
+	file, err := d.root.create(path, flags)
 	if err == syscall.EEXIST {
 		d.log.record(op, path, "exists", nil)
 	}
 	if err != nil {
 		return err
 	}
-	defer syscall.Close(descriptor)
+	defer file.close()
 	data, err := content()
-	for rest, count := data, 0; err == nil && len(rest) > 0; rest = rest[max(count, 0):] {
-		count, err = syscall.Write(descriptor, rest)
+	if err == nil {
+		err = file.write(data)
 	}
-	var status syscall.Stat_t
-	check(syscall.Fstat(descriptor, &status))
+	status := file.status()
 	written, outcome := facts{status.Size, adler32.Checksum(data)}, "failed"
 	switch {
 	case status.Nlink == 0: // Once deleted, the name may be another's.
 	case err != nil:
-		syscall.Unlink(d.locate(path))
+		d.root.unlink(path)
 	default:
 		outcome = "ok"
-		d.cacheAdler32(path, status.Mtim.Nano(), written)
+		cacheAdler32(file, status.Mtim.Nano(), written)
 	}
 	d.log.record(op, path, outcome, &written)
 	return err
@@ -139,32 +135,21 @@ func (d *disk) delete(path string) error {
 	if err != nil {
 		return err
 	}
+	defer file.close()
 	if file.folder {
-		return syscall.Rmdir(d.locate(path))
+		return syscall.Rmdir(d.root.locate(path))
 	}
-	sum, _ := d.adler32(path, file)
+	sum, _ := file.adler32()
 	d.log.record("delete", path, "ok", &facts{file.size, sum}) // First, so that not even a kill can hide a deletion.
 	if _, is := synthetic.NameIn(path); is && d.Synthetic {
-		descriptor, err := create(d.tombstone(path), 0)
+		tombstone, err := d.state.create(tombstones+path, 0)
 		if err != nil {
 			return err
 		}
-		syscall.Close(descriptor)
+		tombstone.close()
 	}
 	if file.background != nil {
 		return nil
 	}
-	return syscall.Unlink(d.locate(path))
-}
-
-func create(file string, flags int) (int, error) {
-	flags |= syscall.O_WRONLY | syscall.O_CREAT
-	descriptor, err := syscall.Open(file, flags, 0o644)
-	if err != syscall.ENOENT {
-		return descriptor, err
-	}
-	if syscall.Mkdir(filepath.Dir(file), 0o755) == syscall.ENOENT {
-		os.MkdirAll(filepath.Dir(file), 0o755) // If it fails, so does the next call.
-	}
-	return syscall.Open(file, flags, 0o644)
+	return d.root.unlink(path)
 }

@@ -9,16 +9,17 @@ import (
 	"mix/wire"
 )
 
-type faultSwitch string
+type faultSwitch struct{ state folder }
 
-func installSwitch(state string) faultSwitch {
-	os.Symlink("ok", state+"/fault") // One that exists is kept.
-	return faultSwitch(state + "/fault")
+func installSwitch(state folder) faultSwitch {
+	os.Symlink("ok", state.locate("fault")) // One that exists is kept.
+	return faultSwitch{state}
 }
 
 func (f faultSwitch) read() string {
-	if mode, err := os.Readlink(string(f)); err == nil {
-		return mode
+	var mode [256]byte
+	if size, err := f.state.readLink("fault", mode[:]); err == nil {
+		return string(mode[:size])
 	}
 	return "ok"
 }

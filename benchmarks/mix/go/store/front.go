@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"mix/must"
 	"mix/wire"
 )
 
@@ -30,6 +31,7 @@ type request struct {
 	conn         *wire.Conn
 	method, path string
 	grant        *grant
+	found        found
 }
 
 // A refusal is an error that is answered with its status.
@@ -55,7 +57,7 @@ var statusByErrno = map[syscall.Errno]int{
 
 func (s *store) accept(listener net.Listener, serving *tls.Config) {
 	for {
-		go s.converse(wire.NewConn(must(listener.Accept()), tls.Server, serving))
+		go s.converse(wire.NewConn(must.Get(listener.Accept()), tls.Server, serving))
 	}
 }
 
@@ -70,7 +72,7 @@ func (s *store) converse(conn *wire.Conn) {
 		if err = s.route(&r); err != nil && err != errHangUp {
 			err = s.refuse(&r, err)
 		}
-		if err != nil || message.Last() {
+		if r.found.close(); err != nil || message.Last() {
 			return
 		}
 	}
@@ -119,6 +121,9 @@ func (s *store) obeySwitch(conn *wire.Conn) error {
 }
 
 func insideRoot(escaped string) (string, error) {
+	if path, inside := strings.CutPrefix(escaped, prefix); inside && plain(escaped) {
+		return path, nil
+	}
 	whole, err := url.PathUnescape(escaped)
 	parts := slices.DeleteFunc(strings.Split(whole, "/"), func(part string) bool { return part == "" })
 	strays := func(part string) bool { return part == "." || part == ".." || strings.IndexByte(part, 0) >= 0 }
@@ -126,6 +131,12 @@ func insideRoot(escaped string) (string, error) {
 		return "", denied("paths lie under " + prefix)
 	}
 	return strings.Join(parts[1:], "/"), nil
+}
+
+// plain says that there is nothing to decode, drop or refuse in the path.
+func plain(path string) bool {
+	odd := func(part string) bool { return strings.Contains(path, part) }
+	return !strings.HasSuffix(path, "/") && !slices.ContainsFunc([]string{"%", "\x00", "//", "/."}, odd)
 }
 
 func tokenOf(r *request, query string) string {

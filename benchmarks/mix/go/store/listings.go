@@ -19,11 +19,12 @@ func (d *disk) multistatus(path string, file found, withChildren bool) []byte {
 	text := []byte(`<?xml version="1.0" encoding="utf-8"?>` + "\n" + `<D:multistatus xmlns:D="DAV:">`)
 	text = appendEntry(text, path, file)
 	if file.folder && withChildren {
-		children, _ := os.ReadDir(d.locate(path))
+		children, _ := os.ReadDir(d.root.locate(path))
 		for _, each := range children {
 			child := filepath.Join(path, each.Name())
 			if inside, err := d.find(child); err == nil {
 				text = appendEntry(text, child, inside)
+				inside.close()
 			}
 		}
 	}
@@ -44,9 +45,11 @@ func appendEntry(text []byte, path string, file found) []byte {
 func (d *disk) dump() []byte {
 	text := fmt.Appendf(nil, "# taken-at: %s\n", time.Now().UTC().Format("2006-01-02T15:04:05.000000Z"))
 	fs.WalkDir(os.DirFS(d.Root), ".", func(path string, _ fs.DirEntry, _ error) error {
-		if file, err := d.find(path); err == nil && !file.folder {
+		file, err := d.find(path)
+		defer file.close()
+		if err == nil && !file.folder {
 			text = fmt.Appendf(text, "%s%s\t%d\t", prefix, path, file.size)
-			if sum, cached := d.cachedAdler32(path, file); cached {
+			if sum, cached := file.cachedAdler32(); cached {
 				text = fmt.Appendf(text, "%08x", sum)
 			}
 			text = append(text, '\n')

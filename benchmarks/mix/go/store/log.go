@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"syscall"
 	"time"
+
+	"mix/must"
 )
 
 type facts struct {
@@ -15,10 +17,10 @@ type facts struct {
 }
 
 // Each line of an eventLog is one unbuffered append, so it survives a kill and several processes can share the file.
-type eventLog int
+type eventLog openFile
 
-func openLog(state string) eventLog {
-	return eventLog(must(syscall.Open(state+"/log.jsonl", syscall.O_WRONLY|syscall.O_APPEND|syscall.O_CREAT, 0o644)))
+func openLog(state folder) eventLog {
+	return eventLog(must.Get(state.create("log.jsonl", syscall.O_APPEND)))
 }
 
 func (l eventLog) record(op, path, outcome string, of *facts) {
@@ -30,5 +32,5 @@ func (l eventLog) record(op, path, outcome string, of *facts) {
 	} else {
 		line = fmt.Appendf(line, `,"bytes":%d,"adler32":%d}`, of.size, of.adler32)
 	}
-	must(syscall.Write(int(l), append(line, '\n')))
+	must.Do(openFile(l).write(append(line, '\n')))
 }

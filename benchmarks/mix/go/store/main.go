@@ -18,6 +18,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"mix/must"
 	"mix/wire"
 )
 
@@ -43,12 +44,12 @@ func main() {
 		log.Fatal("Usage: store SPEC")
 	}
 	runtime.GOMAXPROCS(1) // Idle threads spin. A busy store gets several processes instead.
-	debug.SetGCPercent(800)
+	debug.SetGCPercent(300)
 	var given spec
-	check(json.Unmarshal(must(os.ReadFile(os.Args[1])), &given, json.MatchCaseInsensitiveNames(true)))
-	sources := &wire.Pools{TLS: wire.TLS(must(os.ReadFile(given.CaFile)))}
+	must.Do(json.Unmarshal(must.Get(os.ReadFile(os.Args[1])), &given, json.MatchCaseInsensitiveNames(true)))
+	sources := &wire.Pools{TLS: wire.TLS(must.Get(os.ReadFile(given.CaFile)))}
 	serving := sources.TLS.Clone()
-	serving.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(given.CertFile, given.KeyFile))}
+	serving.Certificates = []tls.Certificate{must.Get(tls.LoadX509KeyPair(given.CertFile, given.KeyFile))}
 	access := newAccess(given.Issuer, sources.TLS)
 	for _, each := range given.Stores {
 		if each.Tape != nil || each.Rate != nil || each.Capacity != nil || each.Delay > 0 || len(each.Dialect) > 0 || each.Sync {
@@ -56,7 +57,7 @@ func main() {
 		}
 		url := fmt.Sprintf("https://%s:%d%s", given.Host, each.Port, prefix)
 		one := &store{url: url, disk: openDisk(each), access: access, sources: sources, tally: startTally(each.State)}
-		one.faults = installSwitch(each.State)
+		one.faults = installSwitch(one.disk.state)
 		go one.accept(listen(cmp.Or(given.Bind, given.Host), each), serving)
 	}
 	stop, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
@@ -68,20 +69,9 @@ func listen(host string, of storeSpec) net.Listener {
 	config := net.ListenConfig{KeepAlive: -1}
 	if of.Processes > 1 {
 		config.Control = func(_, _ string, raw syscall.RawConn) error {
-			return raw.Control(func(socket uintptr) { check(syscall.SetsockoptInt(int(socket), syscall.SOL_SOCKET, reusePort, 1)) })
+			return raw.Control(func(socket uintptr) { must.Do(syscall.SetsockoptInt(int(socket), syscall.SOL_SOCKET, reusePort, 1)) })
 		}
 	}
 	config.SetMultipathTCP(false)
-	return must(config.Listen(context.Background(), "tcp4", net.JoinHostPort(host, strconv.Itoa(of.Port))))
-}
-
-func check(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
+	return must.Get(config.Listen(context.Background(), "tcp4", net.JoinHostPort(host, strconv.Itoa(of.Port))))
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"mix/must"
 )
 
 const pulledBy = "Pulled-By" // A header that names the destination of a copy.
@@ -62,7 +64,7 @@ func (t *tally) publish(file, draft string) {
 		t.mutex.Lock()
 		counts := maps.Clone(t.counts)
 		t.mutex.Unlock()
-		if !maps.Equal(counts, published) && os.WriteFile(draft, must(json.Marshal(counts)), 0o644) == nil {
+		if !maps.Equal(counts, published) && os.WriteFile(draft, must.Get(json.Marshal(counts)), 0o644) == nil {
 			os.Rename(draft, file)
 			published = counts
 		}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"mix/wire"
@@ -16,6 +17,7 @@ import (
 var (
 	anyRight  = []string{"read", "create", "modify", "stage"}
 	byteRange = regexp.MustCompile(`^bytes=(\d{1,18})-(\d{1,18})$`)
+	buffers   = sync.Pool{New: func() any { return new([]byte) }}
 	methods   = map[string]func(*store, *request) error{
 		"HEAD":     (*store).head,
 		"GET":      (*store).get,
@@ -28,14 +30,16 @@ var (
 )
 
 // look finds the file for one who has any of these rights, with the header of its checksum if that is wanted.
+// It stays open until the request is over.
 func (s *store) look(r *request, rights ...string) (file found, digest string, err error) {
 	if err = r.require(rights...); err == nil {
 		file, err = s.disk.find(r.path)
+		r.found = file
 	}
 	if err != nil || file.folder || r.Header("Want-Digest") == "" {
 		return file, "", err
 	}
-	sum, err := s.disk.adler32(r.path, file)
+	sum, err := file.adler32()
 	return file, fmt.Sprintf("Digest: adler32=%08x\r\n", sum), err
 }
 
@@ -67,7 +71,9 @@ func (s *store) get(r *request) error {
 		}
 		status, headers = 206, fmt.Sprintf("%sContent-Range: bytes %d-%d/%d\r\n", headers, first, last, file.size)
 	}
-	data, err := s.disk.read(r.path, file, first, last+1-first)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	data, err := file.read(first, last+1-first, buffer)
 	if err != nil {
 		return err
 	}
@@ -107,10 +113,11 @@ func (s *store) mkcol(r *request) error {
 	if err := r.requireWriting(); err != nil && !slices.ContainsFunc(r.grant.scopes, leadsThere) {
 		return err
 	}
-	if file, err := s.disk.find(r.path); err == nil && !file.folder {
+	file, err := s.disk.find(r.path)
+	if file.close(); err == nil && !file.folder {
 		return refusal{405, "it exists"}
 	}
-	if err := os.MkdirAll(s.disk.locate(r.path), 0o755); err != nil {
+	if err := os.MkdirAll(s.disk.root.locate(r.path), 0o755); err != nil {
 		return err
 	}
 	return r.answer(201, "", nil)

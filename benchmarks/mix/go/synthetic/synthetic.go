@@ -5,7 +5,6 @@ import (
 	"crypto/sha3"
 	"hash/adler32"
 	"hash/crc32"
-	"regexp"
 	"strings"
 	"sync/atomic"
 )
@@ -13,9 +12,8 @@ import (
 const variants, smallest, largest, longestName = 1 << 16, 1 << 10, 16 << 10, 200
 
 var (
-	block  = sha3.SumSHAKE128([]byte("kestrel"), variants+largest)
-	sums   [variants]atomic.Uint32
-	suffix = regexp.MustCompile(`^\.[0-9a-f]{1,15}-0{12}[0-9a-f]{4}$`)
+	block = sha3.SumSHAKE128([]byte("kestrel"), variants+largest)
+	sums  [variants]atomic.Uint32
 )
 
 // File gives the bytes, which must not be changed, and their adler32.
@@ -33,8 +31,13 @@ func File(name string) ([]byte, uint32) {
 func NameIn(path string) (string, bool) {
 	last := path[strings.LastIndexByte(path, '/')+1:]
 	dot := strings.LastIndexByte(last, '.')
-	if dot < 0 || !suffix.MatchString(last[dot:]) {
+	file, serial, _ := strings.Cut(last[dot+1:], "-000000000000")
+	if dot < 0 || !hexadecimal(file, 1, 15) || !hexadecimal(serial, 4, 4) {
 		return "", false
 	}
 	return last[:dot], true
+}
+
+func hexadecimal(text string, shortest, longest int) bool {
+	return shortest <= len(text) && len(text) <= longest && strings.Trim(text, "0123456789abcdef") == ""
 }

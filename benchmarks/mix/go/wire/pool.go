@@ -9,7 +9,10 @@ import (
 	"time"
 )
 
-const handshakes, connectTimeout = 4, 10 * time.Second
+const (
+	handshakes, connectTimeout = 4, 10 * time.Second
+	inVain, probeEvery         = 100, time.Second / 2
+)
 
 // Pools holds connections to any number of hosts.
 type Pools struct {
@@ -38,6 +41,9 @@ type Pool struct {
 	idle    []*Conn
 	waiting []*waiter
 	opening int
+	vain    atomic.Int64 // Connections opened since one last brought an answer.
+	// Frugal makes it all but stop growing while the host answers nothing. Requests then wait here and not there.
+	Frugal atomic.Bool
 }
 
 type waiter struct {
@@ -74,7 +80,11 @@ func (p *Pool) Take(deadline time.Time) (*Conn, error) {
 	return w.conn, w.err
 }
 
-func (p *Pool) Give(conn *Conn) { p.serve(conn, nil) }
+// Give returns a connection that has brought its answer.
+func (p *Pool) Give(conn *Conn) {
+	p.vain.Store(0)
+	p.serve(conn, nil)
+}
 
 // Prepare opens connections before they are needed.
 func (p *Pool) Prepare(count int) error {
@@ -109,6 +119,9 @@ func (p *Pool) grow() {
 	defer p.mutex.Unlock()
 	for len(p.waiting) > 0 {
 		p.mutex.Unlock()
+		if p.vain.Add(1) > inVain && p.Frugal.Load() {
+			time.Sleep(probeEvery)
+		}
 		p.serve(p.connect())
 		p.mutex.Lock()
 	}
