@@ -20,7 +20,7 @@ WHERE account = $1 RETURNING name;
 
 -- name: collections
 WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT nextval('orders_and_rights'))
-    WHERE kind <> 'file' AND owner = $1 RETURNING 1),
+    WHERE kind <> 'file' AND owner = $1 AND owner > 0 RETURNING 1),
 kept AS (INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1)
 SELECT count(*) FROM given;
 
@@ -44,7 +44,7 @@ ORDER BY account, id LIMIT $3;
 
 -- name: inventory
 SELECT (SELECT count(*) FROM rules WHERE account = $1 AND NOT ended),
-    (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1),
+    (SELECT count(*) FROM dids WHERE kind <> 'file' AND owner = $1 AND owner > 0),
     (SELECT count(*) FROM dids WHERE owner = $1 AND kind = 'file' AND state = 'registered'),
     (SELECT count(*) FROM subscriptions WHERE account = $1),
     (SELECT count(*) FROM erasures WHERE account = $1 AND stage <> 'final');

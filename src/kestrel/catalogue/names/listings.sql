@@ -32,7 +32,7 @@ ORDER BY d.id, here.part;
 -- name: presence_at
 SELECT d.id, d.scope, d.name, $1::int, here.files, here.bytes, whole.files, whole.bytes
 FROM (SELECT subject, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes FROM counters
-      WHERE kind = 'present' AND subject > $2 AND part = $1
+      WHERE kind = 'present' AND part = $1 AND part > 0 AND subject > $2
       GROUP BY subject HAVING sum(files) > 0 ORDER BY subject LIMIT $3) here
 JOIN dids d ON d.id = here.subject,
     LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id OFFSET 0) whole

@@ -1,7 +1,7 @@
 """Finds the rules that a store has left, because its attributes changed or it began to drain.
 
-A trigger records each such change. The evaluator sweeps the rules in pages and re-places those that it concerns.
-Until the sweep has passed one of them, it is not reported OK.
+A trigger records each such change. The evaluator sweeps the store's rules in pages and re-places those that it
+concerns. Until the sweep has passed one of them, it is not reported OK.
 """
 
 from collections.abc import Iterable, Mapping
@@ -53,9 +53,9 @@ async def next_pages(tx: Tx) -> list[Page]:
     pages = []
     for id_, next_rule, *change in await tx.rows(SQL.oldest):
         drift = Drift(tx.grid, *change)
-        end = await tx.value(SQL.end_of_page, next_rule, PAGE)
-        rows = await tx.rows(SQL.rules_at, change[0], next_rule, end)
-        pages.append(Page(id_, [rule for rule, *columns in rows if drift.concerns(*columns)], end))
+        rows = await tx.rows(SQL.rules_at, change[0], next_rule, PAGE)
+        concerned = [rule for rule, ended, *columns in rows if not ended and drift.concerns(*columns)]
+        pages.append(Page(id_, concerned, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
     return pages
 
 

@@ -1,12 +1,12 @@
 -- name: oldest
 SELECT id, next_rule, store, tape, attributes FROM drifts ORDER BY id LIMIT 20;
 
--- name: end_of_page
-SELECT id FROM rules WHERE id >= $1 ORDER BY id OFFSET $2 LIMIT 1;
-
 -- name: rules_at
-SELECT id, clauses, weight, stores FROM rules
-WHERE id >= $2 AND id < coalesce($3, 9223372036854775807) AND ended IS NOT TRUE AND (stores IS NULL OR $1 = ANY(stores));
+-- Those that have chosen the store, and those that choose for each dataset or file. The page may have ended ones.
+SELECT id, ended, clauses, weight, stores FROM rules WHERE id = ANY(ARRAY(
+    (SELECT rule FROM store_rules WHERE store = $1 AND rule >= $2 ORDER BY rule LIMIT $3)
+    UNION ALL (SELECT id FROM rules WHERE stores IS NULL AND id >= $2 ORDER BY id LIMIT $3) ORDER BY 1 LIMIT $3))
+ORDER BY id;
 
 -- name: advance
 UPDATE drifts SET next_rule = greatest(next_rule, $2) WHERE id = $1;

@@ -49,13 +49,15 @@ SELECT r.*, (SELECT scope || ':' || name FROM dids WHERE id = r.did) AS did_name
 FROM unnest($1::bigint[]) WITH ORDINALITY wanted (id, n) JOIN rules r USING (id) WHERE r.ended IS NOT TRUE ORDER BY n;
 
 -- name: collections
+-- A common pattern finds enough among the newest. A rare one costs as much as it has matches.
+WITH recent AS MATERIALIZED (
+    SELECT d.id FROM (SELECT id FROM collections ORDER BY id DESC LIMIT 10 * $3::int) c,
+        LATERAL (SELECT id, scope, name FROM names WHERE id = c.id OFFSET 0) d
+    WHERE d.scope = coalesce($1, d.scope) AND d.name ILIKE $2 ORDER BY c.id DESC LIMIT $3)
 SELECT d.scope || ':' || d.name, d.kind::text, (SELECT name FROM accounts WHERE id = d.owner), total.files, total.bytes
-FROM (
-    (SELECT d.id, d.scope, d.name, d.kind, d.owner FROM collections c, LATERAL (SELECT * FROM names WHERE id = c.id OFFSET 0) d
-     WHERE $1::text IS NULL AND d.name ILIKE $2 ORDER BY c.id DESC LIMIT $3)
-    UNION ALL
-    (SELECT id, scope, name, kind, owner FROM (SELECT * FROM dids WHERE scope = $1 AND kind <> 'file' AND name ILIKE $2 OFFSET 0) in_scope
-     WHERE state = 'registered' ORDER BY id DESC LIMIT $3)) d
+FROM unnest(CASE (SELECT count(*) FROM recent) WHEN $3 THEN ARRAY(TABLE recent) ELSE ARRAY(SELECT collections_like($1, $2, $3)) END)
+    found (id)
+JOIN dids d USING (id)
 LEFT JOIN LATERAL (
     SELECT coalesce(sum(files), 0)::bigint AS files, coalesce(sum(bytes), 0)::bigint AS bytes
     FROM counters WHERE kind = 'content' AND subject = d.id) total ON d.kind = 'dataset'
