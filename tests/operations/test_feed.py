@@ -114,10 +114,13 @@ async def test_only_old_and_settled_findings_are_forgotten(rig):
                 "VALUES (gen_random_uuid(), 1, 2, 2, 1, '', $1, now() - $2::interval)",
                 *(state, days * DAY),
             )
-        await history.forget_findings(tx, DAY)
+
+    async def left(tx):
         return await tx.column(
             "SELECT outcome::text || (now() - found_at) FROM losses "
             "UNION ALL SELECT state::text || (now() - changed_at) FROM dark_files ORDER BY 1"
         )
 
-    assert await rig.db.run(work, long=True) == ["deleted5 days", "held100 days", "lost100 days", "repaired5 days"]
+    await rig.db.run(work)
+    await history.forget_findings(rig.db, DAY)
+    assert await rig.db.run(left, long=True) == ["deleted5 days", "held100 days", "lost100 days", "repaired5 days"]

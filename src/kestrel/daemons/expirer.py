@@ -49,7 +49,8 @@ async def trim_events(db: Database) -> bool:
 
 
 async def trim_findings(db: Database) -> bool:
-    return await db.run(lambda tx: history.forget_findings(tx, tx.grid[HISTORY_KEEP]), long=True)
+    await db.refresh_grid()
+    return await history.forget_findings(db, db.grid[HISTORY_KEEP])
 
 
 async def trim_tries(db: Database) -> None:

@@ -79,11 +79,11 @@ async def _unlisted_scopes(tx: Tx, grid: GridFile) -> list[str]:
 async def _unlisted_limits(tx: Tx, grid: GridFile) -> list[tuple[str, str]]:
     listed = {name: entry.quotas for name, entry in grid.accounts.items() if entry.quotas is not None}
     known = await accounts.require(tx, listed)
-    standings = await limits.standings(tx, [account.id for account in known.values()])
+    present = await limits.of(tx, [account.id for account in known.values()])
     return [
         (name, expression)
         for name, quotas in listed.items()
-        for expression in sorted(standings[known[name].id].limits.keys() - quotas.keys())
+        for expression in sorted(present[known[name].id].keys() - quotas.keys())
     ]
 
 

@@ -110,8 +110,8 @@ async def retired_among(tx: Tx, names: Iterable[str]) -> list[str]:
 
 async def _new_limits(tx: Tx, who: Parties) -> dict[str, int | None]:
     """The heir's limits that change."""
-    standings = await limits.standings(tx, [who.leaver.id, who.heir.id])
-    left, own = (standings[account.id].limits for account in who)
+    present = await limits.of(tx, [who.leaver.id, who.heir.id])
+    left, own = (present[account.id] for account in who)
     both = joined(own, left, tx.grid.index)
     changed = (expression for expression in both if expression not in own or own[expression] != both[expression])
     return {expression: both[expression] for expression in sorted(changed) if tx.grid.index.matching(expression)}
@@ -126,7 +126,7 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
     await accounts.hold(tx)  # Two handovers to one heir must not add to the same old limits.
     new = await _new_limits(tx, who)
     await limits.set_limits(tx, {(heir.name, expression): size for expression, size in new.items()})
-    for expression in (await limits.standings(tx, [leaver.id]))[leaver.id].limits:
+    for expression in (await limits.of(tx, [leaver.id]))[leaver.id]:
         await limits.remove(tx, leaver.name, expression)
     owned = await scopes.of_account(tx, leaver.id)
     await scopes.assign(tx, dict.fromkeys(owned, heir.name))

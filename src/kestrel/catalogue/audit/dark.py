@@ -83,7 +83,8 @@ async def seek_lost_files(tx: Tx) -> bool:
 
 async def stores_to_clean(tx: Tx) -> list[int]:
     """A store waits until its dump's missing replicas are probed, since a dark file may be one of them, moved."""
-    return await tx.column(SQL.stores_to_clean, tx.grid[DELETION_PAUSED])
+    stores = await tx.column(SQL.stores_to_clean, tx.grid[DELETION_PAUSED])
+    return stores and await tx.column(SQL.not_probing, stores)  # In this order: a dump's probes precede its end.
 
 
 async def page(tx: Tx, store: int, state: DarkState, after: UUID) -> list[DarkFile]:

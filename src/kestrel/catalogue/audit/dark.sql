@@ -51,8 +51,10 @@ UPDATE dark_files d SET state = 'sighted' FROM alike WHERE (d.store, d.key) = (a
 SELECT id FROM stores s
 WHERE EXISTS (SELECT FROM dark_files WHERE store = s.id AND state = ANY(CASE WHEN $1 OR NOT can_delete
         THEN '{sighted,confirmed}' ELSE '{sighted,confirmed,condemned,deleting}' END::dark_state[]))
-    AND NOT EXISTS (SELECT FROM dumps WHERE store = s.id AND state = 'judging')
-    AND NOT EXISTS (SELECT FROM probes WHERE store = s.id AND dump IS NOT NULL);
+    AND NOT EXISTS (SELECT FROM dumps WHERE store = s.id AND state = 'judging');
+
+-- name: not_probing
+SELECT id FROM unnest($1::int[]) s (id) WHERE NOT EXISTS (SELECT FROM probes WHERE store = s.id AND dump IS NOT NULL);
 
 -- name: page
 SELECT key, path, first_dump, second_dump, approved_at FROM dark_files WHERE store = $1 AND state = $2 AND key > $3

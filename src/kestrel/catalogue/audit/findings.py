@@ -42,6 +42,8 @@ async def overview(tx: Tx, stores: Collection[Store]) -> list[StoreAudit]:
     obstacles = defaultdict(list)
     for id_, suspected, *problems in await tx.rows(SQL.obstacles, ids):
         audits[id_].suspected, obstacles[id_] = suspected, problems
+    for id_, *problems in await tx.rows(SQL.obstacles_to_dumps, ids):
+        obstacles[id_] += problems
     for store in stores:
         failing, probing, *others = obstacles[store.id]
         if store.down and audits[store.id].suspected:

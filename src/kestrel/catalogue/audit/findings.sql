@@ -14,11 +14,14 @@ SELECT store, outcome, count(*) FROM losses WHERE store = ANY($1::int[]) GROUP B
 SELECT s.id, probed.suspected, probed.failing,
     (SELECT error FROM (
         SELECT error, attempts FROM tasks WHERE job IN ('check', 'probe') AND store = s.id AND holder IS NULL LIMIT 100) t
-     WHERE attempts > 0 LIMIT 1),
-    (SELECT problem FROM dump_collection WHERE store = s.id),
-    (SELECT note FROM dark_files WHERE store = s.id AND state = 'held' LIMIT 1)
+     WHERE attempts > 0 LIMIT 1)
 FROM unnest($1::int[]) s (id),
     LATERAL (SELECT count(*) AS suspected, count(failed_at) AS failing FROM probes WHERE store = s.id) probed;
+
+-- name: obstacles_to_dumps
+SELECT s.id, (SELECT problem FROM dump_collection WHERE store = s.id),
+    (SELECT note FROM dark_files WHERE store = s.id AND state = 'held' LIMIT 1)
+FROM unnest($1::int[]) s (id);
 
 -- name: recent_dumps
 SELECT * FROM dumps WHERE store = $1 AND state <> 'receiving' ORDER BY id DESC LIMIT 1000;

@@ -25,6 +25,7 @@ async def recover(db: Database) -> None:
     if await db.peek(lambda tx: tx.value(SQL.reading)):
         while await db.run(_shorten_uploads):
             pass
+        await db.run(lambda tx: tx.execute(SQL.hasten_policy), long=True)
         await db.run(_hasten, long=True)
 
 

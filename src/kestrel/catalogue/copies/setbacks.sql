@@ -22,15 +22,16 @@ WITH queued AS (
         WHERE CASE WHEN since > clock_timestamp() THEN job <> 'upload'
             ELSE error IS NOT NULL AND due BETWEEN now() + '1 minute' AND $1 END
         FOR NO KEY UPDATE SKIP LOCKED)),
-matched AS (
-    UPDATE matches SET due = now() WHERE (subscription, did) IN (
-        SELECT subscription, did FROM matches WHERE due > now() + '1 minute' FOR UPDATE SKIP LOCKED)),
 short AS (
     UPDATE rules SET updated_at = now() WHERE id IN (
         SELECT id FROM rules WHERE shortfall IS NOT NULL AND updated_at > clock_timestamp()
-        FOR NO KEY UPDATE SKIP LOCKED)),
-walks AS (
-    UPDATE pending SET turn = now() WHERE id IN (
-        SELECT id FROM pending WHERE NOT bulk AND turn > now() + '1 minute' FOR UPDATE SKIP LOCKED))
+        FOR NO KEY UPDATE SKIP LOCKED))
+UPDATE pending SET turn = now() WHERE id IN (
+    SELECT id FROM pending WHERE NOT bulk AND turn > now() + '1 minute' FOR UPDATE SKIP LOCKED);
+
+-- name: hasten_policy
+WITH matched AS (
+    UPDATE matches SET due = now() WHERE (subscription, did) IN (
+        SELECT subscription, did FROM matches WHERE due > now() + '1 minute' FOR UPDATE SKIP LOCKED))
 UPDATE drains SET pass_from = now() WHERE store IN (
     SELECT store FROM drains WHERE pass_from > now() + '1 minute' FOR UPDATE SKIP LOCKED);

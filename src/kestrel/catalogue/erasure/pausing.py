@@ -30,7 +30,7 @@ class Deletion(msgspec.Struct):
 async def state(tx: Tx) -> Deletion:
     [due] = await tx.rows(SQL.awaited)
     resume_after = tx.grid[RESUME_AFTER] if await settings.old_tokens_left(tx) else None
-    return Deletion(tx.grid[DELETION_PAUSED], resume_after, *due)
+    return Deletion(tx.grid[DELETION_PAUSED], resume_after, *[*due, await tx.value(SQL.dark_files)])
 
 
 async def pause(tx: Tx, reason: str | None) -> datetime:

@@ -1,6 +1,8 @@
 -- name: awaited
 SELECT (SELECT count(*) FROM rules WHERE expires_at <= now() AND NOT locked AND NOT ended),
     (SELECT count(*) FROM erasures WHERE due <= now() AND stage <> 'waiting'),
-    coalesce(sum(cardinality(files)), 0)::bigint, coalesce(sum(bytes), 0)::bigint,
-    (SELECT count(*) FROM dark_files WHERE state IN ('confirmed', 'condemned', 'deleting'))
+    coalesce(sum(cardinality(files)), 0)::bigint, coalesce(sum(bytes), 0)::bigint
 FROM tasks WHERE job = 'reap' AND due < now() + '1 minute';
+
+-- name: dark_files
+SELECT count(*) FROM dark_files WHERE state IN ('confirmed', 'condemned', 'deleting');

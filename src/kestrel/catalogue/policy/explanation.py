@@ -49,7 +49,10 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
         raise RuleNotFound(f"Rule {rule.uuid.hex} has ended.")
     locks = {LockStatus(part): (count, size) for part, count, size in await tx.rows(SQL.locks, rule.id)}
     queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
-    seconds = await tx.column(SQL.seconds_left, rule.id, list({group.store for group in queued}), BYTES_LIKE_A_FILE)
+    stores = list({group.store for group in queued})
+    left = await tx.rows(SQL.work_left, rule.id, stores, BYTES_LIKE_A_FILE)
+    rates = dict(map(tuple, await tx.rows(SQL.rates, stores, BYTES_LIKE_A_FILE)))
+    seconds = [work / rates[store] if store in rates else None for store, work in left]
     return explain(tx.grid, clock.now(), rule, now, locks, queued, seconds)
 
 

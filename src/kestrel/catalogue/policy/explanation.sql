@@ -6,16 +6,17 @@ SELECT store, sources, blamed, attempts >= $2, attempts > 0, recall IS NOT NULL,
     sum(cardinality(files)), sum(bytes)::bigint, min(since), min(due), max(attempts), min(error)
 FROM tasks WHERE rule = $1 GROUP BY 1, 2, 3, 4, 5, 6;
 
--- name: seconds_left
--- At each store: the work that is done before ours ends, if rules share equally, over the rate of the last minute.
+-- name: work_left
+-- At each store: the work that is done before ours ends, if rules share equally.
 WITH backlog AS MATERIALIZED (
-    SELECT store, rule, sum(size + bytes / $3::float8) AS cost FROM tickets WHERE store = ANY($2::int[]) GROUP BY 1, 2),
-rates AS MATERIALIZED (
-    SELECT destination AS store,
-        sum(files + bytes / $3::float8) / greatest(extract(epoch FROM now() - min(bucket)), 1) AS rate
-    FROM link_totals WHERE bucket > now() - interval '1 minute' AND destination = ANY($2::int[]) AND files > 0 GROUP BY 1)
-SELECT (SELECT sum(least(other.cost, own.cost)) FROM backlog other WHERE other.store = own.store) / rate
-FROM backlog own LEFT JOIN rates USING (store) WHERE rule = $1;
+    SELECT store, rule, sum(size + bytes / $3::float8) AS cost FROM tickets WHERE store = ANY($2::int[]) GROUP BY 1, 2)
+SELECT store, (SELECT sum(least(other.cost, own.cost)) FROM backlog other WHERE other.store = own.store)
+FROM backlog own WHERE rule = $1;
+
+-- name: rates
+-- The work that each store has taken in a second, over the last minute.
+SELECT destination, sum(files + bytes / $2::float8) / greatest(extract(epoch FROM now() - min(bucket)), 1)
+FROM link_totals WHERE bucket > now() - interval '1 minute' AND destination = ANY($1::int[]) AND files > 0 GROUP BY 1;
 
 -- name: stuck
 (SELECT id FROM tasks WHERE rule = $1 AND attempts > 0 LIMIT $4)

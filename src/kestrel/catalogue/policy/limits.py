@@ -29,10 +29,16 @@ def total(amounts: Mapping[int, int], stores: StoreIds) -> int:
     return sum(amount for store, amount in amounts.items() if store in stores)
 
 
-async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
-    found = {account: Standing() for account in ids}
+async def of(tx: Tx, ids: Sequence[int]) -> dict[int, dict[str, int | None]]:
+    """Each account's limits, by expression."""
+    found: dict[int, dict[str, int | None]] = {account: {} for account in ids}
     for account, expression, size in await tx.rows(SQL.limits, ids):
-        found[account].limits[expression] = size
+        found[account][expression] = size
+    return found
+
+
+async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
+    found = {account: Standing(own) for account, own in (await of(tx, ids)).items()}
     for account, store, files, size, held in await tx.rows(SQL.usage, ids):
         found[account].files[store], found[account].bytes[store], found[account].held[store] = files, size, held
     return found

@@ -77,7 +77,10 @@ async def _page_of_files(tx: Tx, dataset: int, after: int) -> tuple[list[Happeni
     return await describe(tx, await tx.rows(SQL.of_files, ids)), ids[-1] if len(ids) == PAGE else None
 
 
-async def forget_findings(tx: Tx, age: timedelta) -> bool:
+async def forget_findings(db: Database, age: timedelta) -> bool:
     """Trims the audit's settled findings, once no dump that is still to be judged is likely to be older than they."""
-    age = max(age, 4 * tx.grid[AUDIT_GRACE])
-    return bool(await tx.value(SQL.forget_findings, age, FORGOTTEN_AT_ONCE) == FORGOTTEN_AT_ONCE)
+
+    async def forget(statement: str, tx: Tx) -> bool:
+        return len(await tx.rows(statement, max(age, 4 * tx.grid[AUDIT_GRACE]), FORGOTTEN_AT_ONCE)) == FORGOTTEN_AT_ONCE
+
+    return any([await db.run(partial(forget, one), long=True) for one in (SQL.forget_losses, SQL.forget_dark_files)])

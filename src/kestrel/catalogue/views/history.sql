@@ -27,12 +27,11 @@ SELECT file FROM contents WHERE (dataset, file) > ($1, $2) AND dataset <= $1 ORD
 -- name: of_files
 SELECT * FROM events WHERE did = ANY($1::bigint[]) ORDER BY did, id;
 
--- name: forget_findings
-WITH settled AS (
-    DELETE FROM losses WHERE id = ANY(ARRAY(
-        SELECT id FROM losses WHERE outcome > 'lost' AND found_at < now() - $1::interval LIMIT $2)) RETURNING 1),
-cleaned AS (
-    DELETE FROM dark_files WHERE state >= 'deleted' AND (store, key) IN (
-        SELECT store, key FROM dark_files WHERE state >= 'deleted' AND changed_at < now() - $1::interval LIMIT $2)
-    RETURNING 1)
-SELECT greatest((SELECT count(*) FROM settled), (SELECT count(*) FROM cleaned));
+-- name: forget_losses
+DELETE FROM losses WHERE id = ANY(ARRAY(
+    SELECT id FROM losses WHERE outcome > 'lost' AND found_at < now() - $1::interval LIMIT $2)) RETURNING 1;
+
+-- name: forget_dark_files
+DELETE FROM dark_files WHERE state >= 'deleted' AND (store, key) IN (
+    SELECT store, key FROM dark_files WHERE state >= 'deleted' AND changed_at < now() - $1::interval LIMIT $2)
+RETURNING 1;

@@ -38,12 +38,13 @@ HIDDEN_EXAMINED = 20_000  # Replicas. A whole server's may be hidden, and the st
 
 
 async def take(tx: Tx, survey: Survey) -> Measures:
+    waits = [seconds or 0 for statement in (SQL.waits, SQL.policy_waits) for seconds in (await tx.rows(statement))[0]]
     return Measures(
         grid=tx.grid,
         time=await tx.now(),
         workers=[Worker(*row) for row in await tx.rows(SQL.workers, SILENCE)],
         queues=[Queue(*row) for row in await tx.rows(SQL.queues)],
-        waits=Waits(*(seconds or 0 for seconds in (await tx.rows(SQL.waits))[0])),
+        waits=Waits(*waits),
         failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER, INTERNAL_ERROR)],
         unevaluated=[Unevaluated(*row) for row in await tx.rows(SQL.unevaluated)],
         stuck_rules=await tx.value(SQL.stuck_rules),

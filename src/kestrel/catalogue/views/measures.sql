@@ -16,8 +16,10 @@ SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK'
 -- name: waits
 SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
     extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk AND not_before IS NULL))::float8,
-    extract(epoch FROM now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8,
-    extract(epoch FROM now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
+    extract(epoch FROM now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8;
+
+-- name: policy_waits
+SELECT extract(epoch FROM now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
     extract(epoch FROM now() - (SELECT min(due) FROM matches WHERE due IS NOT NULL))::float8,
     extract(epoch FROM now() - (
         SELECT min(expires_at) FROM rules WHERE expires_at IS NOT NULL AND NOT locked AND NOT ended))::float8;
