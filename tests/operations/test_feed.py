@@ -117,8 +117,8 @@ async def test_only_old_and_settled_findings_are_forgotten(rig):
 
     async def left(tx):
         return await tx.column(
-            "SELECT outcome::text || (now() - found_at) FROM losses "
-            "UNION ALL SELECT state::text || (now() - changed_at) FROM dark_files ORDER BY 1"
+            "SELECT outcome::text || date_trunc('day', now() - found_at) FROM losses "
+            "UNION ALL SELECT state::text || date_trunc('day', now() - changed_at) FROM dark_files ORDER BY 1"
         )
 
     await rig.db.run(work)
