@@ -12,7 +12,7 @@ import pytest
 from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
-from kestrel.api.loans import CONNECTIONS
+from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from tests.support.api import WAITING, locked, running_api
 from tests.support.cluster import wait_until
 from tests.support.database import fresh_database
@@ -81,6 +81,51 @@ def test_slow_calls_of_many_accounts_hold_up_no_look_up_upload_or_health_check(r
         upload = {"store": "A", "files": [{"did": "s:new", "bytes": 1, "adler32": "1"}]}
         assert root.ok("POST", "/replicas/list", LOOK_UP, timeout=10) and root.ok("GET", "/ready")
         assert heavy.ok("POST", "/v1/uploads", upload, timeout=10)[0]["url"]
+
+
+def test_slow_calls_of_many_accounts_give_way_to_anothers_call_and_are_all_answered_later(root, catalogue_url):
+    light, greedy = root.acting_as("light"), [root.acting_as(f"greedy{n}") for n in range(12)]
+    with ExitStack() as calls:
+        with locked(catalogue_url, "subscriptions"):
+            slow = [calls.enter_context(sent(http, Heavy("GET", "/subscriptions"))) for http in greedy * 3]
+            wait_until(lambda: waiting(catalogue_url) >= SLOW_CONNECTIONS)
+            for _ in range(5):
+                assert light.ok("GET", "/scopes", timeout=10)
+        assert {connection.getresponse().status for connection in slow} == {200}
+
+
+def test_a_write_that_gave_way_is_carried_out_once(root, catalogue_url):
+    light, greedy = root.acting_as("light"), [root.acting_as(f"greedy{n}") for n in range(12)]
+    for n in range(12):
+        root.ok("POST", f"/accounts/greedy{n}/scopes/gift{n}")
+    with ExitStack() as calls:
+        with locked(catalogue_url, "scopes"):
+            slow = [
+                calls.enter_context(sent(http, Heavy("PUT", f"/scopes/light/gift{n}")))
+                for n, http in enumerate(greedy)
+            ]
+            wait_until(lambda: waiting(catalogue_url) >= SLOW_CONNECTIONS)
+            assert light("GET", "/subscriptions", timeout=10).ok
+        assert {connection.getresponse().status for connection in slow} == {201}
+
+
+def test_an_item_that_waits_for_a_lock_does_not_take_its_batch_with_it(root, catalogue_url):
+    """A batch gathers behind the three that can run at once, so that it has both accounts' items."""
+    held, other = root.acting_as("heavy"), root.acting_as("light")
+    dataset = {"type": "DATASET"}
+    for account in ("heavy", "light"):
+        root.ok("POST", f"/accounts/{account}/scopes/{account}.batch")
+    held.ok("POST", "/dids/heavy.batch/taken", dataset)
+    with psycopg.connect(catalogue_url) as blocker, ExitStack() as calls:
+        blocker.execute("UPDATE dids SET name = 'wanted' WHERE name = 'taken'")
+        stuck = []
+        for number in range(1, 5):
+            stuck.append(calls.enter_context(sent(held, Heavy("POST", "/dids/heavy.batch/wanted", dataset))))
+            wait_until(lambda least=min(number, 3): waiting(catalogue_url) >= least)
+        for number in range(5):
+            other.ok("POST", f"/dids/light.batch/free{number}", dataset, timeout=15)
+        blocker.rollback()
+        assert sorted(connection.getresponse().status for connection in stuck) == [201, 409, 409, 409]
 
 
 def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres_server, tmp_path):

@@ -44,6 +44,7 @@ class Call:
     room = 0
     turn: tuple[Turns, Turn] | None = None
     overran = False
+    slow = False  # It has had to give up a connection for others.
 
     def __init__(self, context: Context, shared: dict[Any, Any], request: Request, route: Route) -> None:
         self.context, self.request, self.route = context, request, route

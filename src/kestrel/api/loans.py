@@ -1,12 +1,16 @@
-"""Lends connections to the catalogue for the work that a call does by itself, and takes them back if its caller goes.
+"""Lends connections to the catalogue for the work that a call does by itself, and takes them back if it must.
 
-Work that calls share, as in a batch, is nobody's, and has the rest of the pool.
+Work that turns out slow may keep only some of them from an account that has none. The rest is stopped, and begins again
+in a queue of its own. Work that calls share, as in a batch, is nobody's, and has the rest of the pool.
 """
 
+import math
 import time
+from collections import Counter
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass
 
 from kestrel.api.call import Call
 from kestrel.api.outages import BEAT, Outages
@@ -15,15 +19,24 @@ from kestrel.catalogue.db.connections import Loan, for_everyone
 from kestrel.model.errors import TookTooLong
 
 CONNECTIONS = 7  # Of the pool's ten.
+SLOW_CONNECTIONS = 5  # Of those, for work that has run for over a beat.
 _NEARLY = 0.75  # Of a loan's deadline. The catalogue's own limit comes a little before ours.
 _ENCLOSING: ContextVar[Loan | None] = ContextVar("enclosing", default=None)  # It may have ended.
+
+
+@dataclass(slots=True)
+class _Terms:
+    call: Call
+    ending: ExitStack
+    insecure: Turn | None = None  # Its turn, unless it is sure to keep that to the end.
 
 
 class Loans:
     def __init__(self, outages: Outages) -> None:
         self._outages = outages
-        self._turns = Turns(CONNECTIONS)
-        self._running: dict[Loan, Call] = {}
+        self._turns, self._slow_turns = Turns(CONNECTIONS), Turns(SLOW_CONNECTIONS)
+        self._running: dict[Loan, _Terms] = {}  # Oldest first.
+        self._known_slow: Counter[Turn] = Counter()  # While such work is there, more of its kind joins the slow queue.
 
     @asynccontextmanager
     async def lend(self, call: Call, deadline: float) -> AsyncIterator[Loan]:
@@ -33,31 +46,57 @@ class Loans:
                 "This call needed more time in the catalogue than one may have, so it was stopped. "
                 "Ask for less at a time, or narrow it."
             )
-        # Work within a loan must not wait for a turn, which could be that loan's. Work beside one takes its own.
-        loan, turn, waited = Loan(), None, False
-        if _ENCLOSING.get() not in self._running:
-            turn = Turn(call.party, call.route.path)
-            if waited := not self._turns.take_if_free(turn):
-                await self._turns.take(turn)
-            _ENCLOSING.set(loan)
-        try:
-            if waited:  # Its own slow calls can keep it waiting for as long as the client likes.
-                with for_everyone():
-                    await call.confirm_access()
+        with ExitStack() as ending:
+            loan, terms = Loan(), _Terms(call, ending)
+            # Work within a loan must not wait for a turn, which could be that loan's. Work beside one takes its own.
+            if _ENCLOSING.get() not in self._running:
+                _ENCLOSING.set(loan)
+                await self._await_turn(terms, endless=deadline == math.inf)
             call.require_caller()
-            self._running[loan] = call
-            yield loan
-        except ConnectionError:
-            slow = time.monotonic() - loan.since >= _NEARLY * deadline
-            call.overran = slow and self._outages.steady_since(loan.since)
-            raise
-        finally:
-            self._running.pop(loan, None)
-            if turn:
-                self._turns.give_back(turn)
+            self._running[loan] = terms
+            try:
+                yield loan
+            except ConnectionError:
+                slow = time.monotonic() - loan.since >= _NEARLY * deadline
+                call.overran = slow and self._outages.steady_since(loan.since)
+                raise
+            finally:
+                del self._running[loan]
 
-    async def recall_abandoned(self) -> None:
-        """It costs the connection, so work that has only just begun is left to end by itself."""
-        for loan, call in self._running.items():
-            if not call.request.wire.open and loan.since < time.monotonic() - BEAT:
+    async def _await_turn(self, terms: _Terms, *, endless: bool) -> None:
+        call, waited = terms.call, False
+        turn, queues = Turn(call.party, call.route.path), [self._turns]
+        if call.slow:
+            self._known_slow[turn] += 1
+            terms.ending.callback(self._forget_slow, turn)
+        if endless or turn in self._known_slow:
+            queues.insert(0, self._slow_turns)
+        else:
+            terms.insecure = turn
+        for queue in queues:
+            if not queue.take_if_free(turn):
+                waited = True
+                await queue.take(turn)
+            terms.ending.callback(queue.give_back, turn)
+        if waited:  # Its own slow calls can keep it waiting for as long as the client likes.
+            with for_everyone():
+                await call.confirm_access()
+
+    def _forget_slow(self, turn: Turn) -> None:
+        self._known_slow -= Counter([turn])
+
+    async def review(self) -> None:
+        """A recall costs the connection, so work that has only just begun is left to end by itself."""
+        lasting, wanted = time.monotonic() - BEAT, self._turns.starving
+        for loan, terms in self._running.items():
+            if loan.since > lasting:
+                continue
+            if not terms.call.request.wire.open:
+                loan.recall()
+            elif terms.insecure and self._slow_turns.take_if_free(terms.insecure):
+                terms.ending.callback(self._slow_turns.give_back, terms.insecure)
+                terms.insecure = None
+            elif terms.insecure and wanted and loan.repeatable() and self._outages.steady_since(loan.since):
+                wanted -= 1
+                terms.call.slow, terms.insecure = True, None
                 loan.recall()

@@ -46,6 +46,11 @@ class Turns:
         self._count(turn, -turn.weight)
         self._grant()
 
+    @property
+    def starving(self) -> int:
+        """How many parties wait, and hold nothing."""
+        return len({party for party, _ in self._waiting if not self._held[party]})
+
     def _is_due(self, party: Hashable, purpose: Hashable) -> bool:
         return 2 * self._held[party] < self._free or (self._free > self._reserve and not self._held[party, purpose])
 

@@ -18,6 +18,10 @@ class Lengthy(KestrelError):
     """Work that would hold up the rest of its transaction. It is done again by itself, so no user sees this."""
 
 
+class Overran(Exception):
+    """A batch took too long, and nobody knows for which item's sake. Each caller then does its own by itself."""
+
+
 class InvalidObject(KestrelError):
     status = 400
 

@@ -146,8 +146,9 @@ class Database:
         """Refusals and conflicts are returned, not raised, so that their connection goes back to the pool."""
         committing = False
         reset = "; RESET transaction_timeout" if long else ""
+        deadline = LONG_DEADLINE if long else DEADLINE
         try:
-            async with self.pool.borrow(LONG_DEADLINE if long else DEADLINE) as connection:
+            async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
                 await self._begin(connection, UNPINNED.format("") if long else "BEGIN")
                 tx = Tx(connection, self.grid, actor)
                 try:
@@ -168,7 +169,7 @@ class Database:
         return result
 
     async def _read(self, work: Work[T]) -> T | Exception:
-        async with self.pool.borrow(DEADLINE) as connection:
+        async with self.pool.borrow(DEADLINE, repeatable=lambda: True) as connection:
             tx = _Reading(connection, self.grid, self.name)
             outcome: T | Exception
             try:
