@@ -31,6 +31,17 @@ class Nodes:
         with suppress(Unanswered):
             asyncio.run(put())
 
+    def lead_etcd(self, name):
+        """Makes that node's member the leader of etcd."""
+
+        async def transfer():
+            async with self._node.session() as session:
+                group = Consensus(session, self._node.group)
+                [member] = [each for each in await group.membership() if each["name"] == name]
+                await group.call("maintenance/transfer-leadership", {"targetID": str(member["id"])})
+
+        asyncio.run(transfer())
+
     def down(self, *names):
         return self._cluster.held(*(part for name in names for part in self._cluster.node(name)))
 
