@@ -119,9 +119,9 @@ def test_an_item_that_waits_for_a_lock_does_not_take_its_batch_with_it(root, cat
     with psycopg.connect(catalogue_url) as blocker, ExitStack() as calls:
         blocker.execute("UPDATE dids SET name = 'wanted' WHERE name = 'taken'")
         stuck = []
-        for number in range(1, 5):
+        for waiters in (1, 2, 3, 3):
             stuck.append(calls.enter_context(sent(held, Heavy("POST", "/dids/heavy.batch/wanted", dataset))))
-            wait_until(lambda least=min(number, 3): waiting(catalogue_url) >= least)
+            wait_until(lambda least=waiters: waiting(catalogue_url) >= least)
         for number in range(5):
             other.ok("POST", f"/dids/light.batch/free{number}", dataset, timeout=15)
         blocker.rollback()
