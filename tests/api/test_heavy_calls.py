@@ -101,8 +101,7 @@ def test_a_write_that_gave_way_is_carried_out_once(root, catalogue_url):
     with ExitStack() as calls:
         with locked(catalogue_url, "scopes"):
             slow = [
-                calls.enter_context(sent(http, Heavy("PUT", f"/scopes/light/gift{n}")))
-                for n, http in enumerate(greedy)
+                calls.enter_context(sent(http, Heavy("PUT", f"/scopes/light/gift{n}"))) for n, http in enumerate(greedy)
             ]
             wait_until(lambda: waiting(catalogue_url) >= SLOW_CONNECTIONS)
             assert light("GET", "/subscriptions", timeout=10).ok
