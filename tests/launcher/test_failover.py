@@ -159,6 +159,18 @@ def test_sound_disks_are_kept_when_all_machines_fail_at_once(cluster, nodes, pro
     assert cluster.log("supervisor").count("lacks writes") == before
 
 
+def test_a_primary_outlasts_a_slow_election_in_etcd_while_the_spare_is_away(cluster, nodes, probe):
+    primary, standby, spare = nodes.settle()
+    log = partial(cluster.log, f"{primary}-patroni")
+    before = len(log())
+    with nodes.frozen(spare), cluster.paused(f"{standby}-etcd"):
+        cluster.wait_until(lambda: log()[before:].count("Request to server") > 3, what="it has tried every member")
+    probe.wait_for_writes()
+    assert nodes.settle()[0] == primary and "demoting self" not in log()[before:]
+    waits = re.findall(r"read timeout=([0-9.]+)", log()[before:])
+    assert waits and max(map(float, waits)) < 2, "a frozen member would delay a failover"
+
+
 def test_a_standby_whose_wal_is_gone_is_cloned_again(cluster, nodes, probe):
     primary, _, spare = nodes.settle()
     admin_url = Plan.load(cluster.directory).catalogue.admin_url(cluster.directory)

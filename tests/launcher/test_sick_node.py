@@ -14,7 +14,7 @@ import pytest
 from kestrel.catalogue.db.primary import Lookout
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import ask_patroni
-from kestrel.launcher.ha.patroni import keep_slots
+from kestrel.launcher.ha.patroni import share_patience
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.supervisor import Program, Supervisor
 from tests.support.nodes import Nodes
@@ -46,13 +46,14 @@ async def test_a_cluster_that_was_founded_earlier_comes_to_keep_an_absent_standb
     async with node.session() as session:
 
         async def without_it():
-            await ask_patroni(session, node.address, "PATCH", "config", {"member_slots_ttl": None})
+            await ask_patroni(session, node.address, "PATCH", "config", {"member_slots_ttl": None, "retry_timeout": 3})
             shared = await ask_patroni(session, node.address, "GET", "config")
             return "ttl" in shared and "member_slots_ttl" not in shared
 
         await eventually(without_it)  # Patroni answers from a cache.
-        await keep_slots(node)
-        assert (await ask_patroni(session, node.address, "GET", "config"))["member_slots_ttl"] == "7d"
+        await share_patience(node)
+        shared = await ask_patroni(session, node.address, "GET", "config")
+        assert (shared["member_slots_ttl"], shared["retry_timeout"]) == ("7d", 9)
 
 
 @pytest.mark.slow

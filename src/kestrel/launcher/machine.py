@@ -16,7 +16,7 @@ from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
-from kestrel.launcher.ha.patroni import keep_slots, keep_wal, raise_connection_limit
+from kestrel.launcher.ha.patroni import keep_wal, raise_connection_limit, share_patience
 from kestrel.launcher.plan import Contents, Plan
 from kestrel.launcher.ports import require_free
 from kestrel.launcher.readiness import wait_until_serving
@@ -79,7 +79,7 @@ class Machine:
         if isinstance(catalogue, Replicated) and catalogue.hosted:
             self._awaited = "the catalogue's standbys"
             await wait_until_redundant(node := catalogue.node(directory, catalogue.hosted[0]), catalogue.hosted)
-            await keep_slots(node)
+            await share_patience(node)
             await keep_wal(node, plan.sizing.kept_wal_size if backed_up else None)
             if await raise_connection_limit(node, plan.sizing.connections):
                 log.warning(

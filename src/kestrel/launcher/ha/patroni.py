@@ -26,8 +26,11 @@ _REPLICATION = {
     "wal_retrieve_retry_interval": "500ms",
 }
 _CLONING = "-c wal_sender_timeout=10min"  # Else one stall of a disk, in hours of copying, starts the clone again.
-# An absent standby's slot keeps the WAL that it needs, up to a limit in bytes. Patroni would drop it after 30 minutes.
-_SLOTS = {"member_slots_ttl": "7d"}
+_PATIENCE = {
+    # An absent standby's slot keeps the WAL that it needs, up to a limit in bytes. Patroni's default is 30 minutes.
+    "member_slots_ttl": "7d",
+    "retry_timeout": 9,  # For etcd, before a primary steps down. It is the most that `ttl` allows.
+}
 
 
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
@@ -42,12 +45,12 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
     node.data.parent.mkdir(exist_ok=True)
     unprivileged.hand_over(node.data)
-    return unprivileged.command(sys.executable, "-P", "-m", "patroni", path)
+    return unprivileged.command(sys.executable, "-P", "-m", f"{__package__}.patient_patroni", path)
 
 
-async def keep_slots(node: Node) -> None:
-    """For a cluster that was founded without this setting."""
-    await _share(node, _SLOTS, lambda shared: _SLOTS.items() <= shared.items())
+async def share_patience(node: Node) -> None:
+    """For a cluster that was founded without these settings."""
+    await _share(node, _PATIENCE, lambda shared: _PATIENCE.items() <= shared.items())
 
 
 async def keep_wal(node: Node, size: str | None) -> None:
@@ -145,9 +148,8 @@ def _catch_up_command(node: Node) -> str:
 
 def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]:
     return {
-        "ttl": 20,  # These three are the least that Patroni allows.
+        "ttl": 20,  # These two are the least that Patroni allows.
         "loop_wait": 1,
-        "retry_timeout": 3,
         "primary_start_timeout": 0,  # Fail over rather than restart.
         # One named standby confirms every commit, and only it can be promoted. So a deposed primary commits nothing.
         "synchronous_mode": True,
@@ -156,7 +158,7 @@ def _shared_configuration(parameters: Mapping[str, str | int]) -> dict[str, Any]
         "failsafe_mode": True,
         "check_timeline": True,
         "maximum_lag_on_failover": 2**40,  # Off: unsent WAL was never acknowledged, and old disks have their own check.
-        **_SLOTS,
+        **_PATIENCE,
         "postgresql": {
             "use_pg_rewind": True,
             "use_slots": True,
