@@ -37,6 +37,28 @@ def test_a_narrowed_change_has_the_same_consequences(locks, old, new):
         assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
 
 
+@settings(max_examples=1000, deadline=None)
+@given(LOCKS, st.booleans(), REPLICAS, REPLICAS, REPLICAS, st.sampled_from(DidState))
+def test_so_has_one_that_leaves_sound_copies_elsewhere_alone(locks, stuck, kept, old, new, state):
+    locks = {Lock(rule, store, rule % 2, leaving) for (rule, store), leaving in locks.items() if stuck or store > 0}
+    locks |= {Lock(7, store, 1, False) for store in (4, 5, 6)}
+    kept = [*kept, *((store, ReplicaState.AVAILABLE, None) for store in (4, 5, 6, 7))]
+    replicas = replicas_of([*kept, *old, *new])
+    stay, end = len(kept), len(kept) + len(old)
+    before = File(1, "s", "f", 1, 1, 1, state, NOW, replicas[:end], frozenset(locks), frozenset([9]))
+    file = structs.replace(before, replicas=replicas[:stay] + replicas[end:])
+    with patch.object(narrowing, "FEW", 0):
+        assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
+
+
+def test_beginning_a_copy_of_a_file_at_many_stores_looks_at_three():
+    locks = frozenset(Lock(store, store, 1) for store in range(1, 301))
+    available = tuple(Replica(store, store, ReplicaState.AVAILABLE) for store in range(1, 200))
+    before = File(1, "s", "f", 1, 1, 1, DidState.REGISTERED, NOW, available, locks)
+    file = structs.replace(before, replicas=(*available, Replica(300, 300, ReplicaState.COPYING)))
+    assert [(len(one.locks), len(one.replicas)) for one in narrowing.narrowed(before, file)] == [(3, 2), (3, 3)]
+
+
 def test_beginning_a_copy_of_a_popular_file_looks_at_a_lock_for_each_store():
     locks = frozenset(Lock(rule, 1 + rule % 4, 1) for rule in range(1000))
     available = Replica(1, 1, ReplicaState.AVAILABLE)

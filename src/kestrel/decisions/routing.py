@@ -8,7 +8,7 @@ from typing import NamedTuple
 from kestrel.model.grid import Grid
 from kestrel.model.transfers import Standing
 
-MOST_SOURCES = 32  # Each costs the mover a lane. Destinations draw different ones.
+MOST_SOURCES = 8  # Each costs the mover a lane, and the stores a connection. Destinations draw different ones.
 
 
 class Obstacle(Enum):
