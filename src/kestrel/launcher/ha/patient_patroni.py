@@ -6,8 +6,8 @@ because etcd is electing a leader. With a long one, a frozen member delays every
 
 from typing import Any
 
-from patroni.__main__ import main
-from patroni.dcs.etcd import AbstractEtcdClientWithFailover as Client
+from patroni.__main__ import main  # type: ignore[import-untyped]
+from patroni.dcs.etcd import AbstractEtcdClientWithFailover as Client  # type: ignore[import-untyped]
 
 A_ROUND = 3.0  # Seconds, for three members.
 
@@ -19,5 +19,5 @@ def _divide_a_round(client: Client, members: int, timeout: float | None = None) 
 
 
 if __name__ == "__main__":
-    Client._calculate_timeouts = _divide_a_round  # type: ignore[method-assign,assignment]
+    Client._calculate_timeouts = _divide_a_round
     main()
