@@ -29,7 +29,11 @@ def flood(count, datasets, movers, folder):
     settings = {"processes.mover": movers, "standin.stores_per_process": -(-count // 4)}
     with stage.running(dict.fromkeys(stores, ""), settings, folder) as cluster, ThreadPoolExecutor(1) as thread:
         background.load(cluster.database_url, stage.SCOPE, wanted + small)
-        others, storm, start = stage.TimedRules(cluster.client), stage.TimedRules(cluster.client, 1), time.time()
+        others, storm, start = (
+            stage.TimedRules(cluster.client),
+            stage.TimedRules(cluster.client, count / 1000),
+            time.time(),
+        )
 
         def trickle():
             for n, (dataset, (_, store)) in enumerate(zip(small, links, strict=True)):
