@@ -21,6 +21,7 @@ from kestrel.storage.tape import Locality
 from kestrel.verification.absences import MAY_BE_AWAY, Absences, next_look
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
 from kestrel.verification.markers import mark_new_stores
+from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.tape import Localities
@@ -192,6 +193,7 @@ async def main(context: Context) -> None:
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
+        context.repeat(lambda: complete_old_keys(context), every=2),
         context.repeat(Survey(context).step, every=1),
         context.repeat(lambda: context.db.run(scrubbing.step), every=2),
     )

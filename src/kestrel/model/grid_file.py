@@ -33,6 +33,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     read_urls: list[str] | None = None
     type: Literal["disk", "tape"] | None = None
     kind: StoreKind | None = None
+    token_base: str | None = None  # An empty one is removed.
     site: str | None = None  # This and `continent` are attributes with keys of their own. An empty one is removed.
     continent: str | None = None
     attributes: dict[str, Scalar] | None = None  # If given, replaces all the others.
@@ -63,7 +64,8 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
             "max_outbound": self.max_outbound,
         }
         capacity = {} if self.capacity is None else {"capacity": parse_limit(self.capacity)}
-        return {name: value for name, value in fields.items() if value is not None} | capacity
+        base = {} if self.token_base is None else {"token_base": self.token_base or None}
+        return {name: value for name, value in fields.items() if value is not None} | capacity | base
 
     def _attributes(self, old: Mapping[str, str]) -> dict[str, str]:
         own_keys = {"site": self.site, "continent": self.continent}

@@ -54,6 +54,8 @@ class Store:
     read_urls: tuple[str, ...] = ()  # The same root in other schemes, for readers that ask for them.
     rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
     kind: StoreKind | None = None  # None if it was never stated.
+    token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
+    failed_test: str | None = None  # What its last `kestrel store test` found wrong.
 
     def __post_init__(self) -> None:
         """The catalogue gives plain lists and text."""
@@ -64,6 +66,11 @@ class Store:
     @property
     def site(self) -> str:
         return self.attributes.get("site", self.name)
+
+    @property
+    def takes_rules(self) -> bool:
+        """It may be chosen for new copies."""
+        return self.can_write and not self.failed_test
 
     @property
     def sick(self) -> bool:

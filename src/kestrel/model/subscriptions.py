@@ -47,7 +47,9 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
         if self.sentence is not None or self.copies is None or self.rse_expression is None:
             raise InvalidObject("A subscription's rule has a sentence, or else copies and an rse_expression.")
         stores = map(grid.stores.__getitem__, grid.index.checked(self.rse_expression))
-        copies = sum(store.can_write and not store.draining for store in stores) if self.copies == "*" else self.copies
+        copies = (
+            sum(store.takes_rules and not store.draining for store in stores) if self.copies == "*" else self.copies
+        )
         return Sentence((Clause(copies, self.rse_expression),), lifetime_of(self.lifetime or None))
 
 

@@ -103,16 +103,17 @@ class Session:
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
-        self._tokens: dict[tuple[str, Operation], tuple[str, str, float]] = {}
+        self._tokens: dict[tuple[object, ...], tuple[str, Signer | None, float]] = {}
         self._sharing: dict[tuple[str, Operation, int, str], SharedToken] = {}
 
     def store_wide(self, store: Store, operation: Operation) -> str:
         """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""
         signer, now = self.signer(), clock.seconds()
-        value, key, minted = self._tokens.get((store.url, operation), ("", "", 0.0))
-        if key != signer.key.id or not 0 <= now - minted < _TOKEN_REUSE:
+        purpose = store.url, store.kind, store.token_base, operation
+        value, signed_by, minted = self._tokens.get(purpose, ("", None, 0.0))
+        if signed_by is not signer or not 0 <= now - minted < _TOKEN_REUSE:
             value = "Bearer " + signer.token(store, operation, [""], now + TOKEN_LIFE)
-            self._tokens[store.url, operation] = (value, signer.key.id, now)
+            self._tokens[purpose] = (value, signer, now)
         return value
 
     async def for_path(self, store: Store, operation: Operation, path: str, expires: float, bearer: Store) -> str:

@@ -4,14 +4,17 @@ import re
 import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any, Literal
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
 
+import jwt
 import msgspec
 from cryptography.hazmat.primitives import serialization
-from cryptography.hazmat.primitives.asymmetric import ec
-from jwt.algorithms import ECAlgorithm
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+from jwt.algorithms import ECAlgorithm, RSAAlgorithm
 
+from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
 from kestrel.storage import es256
@@ -25,6 +28,10 @@ _RIGHTS: dict[Operation, tuple[str, ...]] = {
     "delete": ("modify",),
     "stage": ("stage",),
 }
+# Where only `storage.modify` may write, a writer's token has a subject of its own. The site maps that to an account
+# which can create a file, and can neither change nor delete one. `storage.uploading` makes sure that it has.
+WRITE_ONCE = "kestrel-write-once"
+_END_OF_KEY = "-----END PRIVATE KEY-----\n"
 _NEEDS_ESCAPING = re.compile(r"[^\w.~+=@/-]")
 _PLAIN = re.compile(r"[A-Za-z0-9_.~/-]*")  # What `quote` leaves as it is, at several times the cost.
 _UNSPELLABLE = re.compile(r"\s|%[0-9a-fA-F]{2}")
@@ -34,24 +41,39 @@ _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accep
 @dataclass(frozen=True, slots=True)
 class SigningKey:
     id: str
-    private_pem: str = field(repr=False)
+    private_pem: str = field(repr=False)  # An elliptic-curve key, then an RSA key. One from an old release lacks that.
+
+    @property
+    def rsa_pem(self) -> str:
+        return self.private_pem.partition(_END_OF_KEY)[2]
+
+    @property
+    def rsa_id(self) -> str:
+        return f"{self.id}-rsa"
 
 
 def new_signing_key() -> SigningKey:
-    pem = ec.generate_private_key(ec.SECP256R1()).private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    return SigningKey(secrets.token_hex(8), pem.decode())
+    return SigningKey(secrets.token_hex(8), _pem(ec.generate_private_key(ec.SECP256R1())) + new_rsa_pem())
+
+
+def new_rsa_pem() -> str:
+    return _pem(rsa.generate_private_key(65537, 2048))
+
+
+def _pem(key: ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey) -> str:
+    forms = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    return key.private_bytes(*forms).decode()
 
 
 def jwks(keys: Iterable[SigningKey]) -> dict[str, Any]:
     """The public halves, as stores fetch them from the issuer."""
-    return {
-        "keys": [
-            ECAlgorithm.to_jwk(_load(key).public_key(), as_dict=True) | {"kid": key.id, "alg": "ES256", "use": "sig"}
-            for key in keys
-        ]
-    }
+    published = []
+    for key in keys:
+        published.append(ECAlgorithm.to_jwk(_load(key).public_key(), as_dict=True) | {"kid": key.id, "alg": "ES256"})
+        if key.rsa_pem:
+            numbers = RSAAlgorithm.to_jwk(_load_rsa(key).public_key(), as_dict=True)
+            published.append({"kty": "RSA", "n": numbers["n"], "e": numbers["e"], "kid": key.rsa_id, "alg": "RS256"})
+    return {"keys": [one | {"use": "sig"} for one in published]}
 
 
 def url_of(store: Store, path: str) -> str:
@@ -68,24 +90,33 @@ class Signer:
         self._header = msgspec.json.encode({"alg": "ES256", "typ": "JWT", "kid": key.id})
 
     def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
+        habits, subject, rights = habits_of(store), "kestrel", _RIGHTS[operation]
+        if habits.writes_by_modifying and operation == "create":
+            subject, rights = WRITE_ONCE, ("modify", "read")
+        if store.token_base:
+            root = urlsplit(store.url).path.removeprefix(store.token_base)
+            paths = [(root + path).rstrip("/") for path in paths]
         scopes = (scope for path in paths for scope in _spellings(path))
         issued = int(clock.seconds()) - _CLOCK_SKEW
         claims = {
             "wlcg.ver": "1.0",
             "iss": self.issuer,
-            "sub": "kestrel",
+            "sub": subject,
             "aud": store.url,
             "iat": issued,
             "nbf": issued,
             "exp": int(expires),
             "jti": secrets.token_hex(8),
-            "scope": " ".join(f"storage.{right}:/{scope}" for scope in scopes for right in _RIGHTS[operation]),
+            "scope": " ".join(f"storage.{right}:/{scope}" for scope in scopes for right in rights),
         }
+        if habits.needs_rsa and self.key.rsa_pem:
+            return jwt.encode(claims, _load_rsa(self.key), "RS256", {"kid": self.key.rsa_id})
         return es256.sign(self._header, msgspec.json.encode(claims), self._private)
 
     def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
         """For a client, so it opens that path alone, even at a store that then refuses it."""
-        return f"{url_of(store, path)}?authz={self.token(store, operation, [path], expires)}"
+        token = self.token(store, operation, [path], expires)
+        return f"{url_of(store, path)}?{habits_of(store).token_parameter}{token}"
 
 
 def _spellings(path: str) -> list[str]:
@@ -108,7 +139,16 @@ def nameable_folder(path: str) -> str:
 
 
 def _load(key: SigningKey) -> ec.EllipticCurvePrivateKey:
-    private = serialization.load_pem_private_key(key.private_pem.encode(), None)
+    private = serialization.load_pem_private_key(key.private_pem.removesuffix(key.rsa_pem).encode(), None)
     if not isinstance(private, ec.EllipticCurvePrivateKey):
         raise ValueError(f"Signing key {key.id} is not an elliptic-curve key.")
+    return private
+
+
+@lru_cache(maxsize=16)
+def _load_rsa(key: SigningKey) -> rsa.RSAPrivateKey:
+    """We made it ourselves, and checking its primes again would hold up the process."""
+    private = serialization.load_pem_private_key(key.rsa_pem.encode(), None, unsafe_skip_rsa_key_validation=True)
+    if not isinstance(private, rsa.RSAPrivateKey):
+        raise ValueError(f"The second part of signing key {key.id} is not an RSA key.")
     return private

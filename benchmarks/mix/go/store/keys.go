@@ -62,6 +62,9 @@ func (k *issuerKeys) refresh() error {
 	}
 	fresh := map[string]*ecdsa.PublicKey{}
 	for _, each := range published.Keys {
+		if each.X == "" { // An RSA key, which is for other kinds of store.
+			continue
+		}
 		x, _ := base64.RawURLEncoding.DecodeString(each.X)
 		y, _ := base64.RawURLEncoding.DecodeString(each.Y)
 		fresh[each.Kid], _ = ecdsa.ParseUncompressedPublicKey(elliptic.P256(), slices.Concat([]byte{4}, x, y))

@@ -59,7 +59,7 @@ async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool,
     destination = destination or f"type={'tape' if store.tape else 'disk'}"
     tx.grid.index.checked(destination)
     others = (tx.grid.stores[id_] for id_ in tx.grid.index.matching(destination) if id_ != store.id)
-    if not any(other.can_write and not other.draining for other in others):
+    if not any(other.takes_rules and not other.draining for other in others):
         raise InsufficientTargetRSEs(f"No other store in {destination!r} can be written. Name a destination that can.")
     await stores.change(tx, name, draining=True)
     await accounts.save(tx, {ACCOUNT: {"kind": "service", "status": "active"}})

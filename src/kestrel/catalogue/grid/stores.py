@@ -75,6 +75,13 @@ async def state_kinds(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
     await save(tx, {store.name: {"kind": by_url[store.url]} for store in unstated})
 
 
+async def note_test(tx: Tx, tested: Store, failure: str | None) -> None:
+    """A test of a store that has since been removed, moved or given another kind says nothing of it."""
+    now = (await hold(tx)).get(tested.name)
+    if now and (now.url, now.kind, now.token_base) == (tested.url, tested.kind, tested.token_base):
+        await save(tx, {tested.name: {"failed_test": failure}})
+
+
 async def contents(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[int, int]]:
     """The number and bytes of each store's replicas, in any state."""
     return {store: (files, size) for store, files, size in await tx.rows(SQL.contents, list(ids))}
@@ -100,6 +107,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
         tx.events.append(Event("store.changed" if before else "store.added", store=store.id, detail=detail))
     await tx.for_all(SQL.save_read_urls, [(store.id, " ".join(store.read_urls)) for store in changed])
     await tx.for_all(SQL.save, map(_columns, changed))
+    await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
     return stores
 
 
@@ -142,6 +150,10 @@ def _checked(store: Store) -> Store:
     address = _URL.fullmatch(store.url)
     if not address or int(address[2] or 0) > 65535 or {".", ".."} & set(address[3].split("/")):
         raise InvalidObject(f"Store {store.name} needs a URL of the form https://HOST:PORT/PATH/.")
+    if store.token_base:
+        store = replace(store, token_base=store.token_base.rstrip("/") + "/")
+        if not (address[3] + "/").startswith(str(store.token_base)):
+            raise InvalidObject(f"The token base of {store.name} must be its URL's path, or a folder above that.")
     return replace(store, url="https:" + store.url.partition(":")[2].rstrip("/") + "/")
 
 

@@ -83,7 +83,7 @@ async def plan(
     """Raises the refusal. `count_first` is for a rule whose totals do not tell what is paid for."""
     made = await _plan(tx, subject, budget, placer, count_first, briefly)
     if subject.grouping is Grouping.NONE:
-        made.open_to = tuple(id_ for id_, store in placer.stores.items() if store.can_write and budget.covering(id_))
+        made.open_to = tuple(id_ for id_, store in placer.stores.items() if store.takes_rules and budget.covering(id_))
     return made
 
 

@@ -66,5 +66,5 @@ def _room(terms: Terms, grid: Grid, budget: Budget) -> Room:
         (clause, store.id, store.site): budget.room(store.id)
         for clause, stores in enumerate(planning.placer_for(terms, grid).eligible)
         for store in stores.values()
-        if store.can_write
+        if store.takes_rules
     }

@@ -11,7 +11,7 @@ from kestrel.model.errors import Duplicate
 from kestrel.model.stores import StoreKind
 
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
-GRID_KEYS = ("kind", "capacity", "cache", "settling", "max_inbound", "max_outbound", "read_urls")
+GRID_KEYS = ("kind", "token_base", "capacity", "cache", "settling", "max_inbound", "max_outbound", "read_urls")
 SWITCHES = ("read", "write", "delete")
 READ_URLS = click.option(
     "--read-url",
@@ -24,7 +24,10 @@ READ_URLS = click.option(
 KIND = click.option(
     "--kind",
     type=click.Choice([str(kind) for kind in StoreKind]),
-    help="The storage system, which says how far its word is believed. Without one, it is believed least.",
+    help="The storage system, which says how it is spoken to and how far it is believed. Without one: least.",
+)
+TOKEN_BASE = click.option(
+    "--token-base", metavar="PATH", help="The base path that the site gave Kestrel's issuer, if not the URL's path."
 )
 
 
@@ -62,6 +65,7 @@ def show(name: str) -> None:
         "Also read at": " ".join(one.get("read_urls", ())) or None,
         "Type": one["type"],
         "Kind": one["kind"] or "not stated, so it is believed least",
+        "Token base": one.get("token_base"),
         "State": one["state"],
         "Why": one["reason"],
         "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
@@ -77,6 +81,7 @@ def show(name: str) -> None:
 @click.option("--url", required=True, help="The WebDAV folder that Kestrel may use.")
 @click.option("--type", type=click.Choice(["disk", "tape"]), default="disk", show_default=True)
 @KIND
+@TOKEN_BASE
 @click.option("--site")
 @click.option("--continent")
 @click.option("--capacity", metavar="SIZE")
@@ -92,6 +97,7 @@ def add(name: str, **entry: object) -> None:
 @store.command("set")
 @click.argument("name", metavar="STORE")
 @KIND
+@TOKEN_BASE
 @click.option("--capacity", metavar="SIZE", help="A size, or unlimited.")
 @click.option("--cache/--no-cache", default=None, help="Keep unlocked replicas until their room is needed.")
 @click.option("--settling", metavar="DURATION", help="How long after a write the store may still lose it.")

@@ -4,6 +4,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.grid import stores
 from kestrel.storage.selftest import check_store
 
 
@@ -18,6 +19,15 @@ class Outcome(msgspec.Struct):
 
 @route("POST", "/v1/stores/{rse}/test", Who.ADMIN)
 async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
-    """Writes, reads, copies and deletes a few small files in a folder of their own."""
+    """Writes, reads, copies and deletes a few small files in a folder of their own.
+
+    A store that fails gets no new rules until it passes. One that fails only with its peer is not held to that.
+    """
     peer = await call.store(body.peer) if body.peer else None
-    return [Outcome(*check) for check in await check_store(call.context.driver, await call.store(rse), peer)]
+    store, driver = await call.store(rse), call.context.driver
+    own = checks = await check_store(driver, store, peer)
+    if peer and any(check.problem for check in checks):
+        own = await check_store(driver, store)
+    failure = next((f"{check.name}: {check.problem}" for check in own if check.problem), None)
+    await call.write(lambda tx: stores.note_test(tx, store, failure))
+    return [Outcome(*check) for check in checks]

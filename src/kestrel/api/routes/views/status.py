@@ -37,6 +37,7 @@ class StoreInfo(msgspec.Struct):
     state: StoreState
     reason: str | None
     kind: StoreKind | None
+    token_base: str | None
 
 
 class Status(msgspec.Struct):
@@ -56,6 +57,8 @@ def _state(store: Store, time: datetime) -> tuple[StoreState, str | None]:
         return "sick", store.sickness
     if store.draining:
         return "draining", None
+    if store.failed_test:
+        return "off", f"no new rules until it passes its test: {store.failed_test}"
     switches = {"reading": store.can_read, "writing": store.can_write, "deleting": store.can_delete}
     off = [name for name, on in switches.items() if not on]
     return ("off", f"no {', '.join(off)}") if off else ("ok", None)
@@ -69,6 +72,7 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> lis
             *contents[store.id],
             *_state(store, time),
             store.kind,
+            store.token_base,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
     ]

@@ -1,0 +1,58 @@
+"""How each kind of store must be spoken to. See journal/storage-dialects.md."""
+
+from collections import defaultdict
+from datetime import timedelta
+from typing import NamedTuple
+
+from kestrel.model.stores import Store, StoreKind
+
+
+class Habits(NamedTuple):
+    # It takes tokens signed with RS256, and none signed with ES256.
+    needs_rsa: bool = False
+    # What comes before the token in the query of a signed URL.
+    token_parameter: str = "authz="
+    # For how long it goes by the keys that it last fetched from us, even if a token names another.
+    keeps_keys: timedelta = timedelta()
+    # Any write needs `storage.modify`, so only the store's own access lists can keep a writer from overwriting.
+    writes_by_modifying: bool = False
+    # A PUT into a missing folder fails.
+    needs_upload_folder: bool = False
+    # It sends a PUT on to a data server, which Rucio's client cannot follow.
+    redirects_uploads: bool = False
+    # Its data servers may speak plain http. The redirect then carries a permit of the store's own.
+    plain_data_servers: bool = False
+    # A file has no checksum until its write has ended well.
+    sums_when_written: bool = False
+    # A copy may wait for its turn, with progress markers that count 0 bytes.
+    queues_copies: bool = False
+    # A request to its tape API looks up each file, so it is slow to answer and must not be polled often.
+    slow_tape_api: bool = True
+
+
+_HABITS: dict[StoreKind | None, Habits] = defaultdict(
+    Habits,
+    {
+        StoreKind.STANDIN: Habits(slow_tape_api=False),
+        StoreKind.XROOTD_CLUSTER: Habits(redirects_uploads=True),
+        StoreKind.DCACHE: Habits(keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True),
+        StoreKind.EOS: Habits(
+            token_parameter="authz=Bearer%20",
+            writes_by_modifying=True,
+            needs_upload_folder=True,
+            redirects_uploads=True,
+            plain_data_servers=True,
+        ),
+        StoreKind.STORM: Habits(
+            needs_rsa=True,
+            token_parameter="access_token=",
+            keeps_keys=timedelta(hours=1),
+            sums_when_written=True,
+            queues_copies=True,
+        ),
+    },
+)
+
+
+def habits_of(store: Store) -> Habits:
+    return _HABITS[store.kind]
