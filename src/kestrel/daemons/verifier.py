@@ -16,7 +16,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.driver import Facts
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.absences import MAY_BE_AWAY, Absences, next_look
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
@@ -136,6 +136,8 @@ class Verifier:
         try:
             served = await facts_of(self._context, file, replica, from_disk=True)
         except StorageError as error:
+            if error.kind is Failure.BUSY:
+                raise
             return await self._unserved(file, replica, str(error))
         return None if served else await self._unserved(file, replica, "it is not found")
 
@@ -171,6 +173,8 @@ class Verifier:
         try:
             fault = await fault_of(self._context, file, replica, read=True)
         except StorageError as error:
+            if error.kind is Failure.BUSY:
+                raise
             return await self._unserved(file, replica, str(error))
         return await self._unserved(file, replica, "it is not found") if fault == MISSING else fault
 

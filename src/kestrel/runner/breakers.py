@@ -22,7 +22,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.pace import Patience
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 
 if TYPE_CHECKING:
     from kestrel.runner.context import Context
@@ -224,5 +224,5 @@ class Breakers:
         except TimeoutError:
             return f"it gave no answer in {timeout:g} s."
         except StorageError as error:
-            return str(error)
+            return None if error.kind is Failure.BUSY else str(error)
         return None if mounted or not store.marker else "it lacks its marker folder, so it may have lost its mount."

@@ -14,6 +14,7 @@ class Failure(StrEnum):
     DENIED = "denied"
     FULL = "full"
     EXISTS = "exists"
+    BUSY = "busy"  # It works, and asks us to come back later. Nothing is held against it or its files.
     OTHER = "other"
 
 
@@ -40,6 +41,7 @@ _BY_STATUS = {
     403: Failure.DENIED,
     404: Failure.MISSING,
     412: Failure.EXISTS,
+    429: Failure.BUSY,
     502: Failure.UNREACHABLE,
     503: Failure.UNREACHABLE,
     504: Failure.TIMEOUT,

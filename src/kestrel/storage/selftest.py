@@ -15,12 +15,13 @@ from kestrel.storage.driver import Driver, Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality, Tape
 from kestrel.storage.tokens import url_of
+from kestrel.storage.uploading import UploadFolders, prove_write_once
 
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
 _ADVICE = {
     Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
     Failure.TIMEOUT: "Check that the store is running and not overloaded.",
-    Failure.DENIED: "The store must trust Kestrel's issuer, with its own URL as audience and base path.",
+    Failure.DENIED: "Check its kind and token base, and that it trusts Kestrel's issuer with its URL as audience.",
     Failure.MISSING: "Check that the URL's path exists at the store and is mounted.",
     Failure.FULL: "Make room at the store.",
 }
@@ -41,7 +42,8 @@ async def check_store(driver: Driver, store: Store, peer: Store | None = None) -
     checks = [await _run("write", trial.write)]
     if not checks[0].problem:
         steps = {"checksum": trial.checksum, "read": trial.read, "folders": trial.folders}
-        steps |= {"signed URL": trial.signed_url, "copy": trial.copy, "no overwriting": trial.no_overwriting}
+        steps |= {"signed URL": trial.signed_url, "upload": trial.upload, "copy": trial.copy}
+        steps |= {"no overwriting": trial.no_overwriting}
         steps |= {"tape API": trial.tape} if store.tape else {}
         steps |= {"tokens required": trial.tokens_required, "tokens expire": trial.tokens_expire}
         checks += [await _run(name, step) for name, step in steps.items()]
@@ -83,7 +85,17 @@ class _Trial:
     async def signed_url(self) -> None:
         url = self._driver.session.signer().signed_url(self._store, "read", self._path, clock.seconds() + 600)
         if (status := await self._status("GET", url)) != 200:
-            raise _Wrong(f"The store answered {status} to a token in `?authz=`, so users cannot upload or download.")
+            raise _Wrong(f"The store answered {status} to a token in a URL, so users cannot download. Check its kind.")
+
+    async def upload(self) -> None:
+        """As a user's client does it, into a folder that is new."""
+        folder = self._new_path(self._store)
+        self._written.insert(0, (self._store, path := f"{folder}/file"))
+        await UploadFolders(self._driver).prepare(self._store, path)
+        url = self._driver.session.signer().signed_url(self._store, "create", path, clock.seconds() + 600)
+        if (status := (await self._driver.session.call(self._store, "PUT", url, {}, self._data)).status) >= 300:
+            raise _Wrong(f"The store answered {status} to an upload into a new folder. Check its kind.")
+        self._expect_intact(await self._driver.stat(self._store, path))
 
     async def copy(self) -> None:
         there, back = self._new_path(self._peer), self._new_path(self._store)
@@ -92,15 +104,7 @@ class _Trial:
         self._expect_intact(await self._driver.stat(self._store, back))
 
     async def no_overwriting(self) -> None:
-        path = self._new_path(self._store)
-        await self._put(path, b"first")
-        try:
-            await self._put(path, b"second")
-        except StorageError as error:
-            if error.kind in (Failure.UNREACHABLE, Failure.TIMEOUT):
-                raise
-        else:
-            raise _Wrong("A storage.create token overwrote a file, so an uploader could damage a verified replica.")
+        await prove_write_once(self._driver, self._store, self._new_path(self._store))
 
     async def tape(self) -> None:
         localities = await Tape(self._driver).localities(self._store, [self._path])
@@ -118,8 +122,8 @@ class _Trial:
         await self._put(path, self._data)
         ago = timedelta(minutes=1) + trust_in(self._store).token_overrun
         expires = clock.seconds() - ago.total_seconds()
-        expired = self._driver.session.signer().signed_url(self._store, "delete", path, expires)
-        await self._status("DELETE", expired)
+        expired = "Bearer " + self._driver.session.signer().token(self._store, "delete", [path], expires)
+        await self._driver.session.call(self._store, "DELETE", url_of(self._store, path), {"Authorization": expired})
         problem = f"A token that expired {format_duration(ago)} ago deleted a file: check the store's clock and kind."
         await self._expect_kept(path, problem)
 

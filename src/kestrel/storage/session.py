@@ -5,10 +5,12 @@ from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.net.client import Body, Http, Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent
+from kestrel.storage.busy import TOO_MANY, Busy
 from kestrel.storage.errors import Failure, StorageError, failure_of
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, url_of
 
@@ -97,8 +99,9 @@ class SharedToken:
 
 
 class Session:
-    def __init__(self, signer: Callable[[], Signer], ca_file: str | None, timeout: float) -> None:
+    def __init__(self, signer: Callable[[], Signer], ca_file: str | None, timeout: float, busy: Busy) -> None:
         self.signer = signer
+        self.busy = busy
         self.http = Http(ca_file)
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
@@ -157,21 +160,36 @@ class Session:
         longest: int = _LONGEST_ANSWER,
         not_after: float | None = None,
     ) -> Answer:
-        """One request and its answer, which is cut off once it passes `longest` bytes."""
-        with await _lane_to(store, self._calls).turn(store, method, url):
-            if not_after is not None and clock.seconds() >= not_after:
-                raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
-            with await self.http.send(method, url, headers, self.timeout + patience, body) as reply:
-                return Answer(reply.status, reply.header, await reply.read(longest))
+        """One request and its answer, which is cut off once it passes `longest` bytes. A busy store is waited for."""
+        give_up, plain = not_after, habits_of(store).plain_data_servers
+        while True:
+            if self.busy.paces:
+                await self.busy.turn(store)
+            with await _lane_to(store, self._calls).turn(store, method, url):
+                if not_after is not None and clock.seconds() >= not_after:
+                    raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
+                with await self.http.send(method, url, headers, self.timeout + patience, body, plain) as reply:
+                    answer = Answer(reply.status, reply.header, await reply.read(longest))
+            if answer.status != TOO_MANY:
+                return answer
+            give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
-        with await _lane_to(store, self._downloads).turn(store, "GET", url):
-            headers = {"Authorization": self.store_wide(store, "read")}
-            with await self.http.send("GET", url, headers, timeout) as reply:
-                if reply.status != 200:
-                    raise refusal(store, "GET", url, await answer_of(reply))
-                while chunk := await reply.chunk():
-                    yield chunk
+        give_up, plain = None, habits_of(store).plain_data_servers
+        while True:
+            if self.busy.paces:
+                await self.busy.turn(store)
+            with await _lane_to(store, self._downloads).turn(store, "GET", url):
+                headers = {"Authorization": self.store_wide(store, "read")}
+                with await self.http.send("GET", url, headers, timeout, None, plain) as reply:
+                    if reply.status == 200:
+                        while chunk := await reply.chunk():
+                            yield chunk
+                        return
+                    answer = await answer_of(reply)
+                    if answer.status != TOO_MANY:
+                        raise refusal(store, "GET", url, answer)
+            give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
 
 async def answer_of(reply: Reply) -> Answer:

@@ -5,16 +5,19 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.net.client import Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
+from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.errors import Failure, StorageError, failure_of
 from kestrel.storage.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
 from kestrel.storage.tokens import needs_decoding, url_of
 
 _MARKER = b"Stripe Bytes Transferred:"
 _LONGEST_LINE = 1 << 16
+LONGEST_QUEUE = TOKEN_LIFE - 600  # Seconds that a copy may wait for its turn. It still needs its token for the source.
 _SOURCE_STATUS = re.compile(r"(?:status code|rejected GET:|Error fetching .*:) (\d{3})\b")
 _FULL = re.compile(r"no space left|quota exceeded|insufficient storage", re.IGNORECASE)
 _EXISTS = re.compile(r"file exists|already exists", re.IGNORECASE)
@@ -44,6 +47,17 @@ class Pull:
 
     async def attempt(self) -> Answer | None:
         """None once the destination reports success, or its answer if it would not start."""
+        busy, give_up = self.session.busy, None
+        while True:
+            if busy.paces:
+                await busy.turn(self.source)
+                await busy.turn(self.destination)
+            answer = await self._send()
+            if not answer or answer.status != TOO_MANY:
+                return answer
+            give_up = await busy.sit_out(self.destination, answer.header("retry-after"), give_up)
+
+    async def _send(self) -> Answer | None:
         # The destination sees the source's token, so that token opens only what it is asked to fetch.
         if self.token:
             lent = self.token.authorization()
@@ -96,8 +110,12 @@ class Pull:
                     done, advanced_at = int(count), time.monotonic()
                     if self.progress:
                         self.progress(done)
-            if time.monotonic() - advanced_at > self.stall and b"success:" not in chunk:
-                raise self._error(f"no progress for {self.stall:g} s, at {done} bytes", None, Failure.TIMEOUT)
+            if time.monotonic() - advanced_at > self.stall and b"success:" not in chunk and b"failure:" not in chunk:
+                # While its markers keep coming, such a store is alive, and gives up on a silent source by itself.
+                if done or not habits_of(self.destination).queues_copies:
+                    raise self._error(f"no progress for {self.stall:g} s, at {done} bytes", None, Failure.TIMEOUT)
+                if time.monotonic() - advanced_at > LONGEST_QUEUE:
+                    raise self._error("its turn did not come while its token lasted", self.destination, Failure.BUSY)
         if last.startswith(b"failure:"):
             last += b" " + partial
         elif partial.strip():  # XRootD sends no newline after its verdict.
@@ -111,6 +129,8 @@ class Pull:
     def _failed(self, text: str) -> StorageError:
         """The cause is only in the text. A side is blamed only where the text leaves no doubt."""
         if status := _SOURCE_STATUS.search(text):
+            if int(status[1]) == TOO_MANY:
+                self.session.busy.slow_down(self.source)
             return self._error(text, self.source, failure_of(int(status[1])))
         if _FULL.search(text):
             return self._error(text, self.destination, Failure.FULL)

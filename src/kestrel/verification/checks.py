@@ -2,7 +2,7 @@
 
 from kestrel.model.files import File, Replica
 from kestrel.runner.context import Context
-from kestrel.storage.driver import Facts
+from kestrel.storage.driver import UNSUMMED, Facts
 
 MISSING = "the store does not have it"
 
@@ -32,6 +32,8 @@ def worth_reading(file: File, facts: Facts | None) -> bool:
 def difference(wanted: Facts, facts: Facts | None) -> str | None:
     if facts is None:
         return MISSING
+    if facts.adler32 == UNSUMMED:
+        return f"the store has an unfinished file of {facts.bytes} bytes, not {wanted.bytes} bytes"
     if facts != wanted:
         return (
             f"the store has {facts.bytes} bytes with adler32 {facts.adler32:08x}, "

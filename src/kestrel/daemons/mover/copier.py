@@ -17,7 +17,7 @@ from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import STUCK_AFTER, Later
 from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
-from kestrel.runner.worker import outcome_of
+from kestrel.runner.worker import BUSY_REST, outcome_of
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import SharedToken
 from kestrel.storage.third_party import token_ahead
@@ -72,6 +72,8 @@ class Copier:
         try:
             fault = await fault_of(self._context, file, replica)
         except StorageError as error:
+            if error.kind is Failure.BUSY:
+                raise
             self._blame(copy, Mishap(str(error), Side.DESTINATION))
             if copy.task.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
                 await self._writer.record(copy, replica, Ending.FAILED)
@@ -115,6 +117,8 @@ class Copier:
             await strays.hand_to_reaper(self._context, file, replica)
         if mishap.suspect:
             await self._suspect((copy.file, copy.lane.source))
+        if mishap.side is Side.BUSY:
+            return Later(mishap.text, delay=BUSY_REST)
         blamed = copy.lane.store if mishap.side is Side.DESTINATION else copy.lane.source
         return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
 
@@ -133,6 +137,8 @@ class Copier:
         try:
             await driver.copy(origin, file.path(source), destination, path, partial(self._progress, copy), token)
         except StorageError as error:
+            if error.kind is Failure.BUSY:
+                return Mishap(str(error), Side.BUSY)
             if error.store == origin.id:
                 side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
                 return Mishap(str(error), side, suspect=True)
@@ -143,8 +149,9 @@ class Copier:
         try:
             fault = fault_in(file, await driver.stat(destination, path, file.bytes))
         except StorageError as error:
-            self._scheduler.transferred(copy, unchecked=not complaint and error.kind in SILENT)
-            return Mishap(str(complaint or error), Side.DESTINATION)
+            busy = error.kind is Failure.BUSY
+            self._scheduler.transferred(copy, unchecked=not complaint and (busy or error.kind in SILENT))
+            return Mishap(str(complaint or error), Side.BUSY if busy else Side.DESTINATION)
         if not fault:
             return None
         self._scheduler.transferred(copy, unchecked=False)
@@ -159,8 +166,8 @@ class Copier:
         read = file.bytes <= grid[READ_DIRECTLY]
         try:
             fault = await fault_of(self._context, file, source, read=read)
-        except StorageError:
-            return Mishap(text, Side.SOURCE)
+        except StorageError as error:
+            return Mishap(text, Side.BUSY if error.kind is Failure.BUSY else Side.SOURCE)
         if fault:
             text = f"The source at {grid.stores[source.store].name} is wrong: {fault}."
             return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)

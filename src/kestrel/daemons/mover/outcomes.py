@@ -26,6 +26,7 @@ class Side(Enum):
     DESTINATION = auto()
     EITHER = auto()
     FILE = auto()  # The source lacks this one file, which says nothing about the store or the link.
+    BUSY = auto()  # One end asked us to come back later.
 
 
 class Mishap(NamedTuple):
@@ -59,7 +60,7 @@ class Outcomes:
                     evidence.succeeded()
 
     def failed(self, lane: Lane, file: int, mishap: Mishap) -> None:
-        if mishap.side is None:
+        if mishap.side in (None, Side.BUSY):
             return
         now, totals = time.monotonic(), self._totals[lane.source, lane.store]
         totals.failed += 1

@@ -1,0 +1,71 @@
+"""A store that answers 429 is busy, not broken. Its requests are spaced out, and the refused one is sent again."""
+
+import asyncio
+import math
+import random
+import time
+
+from kestrel.model.stores import Store
+from kestrel.net.clock import clock
+from kestrel.storage.errors import Failure, StorageError
+
+TOO_MANY = 429
+PATIENCE = 120.0  # Seconds for which one request is repeated.
+_FIRST_RATE = 200.0  # Requests a second. dCache allows an address 250.
+_SLOWEST, _UNLIMITED = 2.0, 5000.0
+_CUT = 0.7
+_GAIN = 0.1  # For each request, so that a rate in full use grows by a tenth each second.
+_CUT_EVERY = 1.0  # The refusals of one burst count once.
+_SLACK = 0.02  # Seconds of unused turns that are made up for, since timers run late.
+_LONGEST_WAIT = 60.0
+
+
+class _Pace:
+    def __init__(self) -> None:
+        self.rate = _FIRST_RATE
+        self._cut_at = time.monotonic()
+        self._next = -math.inf
+        self._queue = asyncio.Lock()
+
+    async def turn(self) -> None:
+        async with self._queue:
+            if (wait := self._next - time.monotonic()) > 0:
+                await asyncio.sleep(wait)
+            self._next = max(self._next, time.monotonic() - _SLACK) + 1 / self.rate
+            self.rate += _GAIN
+
+    def cut(self) -> None:
+        if (now := time.monotonic()) - self._cut_at >= _CUT_EVERY:
+            self.rate, self._cut_at = max(_SLOWEST, self.rate * _CUT), now
+
+
+class Busy:
+    """With no `patience` nothing waits, and each 429 raises at once."""
+
+    def __init__(self, patience: float) -> None:
+        self._patience = patience
+        self.paces: dict[int, _Pace] = {}  # Only of stores that have refused lately, so the others pay nothing.
+
+    async def turn(self, store: Store) -> None:
+        if pace := self.paces.get(store.id):
+            await pace.turn()
+            if pace.rate > _UNLIMITED:
+                self.paces.pop(store.id, None)
+
+    def slow_down(self, store: Store) -> None:
+        if store.id in self.paces:
+            self.paces[store.id].cut()
+        elif self._patience:
+            self.paces[store.id] = _Pace()
+
+    async def sit_out(self, store: Store, retry_after: str, give_up: float | None) -> float:
+        """Call it after a 429. Returns when the request may be sent again, with the `give_up` for its next refusal."""
+        self.slow_down(store)
+        now = clock.seconds()
+        give_up = min(give_up or math.inf, now + self._patience)
+        asked = int(retry_after) if retry_after.isdecimal() and len(retry_after) < 10 else 1
+        wait = min(asked, _LONGEST_WAIT) + random.uniform(0.05, 0.5)
+        if now + wait >= give_up:
+            raise StorageError(f"{store.name} is too busy: it answers 429.", store=store.id, kind=Failure.BUSY)
+        await asyncio.sleep(wait)
+        return give_up
