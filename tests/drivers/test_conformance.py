@@ -5,18 +5,21 @@ import os
 import secrets
 import time
 import zlib
+from dataclasses import replace
 from urllib.parse import urlsplit
 
 import pytest
 import requests
 from rucio.rse.protocols.webdav import NoRename
 
+from kestrel.decisions.store_habits import habits_of
 from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.selftest import check_store
 from kestrel.storage.tokens import url_of
-from tests.support.standins import GO, Standins
+from kestrel.storage.uploading import UploadFolders
+from tests.support.standins import GO, Standins, speaking
 from tests.support.xrootd import running_xrootd
 
 DATA = os.urandom(3000)
@@ -32,7 +35,8 @@ def soon():
 
 @pytest.fixture(scope="module")
 def standins(tmp_path_factory, issuer):
-    stores = {name: {"dialect": dialect} for name, dialect in DIALECTS.items()}
+    # These tests share one address, and some of their clients never ask twice. test_busy_stores.py has the limit.
+    stores = {name: speaking(name, requests_a_second=0) for name in DIALECTS}
     with Standins(tmp_path_factory.mktemp("stores"), issuer, stores | {"other": {}}) as standins:
         yield standins
 
@@ -215,7 +219,10 @@ def test_the_stock_clients_webdav_code_works_with_signed_urls(issuer, site, path
     (tmp_path / "up").write_bytes(DATA)
     webdav.connect()
     assert not webdav.exists(read)
-    webdav.put("up", create, str(tmp_path))
+    if habits_of(site.store).redirects_uploads:  # Kestrel refuses its uploads there: see test_dialects.py.
+        site.plant(path, DATA)
+    else:
+        webdav.put("up", create, str(tmp_path))
     assert int(webdav.stat(create)["filesize"]) == len(DATA)
     assert webdav.exists(read)
     webdav.get(read, str(tmp_path / "down"))
@@ -232,10 +239,12 @@ async def test_two_real_servers_copy_to_each_other(driver, issuer, tmp_path):
         assert dict(await check_store(driver, one.store, two.store))["copy"] is None
 
 
-def test_a_signed_url_opens_one_path_for_one_purpose(issuer, site, other, path):
+async def test_a_signed_url_opens_one_path_for_one_purpose(issuer, driver, site, other, path):
     def status(method, url, **more):
         return requests.request(method, url, verify=issuer.identity.ca_file, timeout=10, **more).status_code
 
+    await UploadFolders(driver).prepare(site.store, path)
+    no_token = 401 if site.store.kind in ("dcache", "storm") else 403
     create = issuer.signer.signed_url(site.store, "create", path, soon())
     read = issuer.signer.signed_url(site.store, "read", path, soon())
     assert status("GET", read) == status("GET", create) == 404
@@ -246,7 +255,7 @@ def test_a_signed_url_opens_one_path_for_one_purpose(issuer, site, other, path):
     assert status("PUT", create, data=b"again") >= 400
     assert status("DELETE", create) == 403
     assert status("PUT", create.replace(path, f"{path}2", 1), data=DATA) == 403
-    assert status("GET", site.store.url + path) == 403
-    elsewhere = issuer.signer.token(other.store, "read", [path], soon())
-    assert status("GET", f"{site.store.url}{path}?authz={elsewhere}") == 403
+    assert status("GET", site.store.url + path) == no_token
+    elsewhere = issuer.signer.signed_url(replace(other.store, kind=site.store.kind), "read", path, soon())
+    assert status("GET", f"{site.store.url}{path}?{urlsplit(elsewhere).query}") == no_token
     assert (site.root / path).read_bytes() == DATA

@@ -8,14 +8,14 @@ import pytest
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
-from tests.support.standins import Standins
+from tests.support.standins import Standins, speaking
 
 DATA = b"physics" * 1000
 
 
 @pytest.fixture(scope="module")
 def sites(tmp_path_factory, issuer):
-    stores = {name: {"dialect": dialect} for name, dialect in DIALECTS.items()}
+    stores = {name: speaking(name) for name in DIALECTS}
     with Standins(tmp_path_factory.mktemp("stores"), issuer, stores) as standins:
         yield standins
 

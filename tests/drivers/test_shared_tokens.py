@@ -4,6 +4,7 @@ import time
 import jwt
 
 from kestrel.model.stores import Store
+from kestrel.storage.busy import Busy
 from kestrel.storage.session import Session
 from kestrel.storage.tokens import Signer, new_signing_key
 
@@ -12,7 +13,7 @@ SOURCE, NEAR, FAR = (Store(n, name, f"https://{name}.example/") for n, name in e
 
 async def test_a_token_opens_only_what_its_bearer_is_given_at_that_moment():
     signer, expires = Signer("https://kestrel.example", new_signing_key()), time.time() + 60
-    session = Session(lambda: signer, None, 1)
+    session = Session(lambda: signer, None, 1, Busy(0))
 
     async def opened(path, bearer, until=expires):
         value = await session.for_path(SOURCE, "read", path, until, bearer)

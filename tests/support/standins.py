@@ -19,6 +19,7 @@ from benchmarks.mix.programs import program
 from kestrel.launcher.certificates import Authority
 from kestrel.launcher.ports import free_ports
 from kestrel.model.stores import Store
+from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import StandinSpec, StoreSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.tokens import Signer, jwks, new_signing_key
@@ -31,6 +32,12 @@ serve(msgspec.json.decode(sys.stdin.read(), type=StandinSpec))
 """
 GO = pytest.param("go", marks=pytest.mark.slow)  # The daily mix's stand-in, which needs a compiler.
 store_ids = itertools.count(1)
+
+
+def speaking(dialect, **changes):
+    """The options of a store that imitates this system, and is stated to be of its kind."""
+    kind = {"kind": dialect} if dialect in ("dcache", "eos", "storm") else {}
+    return {"dialect": msgspec.structs.replace(DIALECTS[dialect], **changes)} | kind
 
 
 @dataclass(frozen=True)
@@ -94,7 +101,7 @@ class Issuer:
 
 
 class Standins:
-    """Stores, given as {name: options of StoreSpec}, served by one process, or by `processes` that share the ports."""
+    """Stores, given as {name: options of StoreSpec, and its kind}, served by `processes` that share the ports."""
 
     def __init__(self, folder, issuer, stores, processes=1, language="python"):
         self._command = [program("store"), "/dev/stdin"] if language == "go" else [sys.executable, "-c", _SERVE]
@@ -105,7 +112,7 @@ class Standins:
                 root=str(folder / name / "root"),
                 state=str(folder / name / "state"),
                 processes=processes,
-                **{"sync": language == "python"} | options,
+                **{"sync": language == "python"} | {key: value for key, value in options.items() if key != "kind"},
             )
             for (name, options), port in zip(stores.items(), free_ports(len(stores)), strict=True)
         ]
@@ -119,7 +126,13 @@ class Standins:
         )
         self.sites = {
             spec.name: Site(
-                Store(next(store_ids), spec.name, self.spec.url(spec), tape=bool(spec.tape)),
+                Store(
+                    next(store_ids),
+                    spec.name,
+                    self.spec.url(spec),
+                    tape=bool(spec.tape),
+                    kind=stores[spec.name].get("kind"),
+                ),
                 Path(spec.root),
                 Path(spec.state),
             )

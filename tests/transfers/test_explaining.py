@@ -71,3 +71,4 @@ def test_a_store_test_says_what_is_wrong(cluster):
     with cluster.faulty("C", "corrupt"):
         result = cluster.cli("store", "test", "C", check=False)
     assert (result.returncode, "FAILED" in result.stdout) == (1, True)
+    cluster.cli("store", "test", "C")

@@ -8,7 +8,7 @@ from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
-from kestrel.model.settings import PATIENCE, READ_DIRECTLY
+from kestrel.model.settings import ARCHIVE_DEADLINE, PATIENCE, READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task, Urgency
 from kestrel.model.units import format_duration
 from kestrel.runner.batcher import batched_reads, batched_writes
@@ -24,11 +24,12 @@ from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.scratch import Scratches
-from kestrel.verification.tape import Localities
+from kestrel.verification.tape import Localities, SingleRecalls
 from kestrel.verification.uploads import UploadChecker
 
 # Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
 UNHURRIED_READINGS = 8
+REWRITE_REST, LONGEST_REWRITE_REST = 2.0, 86400.0  # Seconds from one write for tape until the next.
 
 
 class Verifier:
@@ -42,6 +43,8 @@ class Verifier:
         self._note_failure = batched_writes(context.db, probes.note_failures)
         self._absences = Absences(context)
         self._scratches = Scratches(context)
+        self._recalls = SingleRecalls(context)
+        self._replace = batched_writes(context.db, replicas.replace_in_buffer)
         self._unhurried: Counter[int] = Counter()
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
@@ -49,12 +52,36 @@ class Verifier:
             return
         for replica in file.at(task.store, ReplicaState.ARCHIVING):
             locality = await self._locality(file, replica)
+            if locality is Locality.STRANDED:
+                await self._write_again(task, file, replica, "the store could not write it to tape")
+                continue
             if locality is Locality.DISK:
-                raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
+                deadline = self._context.db.grid[ARCHIVE_DEADLINE]
+                if not replica.read_at or file.seen_at - replica.read_at < deadline:
+                    raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
+                await self._write_again(task, file, replica, f"it was not on tape after {format_duration(deadline)}")
+                continue
             fault = await self._fault_on_tape(file, replica, locality)
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
+
+    async def _write_again(self, task: Task, file: File, replica: Replica, cause: str) -> None:
+        """A store archives a path only once. The new one is filled from the buffer, which may have the only copy."""
+        store = self._context.db.grid.stores[replica.store]
+        earlier = len(file.at(store.id, ReplicaState.LEFTOVER))  # Tries that still take room there.
+        rest = min(LONGEST_REWRITE_REST, REWRITE_REST * 4**earlier)
+        if replica.read_at and 0 <= (waited := (file.seen_at - replica.read_at).total_seconds()) < rest:
+            raise Later(f"It will be written again, since {cause}.", delay=min(LONGEST_RETRY, rest - waited))
+        if not store.writable(file.seen_at):
+            raise Later(f"It must be written again, since {cause}, and {store.name} is not open for that.", delay=30)
+        if scratch := await self._scratches.proof_of(file, replica):
+            if not await self._replace((file.id, replica, scratch, cause)):
+                raise Later("It changed while it was written again.", delay=1)
+        elif file.available:  # Its locks then have it copied from there.
+            await self._record(Observation(file.id, replica, Verdict.FAULTY, cause))
+        else:
+            raise Later(f"It must be written again, since {cause}, and could not be copied.", blamed=store.id)
 
     async def probe(self, task: Task, id_: int) -> None:
         """A task to check takes the store's word that a replica is sound. One to probe has its bytes read."""
@@ -95,12 +122,14 @@ class Verifier:
                 if replica.state is not ReplicaState.DELETING and (await self._locality(file, replica)).on_tape:
                     await self._record(Observation(id_, replica, Verdict.ON_TAPE, "it was found on tape"))
                     return
-                await self._recall(file, replica)
+                await self._recalls.require_on_disk(file, replica, await self._locality(file, replica))
             # A late DELETE may still land on a path that was handed to deletion, so those bytes get a new one.
             found = await self._scratches.rescue(file, replica) if replica.state is ReplicaState.DELETING else replica
             if not await fault_of(self._context, file, found, read=True):
                 await self._record(Observation(id_, found, Verdict.READ, "its bytes were found and verified"))
+                await self._recalls.end(replica)
                 return
+            await self._recalls.end(replica)
         if remains:
             raise Later("No good bytes are left here.", delay=_patience(task, file))
 
@@ -155,12 +184,6 @@ class Verifier:
             return await self._fault_in_bytes(file, replica)
         finally:
             self._unhurried[replica.store] -= unhurried
-
-    async def _recall(self, file: File, replica: Replica) -> None:
-        """Returns only if the bytes can be read."""
-        if (await self._locality(file, replica)) is Locality.TAPE:
-            await self._context.tape.stage(self._context.db.grid.stores[replica.store], [file.path(replica)])
-            raise Later("Its bytes are being recalled from tape.")
 
     async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
         """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""

@@ -111,6 +111,12 @@ PATIENCE = _define(
     parse_duration,
     "How long a replica may be unreadable, or not found where a data server may be away, before it is lost.",
 )
+ARCHIVE_DEADLINE = _define(
+    "verify.archive_deadline",
+    "3d",
+    parse_duration,
+    "How long a file may wait in a tape store's buffer before it is written there again.",
+)
 REPORTED_BYTES = _define(
     "verify.reported_bytes_per_day", "1TB", parse_size, "The most bytes of large files read on one account's reports."
 )

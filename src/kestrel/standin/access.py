@@ -18,7 +18,11 @@ class Denied(Exception):
     pass
 
 
-class Expired(Denied):
+class BadToken(Denied):
+    pass
+
+
+class Expired(BadToken):
     pass
 
 
@@ -26,6 +30,7 @@ class Grant(NamedTuple):
     audience: str
     expires: float
     scopes: tuple[tuple[str, str], ...]  # Rights, such as "read", with their paths.
+    subject: str
 
     def allows(self, path: str, *rights: str) -> bool:
         return any(
@@ -43,6 +48,7 @@ class _Header(msgspec.Struct):
 
 class _Claims(msgspec.Struct):
     iss: str
+    sub: str
     aud: str
     exp: float
     nbf: float
@@ -50,10 +56,10 @@ class _Claims(msgspec.Struct):
 
 
 class Access:
-    def __init__(self, issuer: str, http: Http) -> None:
-        self._issuer = issuer
+    def __init__(self, issuer: str, http: Http, *, rsa_only: bool = False, keys_life: float = 0) -> None:
+        self._issuer, self._rsa_only = issuer, rsa_only
         self._grants: dict[str, Grant] = {}
-        self._keys = IssuerKeys(issuer, http, on_withdrawal=self._grants.clear)
+        self._keys = IssuerKeys(issuer, http, self._grants.clear, keys_life or 3600, asks_again=not keys_life)
 
     async def check(self, token: str, audience: str, overrun: float = 0) -> Grant:
         grant = self._grants.get(token)
@@ -61,21 +67,25 @@ class Access:
             if len(self._grants) >= _REMEMBERED:
                 self._grants.clear()
             grant = self._grants[token] = await self._verify(token)
-        if grant.audience != audience:
-            raise Denied(f"the token is for {grant.audience}, and this store is {audience}")
+        if not grant.audience.startswith(audience):  # Its folders may be stores too, all with this one base path.
+            raise BadToken(f"the token is for {grant.audience}, and this store is {audience}")
         if time.time() >= grant.expires + overrun:
             raise Expired("the token has expired")
         return grant
 
     async def _verify(self, token: str) -> Grant:
         if not token:
-            raise Denied("no token")
+            raise BadToken("no token")
         try:
             key = await self._keys.key(msgspec.json.decode(es256.unverified_header(token), type=_Header).kid)
-            claims = msgspec.json.decode(es256.verified_claims(token, key.key), type=_Claims)
+            if key.key_type == "RSA" or self._rsa_only:
+                signed = jwt.api_jws.decode(token, key, ["RS256"])
+            else:
+                signed = es256.verified_claims(token, key.key)
+            claims = msgspec.json.decode(signed, type=_Claims)
         except (jwt.PyJWTError, ValueError, msgspec.DecodeError) as error:
-            raise Denied(f"the token is invalid: {error}") from None
+            raise BadToken(f"the token is invalid: {error}") from None
         if claims.iss != self._issuer or time.time() < claims.nbf:
-            raise Denied("the token is from another issuer, or not yet valid")
+            raise BadToken("the token is from another issuer, or not yet valid")
         scopes = (scope.removeprefix("storage.").partition(":/") for scope in claims.scope.split())
-        return Grant(claims.aud, claims.exp, tuple((a, unquote(c).rstrip("/")) for a, b, c in scopes if b))
+        return Grant(claims.aud, claims.exp, tuple((a, unquote(c).rstrip("/")) for a, b, c in scopes if b), claims.sub)

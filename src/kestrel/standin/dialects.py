@@ -30,8 +30,23 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     archiveinfo_limit: int = 0  # Silently omits paths beyond this many.
     token_overrun: float = 0  # Seconds for which an expired token is still honoured.
     creates_beneath: bool = False  # A token to create a file also opens paths beneath that name, as the profile says.
-    expired_delete_status: int = 403
+    expired_delete_status: int | None = None
     digest_with_range: bool = True  # Gives the checksum with a part of the file too.
+    rsa_only: bool = False  # Takes no token that is signed with ES256.
+    token_parameter: str = "authz=(?:Bearer%20)?"  # A pattern for what comes before a token in a URL.
+    bad_token_status: int = 403  # For one that is missing, invalid or expired.
+    keys_life: float = 0  # Seconds for which it goes by the issuer's keys, even if a token names another.
+    writes_need_modify: bool = False  # `storage.create` opens nothing.
+    write_once_subject: str | None = None  # Its tokens can neither replace a file nor delete one that has bytes.
+    replacing_needs_modify: bool = False  # 403 to a MKCOL or COPY of what exists.
+    put_needs_folder: bool = False
+    plain_data_server: bool = False  # Sends each GET and PUT of a file on to a server without TLS.
+    sums_when_written: bool = False  # No checksum for a file whose write has not ended well.
+    requests_a_second: float = 0  # From one address, then 429. Three bad tokens also block it for 10 s.
+    copies_at_once: int = 0  # Others wait, with markers. None waits if this is 0.
+    copies_from_one_source: int = 0
+    reports_failed_archival: bool = False  # As an error beside the locality DISK.
+    open_recalls: int = 0  # Requests that have not been ended, then 429.
 
 
 DIALECTS = {
@@ -72,6 +87,12 @@ DIALECTS = {
         strict_mkcol=True,
         archiveinfo_limit=100,
         token_overrun=600,
+        token_parameter="authz=",
+        bad_token_status=401,
+        keys_life=6 * 3600,
+        requests_a_second=250,
+        copies_at_once=100,
+        open_recalls=5000,
         creates_beneath=True,
     ),
     "storm": Dialect(
@@ -83,6 +104,14 @@ DIALECTS = {
         short_digest=True,
         strict_mkcol=True,
         token_overrun=60,
+        rsa_only=True,
+        token_parameter="access_token=",
+        bad_token_status=401,
+        keys_life=3600,
+        replacing_needs_modify=True,
+        sums_when_written=True,
+        copies_at_once=50,
+        copies_from_one_source=25,
         creates_beneath=True,
     ),
     "eos": Dialect(
@@ -95,5 +124,12 @@ DIALECTS = {
         reports_on_disk=True,
         creates_beneath=True,
         expired_delete_status=404,
+        token_parameter="authz=Bearer%20",
+        writes_need_modify=True,
+        write_once_subject="kestrel-write-once",  # As docs/storage.md asks of the site.
+        strict_mkcol=True,
+        put_needs_folder=True,
+        plain_data_server=True,
+        reports_failed_archival=True,
     ),
 }

@@ -19,6 +19,7 @@ from kestrel.standin.syncs import Syncs
 
 _ATTRIBUTE = "user.kestrel.adler32"
 _CACHED = struct.Struct("<qqI")  # The mtime and size when the checksum was taken, and the checksum.
+UNFINISHED, FINISHED = 0o600, 0o644  # File modes, where a dialect tells the two apart.
 
 
 class Found(NamedTuple):
@@ -36,6 +37,7 @@ class Disk:
         self.log = Log(spec.state)
         self._syncs = Syncs()
         self._durable_folders: set[str] = set()
+        self.stranded: set[str] = set()  # Paths whose archival has failed. A restart has it tried again.
         self._used = 0
         self._counted_at = -1e9
 
@@ -51,6 +53,9 @@ class Disk:
                 return None
             return Found(synthetic.facts(name)[0], background=name)
         return Found(status.st_size, status.st_mtime_ns, stat.S_ISDIR(status.st_mode))
+
+    def is_unfinished(self, path: str) -> bool:
+        return stat.S_IMODE(os.stat(self.locate(path)).st_mode) == UNFINISHED
 
     def open(self, path: str, found: Found) -> BinaryIO:
         if found.background is not None:

@@ -8,7 +8,10 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-MODES = ("down", "hang", "slow", "corrupt", "unmounted", "server-away", "dead-disks", "ok")
+MODES = (
+    *("down", "hang", "slow", "corrupt", "unmounted", "server-away", "dead-disks"),
+    *("busy", "queued", "tape-api-down", "archival-fails", "ok"),
+)
 
 
 def set_fault(state_folder: str | Path, mode: str) -> None:

@@ -8,10 +8,12 @@ from urllib.parse import parse_qs, unquote
 from kestrel.net.client import Http
 from kestrel.net.server import IDLE_LIFE, Request, Response, text
 from kestrel.net.wire import Wire
-from kestrel.standin.access import Access, Denied, Expired, Grant
+from kestrel.standin.access import Access, BadToken, Denied, Expired, Grant
+from kestrel.standin.data_server import DataServer
 from kestrel.standin.disk import Disk
 from kestrel.standin.faults import count_unanswered, get_fault, install_switch
 from kestrel.standin.library import Library
+from kestrel.standin.limits import RateLimit, too_many
 from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX, StoreSpec
 from kestrel.standin.tape_api import API, TapeApi
@@ -20,7 +22,7 @@ from kestrel.storage.issuer_keys import IssuerUnreachable
 from kestrel.storage.tape import DISCOVERY
 
 SLOW_DELAY = 1.0
-_AUTHZ = re.compile(r"(?:^|&)authz=([^&]+)")
+PATIENCE = 300
 _CHANGES = ("PUT", "COPY", "DELETE")
 _STATUS_BY_ERRNO = {
     errno.ENOSPC: 507,
@@ -41,6 +43,10 @@ class Front:
         library = Library(spec.tape, self._disk) if spec.tape else None
         self._tape = TapeApi(library, self._disk, url) if library else None
         self._webdav = WebDav(self._disk, library, http)
+        dialect = spec.dialect
+        self._token_in_query = re.compile(rf"(?:^|&){dialect.token_parameter}([^&]+)")
+        self._limit = RateLimit(dialect.requests_a_second / spec.processes) if dialect.requests_a_second else None
+        self.data_server = DataServer(self._serve_data, PATIENCE) if dialect.plain_data_server else None
         self._hung: set[Wire] = set()
         self._watcher: asyncio.Task[None] | None = None
 
@@ -48,22 +54,37 @@ class Front:
         try:
             return await self._route(request, await self._arrive(request))
         except Denied as error:
-            if request.method in _CHANGES:
-                self._disk.log.record(request.method.lower(), request.path.removeprefix(PREFIX), "denied")
-            late_delete = request.method == "DELETE" and isinstance(error, Expired)
-            return text(self._spec.dialect.expired_delete_status if late_delete else 403, str(error))
+            return self._denial(request, error)
         except IssuerUnreachable as error:
             return text(503, str(error))
-        except FileNotFoundError:
-            if self._spec.dialect.closes_after_404:
-                return Response(
-                    404, headers={} if request.method == "DELETE" else {"Connection": "close"}, then_close=True
-                )
-            return text(404, "not found")
-        except ConnectionError:
-            raise
         except OSError as error:
+            return self._failure(request, error)
+
+    async def _serve_data(self, request: Request, path: str, grant: Grant) -> Response:
+        try:
+            return await self._webdav.methods[request.method](request, path, grant)
+        except OSError as error:
+            return self._failure(request, error)
+
+    def _denial(self, request: Request, error: Denied) -> Response:
+        dialect = self._spec.dialect
+        if request.method in _CHANGES:
+            self._disk.log.record(request.method.lower(), request.path.removeprefix(PREFIX), "denied")
+        if not isinstance(error, BadToken):
+            return text(403, str(error))
+        if self._limit:
+            self._limit.note_bad_login(request.remote)
+        late_delete = request.method == "DELETE" and isinstance(error, Expired)
+        return text((late_delete and dialect.expired_delete_status) or dialect.bad_token_status, str(error))
+
+    def _failure(self, request: Request, error: OSError) -> Response:
+        if isinstance(error, ConnectionError):
+            raise error
+        if not isinstance(error, FileNotFoundError):
             return text(_STATUS_BY_ERRNO.get(error.errno or 0, 500), error.strerror or "")
+        if self._spec.dialect.closes_after_404:
+            return Response(404, headers={} if request.method == "DELETE" else {"Connection": "close"}, then_close=True)
+        return text(404, "not found")
 
     async def _arrive(self, request: Request) -> str:
         """Returns the fault that is in force."""
@@ -99,15 +120,21 @@ class Front:
 
     async def _route(self, request: Request, mode: str) -> Response:
         url_path = request.path
+        if mode == "busy":
+            return too_many(1)
+        if self._limit and not request.query.endswith("server=1") and (refusal := self._limit.refusal(request.remote)):
+            return refusal
         if url_path == DISCOVERY:
             return self._tape.discovery() if self._tape else text(404, "this store has no tape")
         if self._tape and url_path.startswith(API):
+            if mode == "tape-api-down":
+                return text(503, "the tape service is not running")
             return await self._tape.handle(request, await self._grant(request))
         path = inside_root(url_path)
         method = self._webdav.methods.get(request.method)
         if not method:
             return text(405, f"{request.method} is not supported")
-        # The stock client repeats a redirected PUT with no body.
+        # dCache passes on a PUT itself, unless the client has said that it can follow a redirect.
         if self._spec.dialect.redirects and request.method != "PUT" and "server" not in parse_qs(request.query):
             target = f"{request.raw_path}?{request.query and request.query + '&'}server=1"
             return Response(302 if request.method == "GET" else 307, headers={"Location": target})
@@ -117,10 +144,12 @@ class Front:
                 raise FileNotFoundError
             if request.method == "GET":
                 return text(500, "no pool with this file is online")
+        if self.data_server and request.method in ("GET", "PUT"):
+            return self._webdav.refusal_of(request, path, grant) or self.data_server.redirect(request, path, grant)
         return await method(request, path, grant)
 
     async def _grant(self, request: Request) -> Grant:
-        token = request.header("authorization")
-        if in_query := _AUTHZ.search(request.query):
+        token = request.header("authorization").removeprefix("Bearer ")
+        if in_query := self._token_in_query.search(request.query):
             token = unquote(in_query[1])
-        return await self._access.check(token.removeprefix("Bearer "), self._url, self._spec.dialect.token_overrun)
+        return await self._access.check(token, self._url, self._spec.dialect.token_overrun)

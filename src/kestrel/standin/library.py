@@ -44,6 +44,8 @@ class Library:
             return Locality.NONE
         if time.time() - found.mtime_ns / 1e9 < self._spec.archive_delay:
             return Locality.DISK
+        if path in self._disk.stranded:
+            return Locality.STRANDED
         return Locality.DISK_AND_TAPE if path in self._holders else Locality.TAPE
 
     def recall(self, path: str, hold_seconds: float) -> Recall:

@@ -8,6 +8,7 @@ from kestrel.net.client import Http, Reply
 from kestrel.net.server import Request, Response, text
 from kestrel.net.wire import HttpError
 from kestrel.standin.disk import Disk
+from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Link
 from kestrel.standin.writing import Write
 
@@ -20,7 +21,10 @@ class SourceFailed(Exception):
 
 
 class Pull:
-    def __init__(self, disk: Disk, link: Link, http: Http, request: Request, path: str) -> None:
+    def __init__(
+        self, disk: Disk, link: Link, http: Http, request: Request, path: str, queue: CopyQueue | None
+    ) -> None:
+        self._queue, self._queued = queue, False
         self._disk, self._link, self._http, self._request, self._path = disk, link, http, request, path
         self._dialect = disk.spec.dialect
         self._write: Write | None = None
@@ -30,9 +34,10 @@ class Pull:
     async def run(self, may_overwrite: bool) -> Response:
         if refusal := self._check():
             return refusal
-        copying = asyncio.create_task(self._copy(may_overwrite and self._header("Overwrite") != "F"))
+        copy = self._copy_in_turn if self._queue else self._copy
+        copying = asyncio.create_task(copy(may_overwrite and self._header("Overwrite") != "F"))
         while not (await asyncio.wait([copying], timeout=min(_FIRST_MARKER, self._dialect.marker_seconds)))[0]:
-            if self._write or not self._request.wire.open:
+            if self._write or self._queued or not self._request.wire.open:
                 return Response(self._dialect.copy_status, self._report(copying))
         verdict = copying.result().encode()
         return self._refusal or Response(self._dialect.copy_status, self._marker() + verdict)
@@ -64,6 +69,12 @@ class Pull:
             return text(self._dialect.no_parent_status, "no such folder")
         return None
 
+    async def _copy_in_turn(self, overwrite: bool) -> str:
+        assert self._queue
+        self._queued = True
+        async with self._queue.turn(self._header("Source")):
+            return await self._copy(overwrite)
+
     async def _copy(self, overwrite: bool) -> str:
         """Returns the last line of the answer."""
         try:
@@ -94,7 +105,7 @@ class Pull:
         if self._dialect.needs_source_digest:
             headers = {**headers, "Want-Digest": "adler32"}
         try:
-            reply = await self._http.send(method, self._header("Source"), headers, _SOURCE_TIMEOUT)
+            reply = await self._http.send(method, self._header("Source"), headers, _SOURCE_TIMEOUT, may_go_plain=True)
         except HttpError as error:
             raise SourceFailed(f"cannot read the source: {error}") from None
         if reply.status != 200:
@@ -116,5 +127,6 @@ class Pull:
         count = f"Stripe Bytes Transferred: {self._write.size if self._write else 0}"
         lines = [f"Timestamp: {int(time.time())}", "Stripe Index: 0", count, "Total Stripe Count: 1"]
         if self._dialect.indented_markers:
-            lines = [f"    {line}" for line in ["State: Running", *lines] if line != count or self._markers > 1]
+            state = "State: Running" if self._write else "State: Queued on pool"
+            lines = [f"    {line}" for line in [state, *lines] if line != count or self._markers > 1]
         return "\n".join(["Perf Marker", *lines, "End\n"]).encode()

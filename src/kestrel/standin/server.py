@@ -10,10 +10,8 @@ from kestrel.net.client import Http
 from kestrel.net.loop import run_loop
 from kestrel.net.server import Server
 from kestrel.standin.access import Access
-from kestrel.standin.front import Front
+from kestrel.standin.front import PATIENCE, Front
 from kestrel.standin.spec import StandinSpec
-
-PATIENCE = 300
 
 
 def serve(spec: StandinSpec) -> None:
@@ -35,8 +33,15 @@ async def _serve(spec: StandinSpec) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
-    servers = [Server(Front(store, spec.url(store), access, http).handle, PATIENCE) for store in spec.stores]
-    for server, store in zip(servers, spec.stores, strict=True):
+    servers = []
+    for store in spec.stores:
+        dialect = store.dialect
+        own = Access(spec.issuer, http, rsa_only=dialect.rsa_only, keys_life=dialect.keys_life)
+        front = Front(store, spec.url(store), own if dialect.rsa_only or dialect.keys_life else access, http)
+        if front.data_server:
+            await front.data_server.listen(spec.host, spec.bind or spec.host)
+            servers.append(front.data_server.server)
+        servers.append(server := Server(front.handle, PATIENCE))
         await server.listen(spec.bind or spec.host, store.port, tls, shared=store.processes > 1)
     await stop.wait()
     for server in servers:

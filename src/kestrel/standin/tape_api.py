@@ -11,8 +11,10 @@ from kestrel.net.server import Request, Response
 from kestrel.standin.access import Grant
 from kestrel.standin.disk import Disk
 from kestrel.standin.library import Library, Recall
+from kestrel.standin.limits import too_many
 from kestrel.standin.paths import inside_root
 from kestrel.standin.spec import PREFIX
+from kestrel.storage.tape import Locality
 
 API = "/tape/v1"
 _LONGEST_REQUEST = 64 << 20
@@ -70,16 +72,24 @@ class TapeApi:
     def _archiveinfo(self, paths: list[str]) -> Response:
         return _json(
             [
-                {"path": PREFIX + path, "locality": self._library.locality(path, found)}
+                {"path": PREFIX + path} | self._where(self._library.locality(path, found))
                 if (found := self._disk.find(path))
                 else {"path": PREFIX + path, "error": "no such file"}
                 for path in reversed(paths[: self._disk.spec.dialect.archiveinfo_limit or None])
             ]
         )
 
+    def _where(self, locality: Locality) -> dict[str, str]:
+        if locality is not Locality.STRANDED:
+            return {"locality": locality}
+        reported = self._disk.spec.dialect.reports_failed_archival
+        return {"locality": Locality.DISK} | ({"error": "the drive could not write it"} if reported else {})
+
     def _stage(self, stage: _Stage, grant: Grant) -> Response:
         holds = {inside_root(file.path): file.disk_lifetime.total_seconds() for file in stage.files}
         _require(list(holds), grant)
+        if 0 < self._disk.spec.dialect.open_recalls <= len(self._requests):
+            return too_many(1)
         if len(self._requests) >= _REMEMBERED:
             self._forget(next(iter(self._requests)))
         request_id = str(uuid.uuid4())

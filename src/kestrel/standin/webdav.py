@@ -13,6 +13,7 @@ from kestrel.standin import listings
 from kestrel.standin.access import Denied, Grant
 from kestrel.standin.disk import Disk, Found
 from kestrel.standin.library import Library
+from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Link, Uplink
 from kestrel.standin.pull import Pull
 from kestrel.standin.writing import Write
@@ -28,6 +29,7 @@ class WebDav:
         self._http = http
         self._dialect = disk.spec.dialect
         self._inbound, self._outbound = Link(disk.spec), Link(disk.spec)
+        self._queue = CopyQueue(disk.spec) if self._dialect.copies_at_once else None
         self._digests_asked = 0
         self._refused_once: set[str] = set()
         self.methods = {
@@ -39,6 +41,20 @@ class WebDav:
             "MKCOL": self.mkcol,
             "PROPFIND": self.propfind,
         }
+
+    def refusal_of(self, request: Request, path: str, grant: Grant) -> Response | None:
+        """What a server that only knows the names can say to a GET or PUT."""
+        if request.method == "GET":
+            grant.require(path, "read")
+            if path != listings.DUMP_PATH:
+                self._find(path)
+            return None
+        self._require_writing(path, grant)
+        if self._dialect.put_needs_folder and not self._disk.find(path.rpartition("/")[0]):
+            return text(409, "no such folder")
+        if self._disk.find(path) and not self._may_replace(path, grant):
+            return text(409, "file exists, and this account may write only once")
+        return None
 
     async def head(self, request: Request, path: str, grant: Grant) -> Response:
         grant.require(path, *_ANY_RIGHT)
@@ -71,7 +87,7 @@ class WebDav:
         if self._dialect.refuses_chunked and not request.header("content-length"):
             return text(400, "PUT needs a Content-Length")
         try:
-            write = Write(self._disk, "put", path, overwrite=grant.allows(path, "modify"))
+            write = Write(self._disk, "put", path, overwrite=self._may_replace(path, grant))
         except FileExistsError:
             return text(403, "file exists, and the token may not overwrite")
         with write:
@@ -84,12 +100,16 @@ class WebDav:
         if self._dialect.refuses_first_copy and path not in self._refused_once:
             self._refused_once.add(path)
             raise Denied("no data server has been chosen for this name yet")
-        return await Pull(self._disk, self._inbound, self._http, request, path).run(grant.allows(path, "modify"))
+        self._require_replacing(path, grant)
+        pull = Pull(self._disk, self._inbound, self._http, request, path, self._queue)
+        return await pull.run(self._may_replace(path, grant))
 
     async def delete(self, request: Request, path: str, grant: Grant) -> Response:
         grant.require(path, "modify")
         if not path:
             raise Denied("the root cannot be deleted")
+        if grant.subject == self._dialect.write_once_subject and self._find(path).size:
+            raise Denied("this account may write only once")
         if not await self._disk.delete(path):
             raise FileNotFoundError
         return Response(self._dialect.delete_status)
@@ -97,6 +117,7 @@ class WebDav:
     async def mkcol(self, request: Request, path: str, grant: Grant) -> Response:
         if not any(right in ("create", "modify") and top.startswith(path + "/") for right, top in grant.scopes):
             self._require_writing(path, grant)
+        self._require_replacing(path, grant)
         found = self._disk.find(path)
         if found and (self._dialect.strict_mkcol or not found.folder):
             return text(405, "it exists")
@@ -111,8 +132,15 @@ class WebDav:
         listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
         return Response(207, listing.encode(), {"Content-Type": "text/xml; charset=utf-8"})
 
+    def _may_replace(self, path: str, grant: Grant) -> bool:
+        return grant.allows(path, "modify") and grant.subject != self._dialect.write_once_subject
+
+    def _require_replacing(self, path: str, grant: Grant) -> None:
+        if self._dialect.replacing_needs_modify and self._disk.find(path):
+            grant.require(path, "modify")
+
     def _require_writing(self, path: str, grant: Grant) -> None:
-        grant.require(path, "create", "modify")
+        grant.require(path, *(("modify",) if self._dialect.writes_need_modify else ("create", "modify")))
         named = any(top in ("", path) for _, top in grant.scopes)
         if not (named or self._dialect.creates_beneath or grant.allows(path, "modify")):
             raise Denied("the token names a file, and opens nothing beneath it")
@@ -137,6 +165,8 @@ class WebDav:
 
     async def _headers(self, request: Request, path: str, found: Found) -> dict[str, str]:
         headers = {"Content-Length": str(found.size)}
+        if self._dialect.sums_when_written and found.background is None and self._disk.is_unfinished(path):
+            return headers
         if request.header("want-digest") and not found.folder and not self._dialect.no_digest:
             self._digests_asked += 1
             if (every := self._dialect.hangs_digest_every) and self._digests_asked % every == 0:

@@ -5,7 +5,8 @@ import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from kestrel.standin.disk import Disk, cache_adler32
+from kestrel.standin.disk import FINISHED, UNFINISHED, Disk, cache_adler32
+from kestrel.standin.faults import get_fault
 from kestrel.standin.link import Link, Uplink
 
 
@@ -24,6 +25,10 @@ class Write:
         except FileExistsError:
             disk.log.record(op, path, "exists")
             raise
+        if disk.spec.dialect.sums_when_written:
+            os.fchmod(self._file.fileno(), UNFINISHED)
+        if disk.spec.tape and get_fault(disk.spec.state) == "archival-fails":
+            disk.stranded.add(path)
 
     def __enter__(self) -> "Write":
         return self
@@ -59,3 +64,5 @@ class Write:
         await self._disk.durable(self._disk.locate(self._path), self._disk.spec.root)
         # Only now, or a power loss could keep the checksum and drop the bytes.
         cache_adler32(descriptor, status.st_mtime_ns, self.size, self.adler32 if self._stale is None else self._stale)
+        if self._disk.spec.dialect.sums_when_written:
+            os.fchmod(descriptor, FINISHED)

@@ -23,7 +23,11 @@ class IssuerKeys:
     PyJWT's client blocks, so it runs in a thread. Its own cache is off, since every look-up would then need a thread.
     """
 
-    def __init__(self, issuer: str, http: Http, on_withdrawal: Callable[[], None], life: float = 3600) -> None:
+    def __init__(
+        self, issuer: str, http: Http, on_withdrawal: Callable[[], None], life: float = 3600, *, asks_again: bool = True
+    ) -> None:
+        """With `asks_again`, a key id that is unknown has the keys fetched before their time."""
+        self._asks_again = asks_again
         self.issuer = issuer
         self.good_until = -math.inf  # By the monotonic clock.
         self._tls, self._life, self._on_withdrawal = http.tls, life, on_withdrawal
@@ -35,7 +39,7 @@ class IssuerKeys:
     async def key(self, key_id: str | None) -> jwt.PyJWK:
         """Raises a PyJWTError if the issuer has no such key."""
         asked_at = time.monotonic()
-        if key_id not in self._keys or asked_at >= self.good_until:
+        if (key_id not in self._keys and self._asks_again) or asked_at >= self.good_until:
             async with self._fetching:
                 if self._fetched_at < asked_at:
                     await self._refresh()

@@ -7,6 +7,7 @@ from urllib.parse import quote, unquote, urljoin, urlsplit
 
 import msgspec
 
+from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError, without_secrets
@@ -14,11 +15,13 @@ from kestrel.storage.session import Answer, refusal
 
 DISCOVERY = "/.well-known/wlcg-tape-rest-api"
 _PATHS_AT_ONCE = 1000
+_SLOW_ANSWER = 50  # More seconds, for a store that looks up each file of a request.
 _T = TypeVar("_T")
 
 
 class Locality(StrEnum):
     DISK = "DISK"
+    STRANDED = "STRANDED"  # Our word for DISK with an error: the store has given up writing it to tape.
     TAPE = "TAPE"
     DISK_AND_TAPE = "DISK_AND_TAPE"
     NONE = "NONE"  # An empty file, which no site puts on tape.
@@ -31,7 +34,7 @@ class Locality(StrEnum):
 
     @property
     def readable(self) -> bool:
-        return self in (Locality.DISK, Locality.DISK_AND_TAPE, Locality.NONE)
+        return self in (Locality.DISK, Locality.STRANDED, Locality.DISK_AND_TAPE, Locality.NONE)
 
 
 class Recall(NamedTuple):
@@ -83,7 +86,7 @@ class Tape:
                 answer = await self._call(store, "POST", "archiveinfo", {"paths": _absolute(store, unanswered)})
                 files = _by_path(store, _decode(store, answer, list[_File]))
                 answered = files.keys() & unanswered
-                localities.update({path: files[path].locality for path in answered})
+                localities.update({path: _locality(files[path]) for path in answered})
                 unanswered = [path for path in unanswered if path not in answered] if answered else []
         return localities
 
@@ -113,7 +116,8 @@ class Tape:
     ) -> Answer:
         url = f"{await self._endpoint(store)}/{route}"
         headers = {"Authorization": self._session.store_wide(store, "stage"), "Content-Type": "application/json"}
-        answer = await self._session.call(store, method, url, headers, msgspec.json.encode(body) if body else None)
+        sent, patience = msgspec.json.encode(body) if body else None, _SLOW_ANSWER * habits_of(store).slow_tape_api
+        answer = await self._session.call(store, method, url, headers, sent, patience=patience)
         if answer.status >= 300 and not (answer.status == 404 and may_be_forgotten):
             self._endpoints.pop(store.url, None)  # It may have moved.
             raise _failure(store, str(refusal(store, method, url, answer)), answer)
@@ -142,6 +146,10 @@ def _decode(store: Store, answer: Answer, shape: type[_T]) -> _T:
         return msgspec.json.decode(answer.body, type=shape)
     except msgspec.DecodeError as error:
         raise _failure(store, f"The tape API of {store.name} sent an unreadable answer: {error}", answer) from None
+
+
+def _locality(file: _File) -> Locality:
+    return Locality.STRANDED if file.error and file.locality is Locality.DISK else file.locality
 
 
 def _recall(file: _File) -> Recall:

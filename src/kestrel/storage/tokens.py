@@ -4,7 +4,7 @@ import re
 import secrets
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import Any, Literal
 from urllib.parse import quote, urlsplit
 
@@ -89,6 +89,10 @@ class Signer:
         self._private = _load(key)
         self._header = msgspec.json.encode({"alg": "ES256", "typ": "JWT", "kid": key.id})
 
+    @cached_property
+    def _rsa(self) -> jwt.PyJWK:
+        return jwt.PyJWK(RSAAlgorithm.to_jwk(_load_rsa(self.key), as_dict=True), "RS256")
+
     def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
         habits, subject, rights = habits_of(store), "kestrel", _RIGHTS[operation]
         if habits.writes_by_modifying and operation == "create":
@@ -110,7 +114,7 @@ class Signer:
             "scope": " ".join(f"storage.{right}:/{scope}" for scope in scopes for right in rights),
         }
         if habits.needs_rsa and self.key.rsa_pem:
-            return jwt.encode(claims, _load_rsa(self.key), "RS256", {"kid": self.key.rsa_id})
+            return jwt.encode(claims, self._rsa, "RS256", {"kid": self.key.rsa_id})
         return es256.sign(self._header, msgspec.json.encode(claims), self._private)
 
     def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:

@@ -82,7 +82,7 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
 
 
 def _unchecked(did: Did, error: StorageError) -> KestrelError:
-    away = error.kind in (Failure.UNREACHABLE, Failure.TIMEOUT)
+    away = error.kind in (Failure.UNREACHABLE, Failure.TIMEOUT, Failure.BUSY)
     return (ServiceUnavailable if away else UnsupportedOperation)(f"{did} could not be checked: {error}")
 
 

@@ -142,6 +142,24 @@ async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
     return begun
 
 
+async def replace_in_buffer(tx: Tx, swaps: list[tuple[int, Replica, Replica, str]]) -> list[bool]:
+    """Each is a file, its replica that does not reach tape, a verified scratch copy to take its place, and the cause.
+
+    Invariant: both change or neither, so a file whose only bytes are in the buffer always has a verified copy.
+    """
+    done = []
+    async with files.hold(tx, (swap[0] for swap in swaps)) as held:
+        for id_, stranded, scratch, cause in swaps:
+            file = held.get(id_)
+            old, new = (file.still(stranded), file.still(scratch)) if file else (None, None)
+            if file and old and new:
+                transitions.admit(file, new, tx.grid.stores[new.store], keep_until=old.keep_until)
+                transitions.discard(file, old)
+                tx.events.append(Event("replica.rewritten", id_, store=new.store, detail=cause))
+            done.append(bool(old and new))
+    return done
+
+
 async def keep_scratch(tx: Tx, terms: list[tuple[int, Replica, timedelta | None]]) -> list[None]:
     """Each is a file, its scratch copy, and for how much longer that must stay."""
     async with files.hold(tx, (id_ for id_, _, _ in terms)) as held:

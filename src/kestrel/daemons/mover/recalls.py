@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+import time
 from collections import Counter, defaultdict
 
 from kestrel.catalogue.lifecycle import replicas, transfers
@@ -9,6 +11,7 @@ from kestrel.daemons.mover.reviews import files_left
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
 from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
+from kestrel.decisions.store_habits import habits_of
 from kestrel.model.files import ReplicaState
 from kestrel.model.settings import RECALLS_AT_ONCE
 from kestrel.model.tasks import Later
@@ -18,10 +21,19 @@ from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
 from kestrel.storage.errors import StorageError
 
+log = logging.getLogger(__name__)
+
 REQUEST_FILES = 500
 HOLD_SECONDS = 6 * 3600
 FIRST_POLL, LONGEST_POLL = 0.1, 30.0
+LONGEST_BLINDNESS = 3600.0  # Seconds for which polls may fail before that is told as the files' failure.
+ENDINGS = 5  # Tries at ending a request, which the store would otherwise count against us until it expires.
 WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
+
+
+def least_pause(age: float) -> float:
+    """Between polls at a store that looks up each file. So files that are on disk already are not kept waiting."""
+    return min(LONGEST_POLL, max(1.0, age / 4))
 
 
 class Recalls:
@@ -78,8 +90,11 @@ class Recalls:
         if later := later or await outcome_of(request.follow()):
             self._breakers.doubt(store)
         request.abandon(later or WITHDRAWN)
-        await outcome_of(request.end())
+        unended = await outcome_of(request.end())
         self._backlog.hand_back(flow, tickets)
+        if unended:
+            self._running.add(task := asyncio.create_task(_end_later(request)))
+            task.add_done_callback(self._running.discard)
 
     async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
         """Files that are no longer wanted, or that have reached a disk meanwhile, are not recalled."""
@@ -99,6 +114,13 @@ class Recalls:
             task.cancel()
 
 
+async def _end_later(request: "_Request") -> None:
+    for attempt in range(ENDINGS):
+        await asyncio.sleep(4**attempt)
+        if not await outcome_of(request.end()):
+            return
+
+
 def _recalls_from(flow: Flow, store: int) -> bool:
     return flow.alive and flow.route.tape and flow.route.sources == (store,)
 
@@ -112,6 +134,7 @@ class _Request:
         self._awaited: dict[str, list[tuple[OpenTask, int]]] = defaultdict(list)  # By path.
         self._staged: dict[int, str] = {}  # The paths of the files that are on disk and not yet copied.
         self._used: list[str] = []
+        self._failing_since: float | None = None
         self._changed = asyncio.Event()
 
     def add(self, opened: OpenTask, file: int, path: str | None) -> None:
@@ -128,21 +151,32 @@ class _Request:
             self._changed.set()
 
     async def follow(self) -> None:
+        """For as long as it takes. A failed call is only made again, so the files keep their place in the queue."""
         if not self._awaited:
             return
-        tape, store = self._context.tape, self._context.db.grid.stores[self.store]
+        slow = habits_of(self._context.db.grid.stores[self.store]).slow_tape_api
         id_ = await self._stage()
-        pause = FIRST_POLL
+        began, pause = time.monotonic(), FIRST_POLL
         while self._staged or (self._awaited and _recalls_from(self._flow, self.store)):
             self._changed.clear()
             self._backlog.note_use(self._flow)
-            if used := self._used:
-                self._used = []
-                await tape.release(store, id_, used)
+            released = await self._release(id_)
             arrived = bool(self._awaited) and await self._poll(id_)
-            pause = FIRST_POLL if arrived or used else min(LONGEST_POLL, pause * 1.3)
-            await asyncio.sleep(FIRST_POLL)
-            await wait_for(self._changed, pause - FIRST_POLL)
+            pause = FIRST_POLL if arrived or released else min(LONGEST_POLL, pause * 1.3)
+            least = least_pause(time.monotonic() - began) if slow else FIRST_POLL
+            await asyncio.sleep(least)
+            await wait_for(self._changed, max(0, pause - least))
+
+    async def _release(self, id_: str) -> bool:
+        """Returns whether it released any. Those that it could not are tried again with the next."""
+        if not (used := list(self._used)):
+            return False
+        try:
+            await self._context.tape.release(self._context.db.grid.stores[self.store], id_, used)
+        except StorageError:
+            return False
+        del self._used[: len(used)]
+        return True
 
     async def _stage(self) -> str:
         tape, stores = self._context.tape, self._context.db.grid.stores
@@ -157,7 +191,13 @@ class _Request:
 
     async def _poll(self, id_: str) -> bool:
         store = self._context.db.grid.stores[self.store]
-        if (states := await self._context.tape.poll(store, id_)) is None:
+        try:
+            states = await self._context.tape.poll(store, id_)
+        except StorageError as failure:
+            self._note_failed_poll(failure)
+            return False
+        self._failing_since = None
+        if states is None:
             raise Later(f"{store.name} has forgotten the recall.", delay=1)
         ended = [path for path in self._awaited if path in states and (states[path].on_disk or states[path].error)]
         failed = []
@@ -175,6 +215,15 @@ class _Request:
             await self._context.db.run(lambda tx: replicas.suspect(tx, failed))
         return bool(ended)
 
+    def _note_failed_poll(self, error: StorageError) -> None:
+        self._context.breakers.doubt(self.store)
+        if self._failing_since is None:
+            self._failing_since = time.monotonic()
+            log.warning("A recall goes on, though it cannot be followed now: %s", error)
+        elif time.monotonic() - self._failing_since > LONGEST_BLINDNESS and not self._staged:
+            self._id = None  # So that the rule shows the error. The request stands until a new one has been accepted.
+            raise error
+
     def abandon(self, why: Later) -> None:
         while self._awaited:
             for opened, file in self._awaited.popitem()[1]:
@@ -183,6 +232,5 @@ class _Request:
     async def end(self) -> None:
         store = self._context.db.grid.stores[self.store]
         if self._id and not store.down:
-            if self._used:
-                await self._context.tape.release(store, self._id, self._used)
+            await self._release(self._id)
             await self._context.tape.forget(store, self._id)
