@@ -47,6 +47,16 @@ A test with one hanging copy shows the stall. A store now changes movers if no m
 - Each mover's failures count towards a task's attempts, so a rule at a shared store is called stuck sooner.
 - A dead mover's stage request at tape is not ended for a shared destination. Its holds run out by themselves.
 
+## Two faults found by reading
+
+A helper's files are its alone, and so are its slots. With `max_inbound` below the number of movers, a helper had files and no slot, and
+they waited until it left. Giving each at least one slot would pass the store's limit, so a store has at most as many movers as slots.
+
+A mover that is paused after committing a path can send its COPY after its successor has given that path up and the reaper has cleaned it.
+The bytes were then dark until an audit. A look at the clock before sending would only narrow the gap. So a mover whose result is refused
+looks whether the path is forgotten and has bytes, and lists it again as `deleting`. Not as a leftover, which could be made available while
+the first DELETE is still on its way. The audit is still needed if that mover dies, or ends its copy between the DELETE and its record.
+
 ## What would reopen this
 
 Shards. If movers lease a store for each shard, that divides a store's files too, and helpers may become needless.

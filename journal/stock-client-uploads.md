@@ -36,6 +36,10 @@ incarnation, so the path has the ordinary form, and registration turns each path
 attempt. Here every call gets a new path: given one with bytes at it, the client tries to delete them, and clients never
 get a token that deletes. Bytes that are never registered are dark data.
 
+Nobody pays for them until an audit takes them. Their size is unknown, and a write token cannot limit it. Deleting at a signed path
+when its row expires would be quicker, and was dropped: after a restore that row is back, while its file may have been registered
+since the backup, and the DELETE would take the only copy. The audit has the guards for that.
+
 ## A repeated attach
 
 It stays an error, as in Rucio, because scripts catch it. So when the client resends an attach whose answer was lost, it

@@ -7,7 +7,9 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.lifecycle import uploads
+from kestrel.catalogue.lifecycle import early_paths, uploads
+from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.people import scopes
 from kestrel.catalogue.policy import evaluation, limits, planning, quotas, rules
 from kestrel.model.errors import (
     Duplicate,
@@ -16,9 +18,10 @@ from kestrel.model.errors import (
     InvalidObject,
     ReplicaNotFound,
 )
+from kestrel.model.names import Did
 from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import did, only
-from tests.support.rule_steps import change_store, new_account, retire
+from tests.support.rule_steps import add_as, change_store, new_account, retire
 
 TEN = b"0123456789"
 
@@ -53,6 +56,38 @@ async def test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened(ri
     outcomes = await asyncio.gather(*(rig.db.run(starting(rig, f"f{n}")) for n in range(30)))
     assert sum(isinstance(outcome, uploads.Attempt) for [outcome] in outcomes) == 3
     assert await bill(rig) == (0, 30)
+
+
+async def test_held_copies_leave_no_room_for_uploads_and_rules_get_the_limit_only_once(rig):
+    other = await new_account(rig, "bob", {"*": None})
+    await rig.db.run(lambda tx: scopes.add(tx, "bob", "bob"))
+    for name in "fg":
+        await rig.upload(name, "A", TEN)
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("bob", "*"): 10}))
+    own, more = (uploads.Upload(Did("bob", name), 10, 1, "A", Author(other)) for name in ("own", "more"))
+    only(await rig.db.run(lambda tx: uploads.start(tx, [own])))
+    await add_as(rig, other, "f", "A")
+    assert await bill(rig, other) == (10, 10)
+    with pytest.raises(InsufficientAccountLimit):
+        await add_as(rig, other, "g", "A")
+    with pytest.raises(InsufficientAccountLimit):
+        only(await rig.db.run(lambda tx: uploads.start(tx, [more])))
+
+
+async def test_what_is_written_before_its_registration_is_paid_for_from_then_or_refused(rig):
+    await rig.set_quota("*", 10)
+
+    async def register(tx, name, size):
+        path = await early_paths.reserve(tx, did(name), rig.store("A"), rig.author)
+        await early_paths.vouch(tx, rig.store("A"), path, rig.author, writing=True)
+        return only(await early_paths.start(tx, uploads.Upload(did(name), size, 1, "A", rig.author)))
+
+    with pytest.raises(InsufficientAccountLimit, match="needs 11 B"):
+        await rig.db.run(partial(register, name="large", size=11))
+    await rig.db.run(partial(register, name="f", size=10))
+    assert await bill(rig) == (0, 10)
+    with pytest.raises(InsufficientAccountLimit):  # With no room left, it gets no path to write to.
+        await rig.db.run(lambda tx: early_paths.reserve(tx, did("g"), rig.store("A"), rig.author))
 
 
 async def test_a_file_that_one_batch_names_twice_is_paid_for_once(rig):
