@@ -5,13 +5,15 @@ import shutil
 import subprocess
 import sys
 from datetime import timedelta
+from pathlib import Path
 
 import psutil
 import pytest
 
 from kestrel.launcher.archive.folder import series_in
-from kestrel.launcher.roster import find_postmaster, wait_until_gone
+from kestrel.launcher.roster import Roster, find_postmaster, wait_until_gone
 from kestrel.model.errors import CannotAuthenticate
+from tests.launcher.test_full_disk import full, on_small_disks
 from tests.support.backups import Ledger, backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.traffic import GRID
 
@@ -117,6 +119,17 @@ def test_a_broken_folder_stops_nothing_and_shows_and_is_made_good(start_cluster,
     cluster.stop()
     cluster.start(settings={"backup.to": ""})
     assert not cluster.processes("backup") and not cluster.sql("SELECT FROM backups")
+
+
+def test_a_full_folder_stops_nothing_and_the_backup_goes_on_with_no_gap(tmp_path):
+    with on_small_disks(tmp_path, ["backup"], "200m", "--set=backup.to=backup") as cluster:
+        with full(cluster, "backup"):
+            write_wal(cluster, 1)
+            cluster.wait_until(lambda: "No space left" in backup_problems(cluster))
+            upload(cluster, tmp_path, "meanwhile")
+        wait_until_backed_up(cluster)
+        [series] = series_in(Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}/backup"))
+        assert len(series.contents().bases) == 1
 
 
 def test_old_bases_and_their_wal_are_removed_and_a_damaged_base_is_passed_over(start_cluster, tmp_path):

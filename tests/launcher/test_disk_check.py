@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from kestrel.launcher.ha.disk_check import holds_wal
+from kestrel.launcher.ha.replaying import holds_two
 from tests.support.database import running_server
 
 PAGE, SEGMENT = 8192, 16 * 2**20
@@ -41,6 +42,14 @@ def test_a_disk_that_ends_in_the_middle_of_a_record_is_sound_up_to_there(crashed
     assert holds_wal(data, torn)
     assert not holds_wal(data, torn + PAGE)
     assert not holds_wal(data, end)
+
+
+def test_a_segment_that_waits_to_be_used_again_is_nothing_to_replay(crashed, tmp_path):
+    data, start, _ = crashed
+    wal = shutil.copytree(data / "pg_wal", tmp_path / "pg_wal")
+    first, second, third = (f"00000001{start // SEGMENT + step:016X}" for step in range(3))
+    shutil.copyfile(wal / first, wal / third)
+    assert holds_two(tmp_path, first) and not holds_two(tmp_path, second)
 
 
 def test_an_unfinished_clone_holds_nothing(tmp_path):

@@ -36,6 +36,16 @@ def test_what_becomes_of_the_disk_when_pg_rewind(data, program, status, kept):
     assert not half_rewound.is_spoilt(data)
 
 
+def test_a_rewound_node_keeps_none_of_its_own_writes_to_replay(data):
+    (segment := data / "pg_wal/000000010000000000000007").write_bytes(b"x" * 2**24)
+    (data / "backup_label").write_text(
+        f"START WAL LOCATION: 0/7000028 (file {segment.name})\nCHECKPOINT LOCATION: 0/7000028"
+    )
+    said = "pg_rewind: servers diverged at WAL location 0/7000100 on timeline 1"
+    assert rewind([sys.executable, "-c", f"import sys; print({said!r}, file=sys.stderr)", "-D", str(data)]) == 0
+    assert segment.read_bytes() == (b"x" * 256).ljust(2**24, b"\0")
+
+
 def test_a_rewind_spoils_only_its_own_disk_and_is_waited_for(data):
     with half_rewound.changing(data), pytest.raises(LaunchError, match="still being rewound"):
         half_rewound.is_spoilt(data)

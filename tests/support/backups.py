@@ -65,7 +65,8 @@ class Ledger:
         return {row["number"] for row in (cluster or self._cluster).sql("SELECT number FROM ledger")}
 
     def missing(self, cluster=None):
-        return sorted(self.acknowledged.keys() - self.held(cluster))
+        acknowledged = set(self.acknowledged)  # First, since more may be on their way.
+        return sorted(acknowledged - self.held(cluster))
 
     def _write(self):
         for number in itertools.takewhile(lambda _: not self._stopping, itertools.count()):

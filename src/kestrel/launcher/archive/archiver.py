@@ -28,7 +28,7 @@ from kestrel.client.private_files import sync
 from kestrel.decisions import backups
 from kestrel.decisions.backups import Base, Cut
 from kestrel.launcher import tools
-from kestrel.launcher.archive import bases, folder
+from kestrel.launcher.archive import bases, feeding, folder
 from kestrel.launcher.archive.folder import Contents, Series
 from kestrel.launcher.archive.source import Kinship, Source, primary
 from kestrel.launcher.errors import LaunchError
@@ -53,7 +53,7 @@ class Job:
     keep: timedelta
     admin_url: str
     url: str
-    data: Path  # A folder on the catalogue's disk.
+    nodes: list[Path]  # The data folders of this machine's catalogue nodes.
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,7 +79,7 @@ class Archiver:
         """On SIGTERM it stores one last cut."""
         os.umask(0o077)
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._stopping.set)
-        async with _beside(self._report()):
+        async with _beside(self._report()), _beside(self._feed_standbys()):
             while not self._stopping.is_set():
                 try:
                     async with primary(self._job.admin_url) as source:
@@ -201,7 +201,8 @@ class Archiver:
             self._next_attempt = time.monotonic() + pause
 
     def _require_room(self, series: Series) -> None:
-        shared = series.root.stat().st_dev == self._job.data.stat().st_dev
+        disks = {data.parent.stat().st_dev for data in self._job.nodes if data.parent.exists()}
+        shared = series.root.stat().st_dev in disks
         if (shutil.disk_usage(series.root).free if shared else math.inf) < _RESERVE:
             raise LaunchError("The folder is on the catalogue's disk, whose last GiB is left to the catalogue.")
 
@@ -213,6 +214,16 @@ class Archiver:
         if self._errors.get(part) != text:
             self._errors[part] = text
             log.warning("%s", text)
+
+    async def _feed_standbys(self) -> None:
+        async def feed(data: Path) -> None:
+            while True:
+                try:
+                    await feeding.feed(data, self._job.folder, self._job.admin_url)
+                except _TROUBLE as error:
+                    log.info("%s cannot be given WAL just now: %r", data.parent.name, error)
+
+        await asyncio.gather(*map(feed, self._job.nodes))
 
     async def _report(self) -> None:
         """It touches no file, so it goes on while the folder hangs."""

@@ -29,6 +29,7 @@ from kestrel.launcher import binaries, tools
 T = TypeVar("T")
 
 GROUP = "catalogue"
+_AT_ONCE = 16  # Segments for one run of zstd.
 SEGMENT_NAME = re.compile(r"[0-9A-F]{24}")
 _SERIES_NAME = re.compile(r"[0-9]{4,}-[0-9]+")
 _FINISHED = re.compile(r"[0-9A-F]{24}|[0-9A-F]{8}\.history")
@@ -96,13 +97,18 @@ class Series:
     async def archive_finished(self, stream: Path) -> list[str]:
         """Moves what pg_receivewal has finished into the archive, in order. Another machine may have been quicker."""
         names = sorted(filter(_FINISHED.fullmatch, await asyncio.to_thread(_names, stream)))
-        for name in names:
-            draft = stream / "compressing"
-            if not await asyncio.to_thread(self.archived(name).exists):
-                await tools.run(zstd(), "-1", "--quiet", "--force", "--check", stream / name, "-o", draft)
-                await asyncio.to_thread(move_durably, draft, self.archived(name))
-            await asyncio.to_thread((stream / name).unlink)
+        for start in range(0, len(names), _AT_ONCE):
+            some = names[start : start + _AT_ONCE]
+            if new := [stream / name for name in some if not await asyncio.to_thread(self.archived(name).exists)]:
+                await tools.run(zstd(), "-1", "--quiet", "--force", "--check", *new)
+            await asyncio.to_thread(self._move_in, stream, some)
         return names
+
+    def _move_in(self, stream: Path, names: list[str]) -> None:
+        for name in names:
+            if (compressed := stream / f"{name}.zst").exists():
+                move_durably(compressed, self.archived(name))
+            (stream / name).unlink()
 
     def note_cut(self, stream: Path, cut: Cut) -> None:
         """Once its WAL has been received, and the finished segments archived. The last may have been finished since."""

@@ -84,10 +84,11 @@ class Source:
     async def segments(self) -> set[str]:
         return set(await self._value("SELECT array_agg(name) FROM pg_ls_waldir()"))
 
-    async def greet(self) -> None:
+    async def confirm(self) -> None:
         """A timeline's number is given twice if its first primary dies before any commit. So one comes first."""
-        async with asyncio.timeout(_PATIENCE):
-            await self._connection.execute(f"{_SESSION}; {_TABLE}; {FENCE}")
+        await self._connection.execute(f"{_SESSION}; {_TABLE}; {FENCE}", timeout=_PATIENCE)
+
+    async def read_history(self) -> None:
         [(_, timeline)] = await self._rows(_FLUSHED)
         text = await self._value("SELECT pg_read_file($1, true)", f"pg_wal/{timeline}.history")
         self.history = parse_history(int(timeline, 16), text or "")
@@ -100,7 +101,10 @@ class Source:
 
 
 @asynccontextmanager
-async def primary(admin_url: str) -> AsyncIterator[Source]:
+async def primary(admin_url: str, *, confirmed: bool = True) -> AsyncIterator[Source]:
     async with connected(url := await tools.at_primary(admin_url)) as connection:
-        await (source := Source(url, connection)).greet()
+        source = Source(url, connection)
+        if confirmed:
+            await source.confirm()
+        await source.read_history()
         yield source

@@ -23,12 +23,13 @@ def job(plan: Plan, directory: Directory) -> Job | None:
     if not (catalogue and (admin_url := catalogue.admin_url(directory)) and options["backup.to"]):
         return None
     policy = options["backup.to"], options["backup.every"], options["backup.keep"]
-    return Job(catalogue.names()[0], *policy, admin_url, catalogue.url(directory), directory.root)
+    nodes = [directory.postgres_data(name) for name in catalogue.names()]
+    return Job(catalogue.names()[0], *policy, admin_url, catalogue.url(directory), nodes)
 
 
 def programs(plan: Plan, directory: Directory) -> list[Program]:
     command = kestrel_run("backup", f"--dir={directory.root}")
-    return [Program("backup", "backup", command, patience=10, background=True)] if job(plan, directory) else []
+    return [Program("backup", "backup", command, patience=10)] if job(plan, directory) else []
 
 
 async def declare(plan: Plan, directory: Directory) -> bool:

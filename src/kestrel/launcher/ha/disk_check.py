@@ -9,12 +9,24 @@ from pathlib import Path
 from kestrel.launcher import binaries
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import half_rewound
+from kestrel.launcher.ha.consensus import View
 from kestrel.launcher.ha.node import Node
 
 log = logging.getLogger(__name__)
 
 _SEGMENT = 16 * 2**20
 _SEGMENTS_PER_NAME = 2**32 // _SEGMENT
+
+
+def mark_of(node: Node, view: View, backed_up: bool) -> int:
+    """How much WAL this node's disk must hold.
+
+    Etcd's mark is the position of the node's slot. That jumps ahead when the slot overflows and is made again, so a
+    node that was long away fails too. With a backup to catch up from, it is let in if the other two hold every commit.
+    It is then a standby that lags, and cannot be promoted before it has caught up.
+    """
+    others_hold_all = {view.leader, view.synchronous} == {address.name for address in node.others}
+    return 0 if backed_up and others_hold_all and view.last_primary == view.leader else view.marks.get(node.name, 0)
 
 
 def set_aside_if_unfit(node: Node, mark: int) -> None:

@@ -37,7 +37,7 @@ async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[st
     await wait_until_in(node)
     if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
         view = await etcd.wait_for_majority(node)
-        await asyncio.to_thread(disk_check.set_aside_if_unfit, node, view.marks.get(node.name, 0))
+        await asyncio.to_thread(disk_check.set_aside_if_unfit, node, disk_check.mark_of(node, view, sizing.backed_up))
     write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
     _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
     _write_script(node, "clone", "env", f"PGOPTIONS={_CLONING}", str(binaries.program("pg_basebackup")))

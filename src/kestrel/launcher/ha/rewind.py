@@ -11,9 +11,11 @@ import re
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from kestrel.client.private_files import sync
+from kestrel.decisions.backups import SEGMENT, parse_position, segment_name
 from kestrel.launcher.ha import half_rewound
 
 _SEGMENTS = "[0-9A-F]" * 24
@@ -43,6 +45,7 @@ def _keeping_wal(command: list[str], data: Path) -> subprocess.CompletedProcess[
         done = subprocess.run(command, stderr=subprocess.PIPE, env=os.environ | {"LC_ALL": "C"})
         if done.returncode == 0 and (label := data / "backup_label").exists():
             _put_back(kept, wal, label.read_text())
+            _cut_off_at_fork(wal, done.stderr.decode(errors="replace"))
             sync(wal)
         return done
     finally:
@@ -57,6 +60,20 @@ def _put_back(kept: Path, wal: Path, label: str) -> None:
     for segment in kept.iterdir():
         if first <= segment.name < end and not (wal / segment.name).exists():
             os.link(segment, wal / segment.name)
+
+
+def _cut_off_at_fork(wal: Path, said: str) -> None:
+    """pg_rewind spares the segment in which the histories parted, with this node's own writes after that.
+
+    If the new primary no longer has its version of that segment, PostgreSQL would replay those writes again.
+    """
+    for position, timeline in re.findall(r"servers diverged at WAL location (\S+) on timeline (\d+)", said):
+        number, offset = divmod(parse_position(position), SEGMENT)
+        with suppress(FileNotFoundError), (wal / segment_name(((int(timeline), 0),), number)).open("r+b") as segment:
+            segment.seek(offset)
+            segment.write(bytes(SEGMENT - offset))
+            segment.flush()
+            os.fsync(segment.fileno())
 
 
 if __name__ == "__main__":

@@ -8,26 +8,25 @@ It sees to the succession, and takes its own node out while that is sick.
 
 import asyncio
 import logging
-import re
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any
 
 import aiohttp
 import asyncpg
-import psutil
 
 from kestrel.decisions.fitness import BEAT
+from kestrel.launcher.ha import replaying
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import SteppingOut
 from kestrel.launcher.ha.succession import name_successor_if_due
-from kestrel.launcher.roster import family, find_postmaster
 
 log = logging.getLogger(__name__)
 
 _REFUSAL = 1.0  # The seconds of silence for which a refused connection counts: that server is not slow but dead.
 _STRANDED_LOOKS = 30  # A second apart.
+_SLOW_LOOKS = 1800  # If it has the WAL. A fresh clone on a slow disk may spend minutes on one segment.
 
 
 async def watch(node: Node, silence: timedelta) -> None:
@@ -91,7 +90,7 @@ class _Watchdog:
             position = await self._stranded_at()
             looks = looks + 1 if position is not None and position == last_position else 0
             last_position = position
-            if looks >= _STRANDED_LOOKS:
+            if looks >= (_SLOW_LOOKS if looks and replaying.has_more_to_replay(self._node.data) else _STRANDED_LOOKS):
                 log.warning("%s cannot catch up with a primary that answers: cloning it again.", self._node.name)
                 await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
                 looks = 0
@@ -113,8 +112,9 @@ class _Watchdog:
         if not self._leader() or self._silent_beats * BEAT > 1 or self.view.synchronous == self._node.name:
             return None
         status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
-        if status.get("state") == "starting":  # It cannot be asked until it has replayed enough to be consistent.
-            return _segment_in_recovery(self._node)
+        if status.get("state", "starting") == "starting":  # Until it is consistent, Patroni is slow to say even that.
+            segment = replaying.unfed_segment(self._node.data)
+            return segment and segment[8:]  # It may try one timeline after another.
         if status.get("state") != "running" or status.get("replication_state") == "streaming":
             return None
         position: int | None = status.get("xlog", {}).get("replayed_location")
@@ -143,12 +143,3 @@ class _Watchdog:
         except ConnectionRefusedError:
             self._refusals += 1
             raise
-
-
-def _segment_in_recovery(node: Node) -> str | None:
-    """PostgreSQL shows it in the title of its startup process."""
-    with suppress(psutil.Error):
-        for process in family(postmaster) if (postmaster := find_postmaster(node.data)) else []:
-            if found := re.search(r"startup .*([0-9A-F]{24})", " ".join(process.cmdline())):
-                return found[1][8:]  # It may try one timeline after another.
-    return None
