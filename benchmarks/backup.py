@@ -1,0 +1,116 @@
+"""What the continuous backup costs, how much it could lose, and how long a restore takes."""
+
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+import click
+import psutil
+
+from benchmarks.background import Dataset, load
+from kestrel.launcher import roster
+from kestrel.launcher.archive.folder import series_in
+from kestrel.launcher.plan import Plan
+from kestrel.model.node import BACKUP_CLIENT
+from kestrel.model.units import format_size
+from tests.support.backups import Ledger
+from tests.support.cluster import Cluster, wait_until
+from tests.support.traffic import GRID
+
+main = click.Group(help=__doc__, context_settings={"show_default": True})
+
+
+def _size(folder):
+    return sum(file.stat().st_size for file in folder.rglob("*") if file.is_file())
+
+
+def _restore(cluster, folder):
+    began = time.monotonic()
+    argv = [sys.executable, "-m", "kestrel", "restore", folder, "--yes"]
+    with subprocess.Popen(argv, env=cluster.environment, stderr=subprocess.PIPE, text=True) as restore:
+        for line in restore.stderr:
+            print(f"  {time.monotonic() - began:6.1f} s  {line.strip()}", flush=True)
+    assert restore.returncode == 0
+    print(f"  {time.monotonic() - began:6.1f} s  Done.", flush=True)
+
+
+@main.command()
+@click.option("--files", type=click.IntRange(1000), default=3_000_000, help="Each has two replicas.")
+@click.option("--later", type=click.IntRange(1000), default=300_000, help="Files that are loaded after the base.")
+@click.option("--ha", is_flag=True, help="Three nodes, in the old cluster and the new.")
+def restore(files, later, ha):
+    """Takes a base, kills the whole cluster under writes, and restores it into a new one."""
+    settings = {"standin.synthetic": "true", "catalogue.memory": "4GB", "scrub.every": "never", "audit.every": "never"}
+
+    def fill(cluster, prefix, count):
+        datasets = [Dataset(f"{prefix}.{number:07d}", 1000, ("A", "B")) for number in range(count // 1000)]
+        load(cluster.database_url, "background", datasets, jobs=4)
+
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name, "backup")
+        with Cluster(Path(name, "old"), settings, grid=GRID, ha=ha) as old:
+            fill(old, "old", files)
+            old.stop()
+            old.start(settings={"backup.to": folder})
+            [series] = series_in(folder)
+            [span] = wait_until(lambda: series.contents().spans, 36000, every=1)
+            [row] = old.sql("SELECT pg_database_size(current_database()) AS bytes, since FROM backups")
+            print(
+                f"{files:,} files take {format_size(row['bytes'])}. Their base took "
+                f"{(span.base.at - row['since']).total_seconds():.1f} s, and {format_size(_size(series.bases))}."
+            )
+            with Ledger(old) as ledger:
+                fill(old, "later", later)
+                everything = psutil.Process(roster.Roster.load(old.directory).supervisor.pid)
+                for process in [everything, *everything.children(recursive=True)]:
+                    with suppress(psutil.Error):
+                        process.kill()
+        print(f"{len(series.contents().segments)} segments of WAL take {format_size(_size(series.wal))}.")
+        with Cluster(Path(name, "new"), settings, grid=GRID, ha=ha) as new:
+            _restore(new, folder)
+            times = ledger.acknowledged
+            lost = max(times.values()) - min((times[n] for n in ledger.missing(new)), default=max(times.values()))
+            [row] = new.sql("SELECT count(*) FROM dids WHERE kind = 'file'")
+            print(f"It has {row['count']:,} of {files + later:,} files, and lacks the last {lost:.1f} s of commits.")
+            new.check()
+
+
+@main.command()
+@click.option("--dir", "root", type=click.Path(exists=True, path_type=Path), required=True)
+@click.option("--seconds", type=click.IntRange(5), default=60)
+def watch(root, seconds):
+    """Watches a running cluster that has backup.to. The lag is what the loss of every machine would cost just then."""
+    cluster = Cluster(root)
+    [series] = series_in(Plan.load(cluster.directory).options["backup.to"])[-1:]
+    archiver = psutil.Process(cluster.processes("backup")[0]["pid"])
+    senders = cluster.sql(
+        "SELECT pid FROM pg_stat_replication WHERE starts_with(application_name, %s)", [BACKUP_CLIENT]
+    )
+    processes = [archiver, *archiver.children(), *(psutil.Process(row["pid"]) for row in senders)]
+
+    def reading():
+        cpu = {}
+        for process in processes:
+            with suppress(psutil.Error):
+                cpu[process] = sum(process.cpu_times()[:4])
+        return cpu, max(series.cuts()).position, _size(series.wal)
+
+    (cpu, position, size), lags, deadline = reading(), [], time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        lags.append((datetime.now(UTC) - max(series.cuts()).at).total_seconds())
+        time.sleep(0.05)
+    cpu_after, position_after, size_after = reading()
+    print(f"Lag: median {sorted(lags)[len(lags) // 2]:.1f} s, worst {max(lags):.1f} s.")
+    print(
+        f"WAL: {format_size((position_after - position) / seconds)}/s, "
+        f"kept as {format_size((size_after - size) / seconds)}/s."
+    )
+    print("Cores:", ", ".join(f"{each.name()} {(used - cpu[each]) / seconds:.3f}" for each, used in cpu_after.items()))
+
+
+if __name__ == "__main__":
+    main()
