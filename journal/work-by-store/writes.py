@@ -43,9 +43,10 @@ flush, play, note, seen = Tx.flush, replay.play, by_store.note, Counter()
 
 
 def timed_note(*arguments):
-    began = time.perf_counter()
+    began = time.thread_time()
     note(*arguments)
-    seen["python"] += time.perf_counter() - began
+    middle = time.thread_time()
+    seen["python"] += (middle - began) - (time.thread_time() - middle)  # Less what asking the time costs.
 
 
 async def flush_to_all(tx):
@@ -54,7 +55,7 @@ async def flush_to_all(tx):
         for statement in RIVALS.values():
             await tx.for_all(statement, rows)
         seen.update(changes=len(rows), transactions=1)
-        if seen["transactions"] % 200 == 0:
+        if seen["transactions"] % 30 == 0:
             await tx.execute(by_store.SQL.fold, 200)
     await flush(tx)
 

@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from kestrel.catalogue.audit import check
+from kestrel.catalogue.audit import check, following
 from kestrel.catalogue.copies import by_store
+from kestrel.model.errors import Conflict
+from kestrel.model.settings import CHECK_FOLLOWING
 from tests.support.rule_steps import sql
 
 F = "(SELECT id FROM dids WHERE name = 'f')"
@@ -73,8 +75,9 @@ async def filled(rig):
     return rig
 
 
-@pytest.mark.parametrize("size", [2, 1000])
-async def test_each_kind_of_damage_is_found(filled, monkeypatch, size):
+@pytest.mark.parametrize(("size", "ranges"), [(2, 16), (1000, 16), (3, 1)])
+async def test_each_kind_of_damage_is_found(filled, monkeypatch, size, ranges):
+    monkeypatch.setattr(check, "ROUND", ranges)
     monkeypatch.setattr(check, "RANGE", size)
     for table in TABLES:
         await sql(filled, f"CREATE TABLE sound_{table} AS TABLE {table}")
@@ -87,7 +90,9 @@ async def test_each_kind_of_damage_is_found(filled, monkeypatch, size):
             await sql(filled, f"INSERT INTO {table} OVERRIDING SYSTEM VALUE TABLE sound_{table}")
 
 
-async def test_changes_during_the_check_are_no_breach(filled, monkeypatch):
+@pytest.mark.parametrize("ranges", [1000, 2])
+async def test_changes_during_the_check_are_no_breach(filled, monkeypatch, ranges):
+    monkeypatch.setattr(check, "ROUND", ranges)
     monkeypatch.setattr(check, "RANGE", 2)
 
     async def change():
@@ -101,3 +106,95 @@ async def test_changes_during_the_check_are_no_breach(filled, monkeypatch):
     while not changing.done():
         assert await filled.breaches() == []
     await changing
+
+
+def after_each_round(monkeypatch, action):
+    """A round is then two ids."""
+    examine = check._round
+
+    async def round_(*arguments):
+        end = await examine(*arguments)
+        await action()
+        return end
+
+    monkeypatch.setattr(check, "RANGE", 2)
+    monkeypatch.setattr(check, "ROUND", 1)
+    monkeypatch.setattr(check, "_round", round_)
+
+
+@pytest.mark.parametrize("damaged", [False, True])
+async def test_counters_are_exact_when_files_change_on_both_sides_of_the_check(filled, monkeypatch, damaged):
+    """The dataset `late` has a higher id than its files, and `set` a lower one."""
+    await filled.create("late")
+    await filled.upload("last", "A", b"another size")
+    steps = [
+        lambda: filled.detach("set", "g"),  # Only the counter has been read.
+        lambda: filled.attach("late", "e", "f", "loose"),  # Only the first two files have been read.
+        lambda: filled.attach("set", "last", "loose"),
+    ]
+
+    async def change():
+        if steps:
+            await steps.pop(0)()
+            await filled.evaluate()
+
+    damage = "UPDATE counters SET bytes = bytes + {} WHERE kind = 'content' AND shard = 0 AND subject = 2"
+    await sql(filled, damage.format(int(damaged)))
+    after_each_round(monkeypatch, change)
+    assert [(one.invariant, one.breaches) for one in await filled.breaches()] == [(COUNTERS, 1)] * damaged
+    assert not steps
+    await sql(filled, damage.format(-int(damaged)))
+
+
+async def test_a_long_check_holds_back_no_vacuum_and_cleans_up(filled, monkeypatch):
+    oldest = """SELECT min(backend_xmin::text::bigint) FROM pg_stat_activity
+        WHERE datname = current_database() AND state = 'idle in transaction'"""
+    horizons = []
+
+    async def look():
+        await following.end_if_unused(filled.db)  # It is in use.
+        await (filled.attach if len(horizons) % 2 else filled.detach)("set", "e")
+        horizons.append(await filled.db.read(lambda tx: tx.value(oldest)))
+
+    with monkeypatch.context() as patch:
+        after_each_round(patch, look)
+        assert await filled.breaches() == []
+    assert len(horizons) >= 3
+    assert horizons == sorted(set(horizons))
+
+    noted = "SELECT count(*) FROM changed_files"
+    assert await filled.db.read(lambda tx: tx.value(noted))
+    for _ in range(2):
+        await following.end_if_unused(filled.db)
+        await filled.db.refresh_grid()
+    await filled.upload("later", "A")
+    assert await filled.db.read(lambda tx: tx.value(noted)) == 0
+
+
+async def test_a_check_that_can_no_longer_follow_the_changes_says_so(filled, monkeypatch):
+    with monkeypatch.context() as patch:
+        after_each_round(patch, lambda: filled.set(CHECK_FOLLOWING.key, "false"))
+        with pytest.raises(Conflict, match="Run it again"):
+            await filled.breaches()
+
+
+@pytest.mark.parametrize("patience", [0, 50])
+async def test_a_writer_from_before_the_check_is_not_missed(filled, monkeypatch, patience):
+    """It notes nothing. So the check waits for it, or else keeps to one snapshot."""
+    begun, may_commit = asyncio.Event(), asyncio.Event()
+
+    async def slowly(tx):
+        begun.set()
+        await may_commit.wait()
+        return await filled.attaching("set", "loose")(tx)
+
+    async def let_it_commit():
+        may_commit.set()
+        await writer
+
+    writer = asyncio.create_task(filled.db.run(slowly))
+    await begun.wait()
+    asyncio.get_running_loop().call_later(2, may_commit.set)
+    monkeypatch.setattr(following, "PATIENCE", patience)
+    after_each_round(monkeypatch, let_it_commit)
+    assert await filled.breaches() == []

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from kestrel.catalogue.admin import draining
+from kestrel.catalogue.audit import following
 from kestrel.catalogue.copies import by_store, setbacks
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, Work
@@ -79,6 +80,7 @@ async def main(context: Context) -> None:
         poll(partial(setbacks.recover, context.db), every=2),
         poll(partial(context.db.run, erasing.watch_clock), every=10),  # Also while deletion is paused.
         poll(partial(by_store.fold, context.db), every=3),
+        poll(partial(following.end_if_unused, context.db), every=10),
         poll(partial(trim_events, context.db), every=1),
         poll(partial(trim_tries, context.db), every=3600),
         poll(partial(trim_findings, context.db), every=3600),

@@ -86,6 +86,9 @@ RESTORED_AT = _define(
 RESUME_AFTER = _define(
     "deletion.resume_after", "never", parse_moment, "When the delete tokens from before the last restore have expired."
 )
+CHECK_FOLLOWING = _define(
+    "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
+)
 ERASURE_WINDOW = _define("erasure.window", "3d", parse_duration, "How long an erasure can be undone.")
 DELETE_TOKEN_LIFE = _define(
     "deletion.token_life", "60s", parse_duration, "How long a decided deletion may take to land."

@@ -1,8 +1,17 @@
 -- name: cuts
-WITH RECURSIVE cuts (id) AS (
-    SELECT (SELECT id FROM dids ORDER BY id OFFSET $1 LIMIT 1)
-    UNION ALL SELECT (SELECT id FROM dids WHERE id >= cuts.id ORDER BY id OFFSET $1 LIMIT 1) FROM cuts WHERE id IS NOT NULL)
-SELECT id FROM cuts WHERE id IS NOT NULL
+-- The ends of the next $3 ranges of $2 ids each, from $1 on. There are fewer if the last range is among them.
+WITH RECURSIVE cuts (id, n) AS (
+    SELECT $1::bigint, 0
+    UNION ALL SELECT (SELECT id FROM dids WHERE id >= cuts.id ORDER BY id OFFSET $2 LIMIT 1), n + 1
+    FROM cuts WHERE id IS NOT NULL AND n < $3)
+SELECT id FROM cuts WHERE id IS NOT NULL AND n > 0 ORDER BY n
+
+-- name: among
+-- Stands before `recount` in place of `in_range`, for the files whose ids are in $1.
+WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id = ANY($1::bigint[])),
+replicas AS (SELECT file, store, state, verified_at, read_at, keep_until FROM replicas WHERE file = ANY($1)),
+locks AS (SELECT * FROM locks WHERE file = ANY($1)),
+contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file = ANY($1))
 
 -- name: in_range
 -- Stands before each statement below, and narrows its per-file tables to the ids from $1 up to $2.
@@ -24,8 +33,8 @@ direct AS (
     SELECT r.id AS rule, clauses, did FROM rules r JOIN files f ON f.id = did AND kind = 'file'
     WHERE did >= $1 AND did < $2 AND NOT ended)
 
--- name: surpluses
--- The counters whose subjects are in the range, less what the range's files add to any counter.
+-- name: recount
+-- What the files add to any counter.
 WITH placed AS MATERIALIZED (
     SELECT file, store, r.state, keep_until, bytes,
         f.state IN ('provisional', 'abandoned') OR coalesce(read_at, verified_at) IS NULL AS unwritten
@@ -67,6 +76,14 @@ recount (kind, subject, part, files, bytes) AS (
     UNION ALL SELECT kind, owner, store, files, bytes FROM unlocked
     UNION ALL SELECT 'charged', owner, charge, files, bytes FROM unlocked
     UNION ALL SELECT 'lost', owner, 0, count(*), sum(bytes) FROM summary WHERE lost AND kind = 'file' GROUP BY owner)
+
+-- name: added
+-- To the counters whose subjects are below $2, or else to the others.
+SELECT kind, subject, part, sum(files)::bigint, coalesce(sum(bytes), 0)::bigint FROM recount
+WHERE (subject < $2::bigint) = $3 GROUP BY 1, 2, 3
+
+-- name: surpluses
+-- The counters whose subjects are in the range, less the recount.
 SELECT kind, subject, part, sum(files)::bigint, coalesce(sum(bytes), 0)::bigint FROM (
     SELECT kind::text, subject, part, files, bytes FROM counters
     WHERE kind = ANY(enum_range(NULL::counter_kind)) AND subject >= $1 AND subject < $2

@@ -50,6 +50,9 @@ INSERT INTO contents (file, dataset) SELECT * FROM unnest($1::bigint[], $2::bigi
 DELETE FROM contents c USING unnest($1::bigint[], $2::bigint[]) old (file, dataset)
 WHERE (c.file, c.dataset) = (old.file, old.dataset);
 
+-- name: note_changed
+INSERT INTO changed_files (files) VALUES ($1::bigint[]);
+
 -- name: drop_files
 DELETE FROM dids WHERE id = ANY($1::bigint[]);
 

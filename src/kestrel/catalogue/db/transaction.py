@@ -35,6 +35,7 @@ class Gate(IntEnum):
     LOANS = 22
     STORE = 23
     STORE_FILES = 62
+    CHECK = 63
 
 
 def _keys(ids: Iterable[int]) -> list[int]:
