@@ -4,6 +4,8 @@ import json
 import resource
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
+from uuid import uuid4
 
 import psutil
 import psycopg
@@ -125,6 +127,20 @@ def test_an_item_that_waits_for_a_lock_does_not_take_its_batch_with_it(root, cat
             other.ok("POST", f"/dids/light.batch/free{number}", dataset, timeout=15)
         blocker.rollback()
         assert sorted(connection.getresponse().status for connection in stuck) == [201, 409, 409, 409]
+
+
+def test_numbered_calls_share_transactions_too(root, catalogue_url):
+    """Else each waits for one of its account's three connections, and a backlog of them outlasts its clients."""
+
+    def shared():
+        names = [uuid4().hex for _ in range(20)]
+        with ThreadPoolExecutor(len(names)) as threads, psycopg.connect(catalogue_url) as connection:
+            create = partial(root.ok, "POST", body={"type": "DATASET"})
+            list(threads.map(lambda name: create(f"/dids/s/{name}", headers={"X-Kestrel-Try": f"{name}/0"}), names))
+            made_by = connection.execute("SELECT DISTINCT xmin::text FROM dids WHERE name = ANY(%s)", [names])
+            return made_by.rowcount < len(names)
+
+    wait_until(shared)
 
 
 def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres_server, tmp_path):
