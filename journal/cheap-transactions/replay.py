@@ -1,8 +1,9 @@
 """Replays the catalogue's side of the mix, one transaction at a time, in the batches that K = 300 would make.
 
-    PYTHONPATH=. python journal/cheap-transactions/replay.py [ROUNDS] [statements] [profile]
+    PYTHONPATH=. python journal/cheap-transactions/replay.py [ROUNDS] [small] [writes] [statements] [profile] [sizes]
 
-It prints the CPU time of Python and of PostgreSQL for one second of K = 1, as the median of the rounds.
+It prints the CPU time of Python and of PostgreSQL for one second of K = 1, as the median of the rounds, and the
+messages sent. `small` has the batches that K = 50 makes, and `writes` leaves out look-ups.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import pstats
 import random
 import re
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -43,6 +45,8 @@ from tests.support.database import fresh_database, running_server
 
 K_SECONDS = 40  # In each round.
 UPLOADS, RULES, LOOKUPS, FILES = 200, 10, 50, 400  # In a transaction.
+if "small" in sys.argv:
+    UPLOADS, RULES, FILES = 40, 1, 80
 STORES, ACCOUNTS = [f"S{n:04d}" for n in range(1, 31)], 4000
 chance = random.Random(1)
 postgres.Sizing = partial(postgres.Sizing, memory=2**31)
@@ -62,12 +66,18 @@ class Meter:
         self.db, self.stat, self.rounds = db, Path(f"/proc/{pid}/schedstat"), []
 
     async def __call__(self, step, work, *, read=False):
+        sleeps = self.sleeps()
         before = time.thread_time(), int(self.stat.read_text().split()[0]) / 1e9
         result = await (self.db.read if read else self.db.run)(work)
         spent = self.rounds[-1][step]
         spent[0] += time.thread_time() - before[0]
         spent[1] += int(self.stat.read_text().split()[0]) / 1e9 - before[1]
+        spent[2] += (self.sleeps() - sleeps) / 1000
         return result
+
+    def sleeps(self):
+        """The server's, which are about one for each message."""
+        return int(re.search(r"voluntary_ctxt_switches:\s(\d+)", self.stat.with_name("status").read_text())[1])
 
 
 async def populate(tx):
@@ -117,7 +127,7 @@ async def play(url, old, rounds):
             await collections.create(tx, did, DidKind.DATASET, Author(owner))
             streams[place] = did, owner, source
             requests += [rule(did, owner, source), rule(did, owner, chance.choice([s for s in STORES if s != source]))]
-        await rules.add_together(tx, requests)
+        await rules.add(tx, requests)
         return requests[1::2]
 
     async def evaluate(step):
@@ -125,7 +135,7 @@ async def play(url, old, rounds):
             while await meter(step, partial(evaluation.evaluate, bulk=bulk, skipper=Skipper())):
                 pass
 
-    meter.rounds.append(defaultdict(lambda: [0, 0]))
+    meter.rounds.append(defaultdict(lambda: [0, 0, 0]))
     owed = dict(zip(range(900), await db.run(partial(open_datasets, places=range(900))), strict=True))
     await evaluate("")
     for number in range(rounds + 3):
@@ -134,26 +144,30 @@ async def play(url, old, rounds):
             await db.run(lambda tx: tx.execute("ANALYZE"), long=True)
             await db.run(lambda tx: tx.execute("SELECT pg_stat_statements_reset()"))
             PROFILE and PROFILE.enable()
-        meter.rounds.append(defaultdict(lambda: [0, 0]))
+            if out := os.environ.get("PERF"):
+                subprocess.Popen(["perf", "record", "-qg", "-o", out, "-p", meter.stat.parent.name])
+        meter.rounds.append(defaultdict(lambda: [0, 0, 0]))
         due, expiring = expiring, []
         for places in parts(list({stream() for _ in range(K_SECONDS // 5)}), 2):
             due += [owed[place] for place in places]
             owed |= zip(places, await meter("make datasets", partial(open_datasets, places=places)), strict=True)
         for some in parts(list(itertools.islice(fresh, K_SECONDS)), RULES):
             requests = [rule(Did("old", d.name), account(), chance.choice(STORES[2:])) for d in some]
-            await meter("state rules", partial(rules.add_together, requests=requests))
+            await meter("state rules", partial(rules.add, requests=requests))
             expiring += requests
-        for _ in range(23 * K_SECONDS // UPLOADS):
+        for turn in range(1, 23 * K_SECONDS // UPLOADS + 1):
             drawn = [streams[stream()] for _ in range(UPLOADS)]
             wanted = [
                 uploads.Upload(Did(did.scope, f"{did.name}.{next(names)}"), 8000, 1, source, Author(owner), did)
                 for did, owner, source in drawn
             ]
             attempts = await meter("start uploads", partial(uploads.start, uploads=wanted))
-            await evaluate("make locks")
+            if turn * UPLOADS % 200 == 0:
+                await evaluate("make locks")
             await meter("finish uploads", partial(files.look, ids=[file.id for file, _ in attempts]), read=True)
             found = [uploads.Finding(file.id, replica, None) for file, replica in attempts]
             await meter("finish uploads", held_first(uploads.conclude, found, lambda one: one.file))
+        await evaluate("make locks")
         await queued(db, "upload")
         for pairs in parts(await queued(db, "copy"), FILES):
             begun = await meter("begin copies", partial(begin, pairs=pairs))
@@ -179,16 +193,16 @@ async def play(url, old, rounds):
             ]
             await meter("record deletions", held_first(replicas.record, gone, lambda one: one.file))
             meter.rounds[-1]["deleted"][0] += len(gone) / 1000
-        for _ in range(100 * K_SECONDS // LOOKUPS):
+        for _ in range(100 * K_SECONDS // LOOKUPS * ("writes" not in sys.argv)):
             asked = [[Did("old", (d := chance.choice(old)).file(chance.randrange(d.files)))] for _ in range(LOOKUPS)]
             await meter("look up", partial(lookups.by_name, calls=asked), read=True)
     PROFILE and PROFILE.disable()
-    totals = [0, 0]
+    totals = [0, 0, 0]
     for step in meter.rounds[-1]:
-        ms = [statistics.median(one[step][side] for one in meter.rounds) * 1000 / K_SECONDS for side in (0, 1)]
-        print(f"{step:18}{ms[0]:7.2f}{ms[1]:7.2f}")
+        ms = [statistics.median(one[step][side] for one in meter.rounds) * 1000 / K_SECONDS for side in range(3)]
+        print(f"{step:18}{ms[0]:7.2f}{ms[1]:7.2f}{ms[2]:7.2f}")
         totals = [total + one * (step != "deleted") for total, one in zip(totals, ms, strict=True)]
-    print(f"{'ms: Python, server':18}{totals[0]:7.2f}{totals[1]:7.2f}   yardstick {yardstick():.2f}")
+    print(f"{'ms: Python, server':18}{totals[0]:7.2f}{totals[1]:7.2f}{totals[2]:7.2f}   yardstick {yardstick():.2f}")
     if "statements" in sys.argv:
         query = "SELECT query, calls, total_exec_time, wal_bytes FROM pg_stat_statements ORDER BY 3 DESC LIMIT 24"
         for text, calls, ms, wal in await db.read(lambda tx: tx.rows(query)):
@@ -198,6 +212,12 @@ async def play(url, old, rounds):
             print(
                 f"{ms / rounds / K_SECONDS:6.2f} ms {calls / rounds:6.1f} calls {wal / rounds / K_SECONDS:7.0f} B  {text[:100]}"
             )
+    if "sizes" in sys.argv:
+        await db.peek(lambda tx: tx.execute("VACUUM"))
+        count = await db.read(lambda tx: tx.value("SELECT count(*) FROM file_states"))
+        query = "SELECT relname, pg_relation_size(oid), reltuples FROM pg_class WHERE oid > 16384 ORDER BY 2 DESC LIMIT 18"
+        for name, size, rows in await db.read(lambda tx: tx.rows(query)):
+            print(f"{name:30}{size / count:7.1f} bytes a file {size / max(rows, 1):7.1f} a row {size:12,}")
     wrong = [one for one in await check.check(Database(url)) if one.breaches and "queued" not in one.invariant]
     assert not wrong, wrong
 
