@@ -12,9 +12,11 @@ from kestrel.standin import synthetic
 from tests.support.cluster import Cluster
 
 GRID = '[stores.OLD]\n[stores.NEW]\n[stores.OTHER]\n[accounts.root]\nquotas = { "*" = "1PB" }\n[accounts.mei]'
-EVENTS = """INSERT INTO events (kind, actor, did, store, detail, at)
-    SELECT 'replica.copied', 'bench', (SELECT min(id) FROM dids) + (random() * %s)::bigint, 1, 'from A', now()
-    FROM generate_series(1, 10000)"""
+EVENTS = """INSERT INTO event_batches (dids, codes, words)
+    SELECT array_agg((SELECT min(id) FROM dids) + (random() * %s)::bigint),
+        decode(repeat('01', 50) || repeat('02', 50) || repeat('03', 50) || repeat('04', 50) || repeat('00', 50), 'hex'),
+        '["bench", "replica.copied", null, "1", "from A"]'
+    FROM generate_series(0, 9999) n GROUP BY n / 50"""
 # Stores with no address and every switch off, so that nothing calls them.
 WIDE_GRID = """WITH added AS (
         INSERT INTO stores (name, url, can_read, can_write, can_delete)

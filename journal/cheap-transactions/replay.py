@@ -215,7 +215,9 @@ async def play(url, old, rounds):
     if "sizes" in sys.argv:
         await db.peek(lambda tx: tx.execute("VACUUM"))
         count = await db.read(lambda tx: tx.value("SELECT count(*) FROM file_states"))
-        query = "SELECT relname, pg_relation_size(oid), reltuples FROM pg_class WHERE oid > 16384 ORDER BY 2 DESC LIMIT 18"
+        query = (
+            "SELECT relname, pg_relation_size(oid), reltuples FROM pg_class WHERE oid > 16384 ORDER BY 2 DESC LIMIT 18"
+        )
         for name, size, rows in await db.read(lambda tx: tx.rows(query)):
             print(f"{name:30}{size / count:7.1f} bytes a file {size / max(rows, 1):7.1f} a row {size:12,}")
     wrong = [one for one in await check.check(Database(url)) if one.breaches and "queued" not in one.invariant]

@@ -17,5 +17,5 @@ async def test_bytes_that_return_to_a_deleted_path_wait_until_no_late_delete_can
     rig.sites["B"].plant(path, b"physics")
     with pytest.raises(ServiceUnavailable, match="may yet land"):
         await audit.register("g", "B", path, b"physics")
-    await audit.sql("UPDATE events SET at = at - interval '61 seconds'")
+    await audit.sql("UPDATE event_batches SET at = at - interval '61 seconds'")
     assert await audit.register("g", "B", path, b"physics")

@@ -340,7 +340,7 @@ async def test_failure_2_the_reaper_does_not_outrun_a_stalled_evaluator(rig):
 async def test_a_clock_that_jumps_ahead_does_not_end_an_undo_window(rig):
     async def jump(span):
         await sql(rig, f"UPDATE erasures SET due = due - interval '{span}', asked_at = asked_at - interval '{span}'")
-        await sql(rig, f"UPDATE events SET at = at - interval '{span}'")
+        await sql(rig, f"UPDATE event_batches SET at = at - interval '{span}'")
         await sql(rig, f"UPDATE clock SET reading = reading - interval '{span}'")
 
     await rig.set("erasure.window", "90s")

@@ -4,6 +4,7 @@ import asyncio
 import random
 from datetime import timedelta
 from functools import partial
+from uuid import uuid4
 
 import asyncpg
 import pytest
@@ -13,7 +14,8 @@ from kestrel.model.errors import CursorExpired
 from kestrel.model.events import Event
 from tests.support.rig import eventually
 
-ADD = "INSERT INTO events (kind, actor, detail, at) VALUES ('test', 'test', $1, now() - $2::interval)"
+ADD = r"""INSERT INTO event_batches (dids, codes, words, at)
+    VALUES ('{NULL}', '\x0001010200', jsonb_build_array('test', NULL, $1::text), now() - $2::interval)"""
 DAY = timedelta(days=1)
 
 
@@ -69,8 +71,36 @@ async def test_a_follower_of_racing_writers_sees_each_event_once(rig):
     assert sorted(seen) == sorted(["end", *(f"{writer}.{n}" for writer in range(6) for n in range(40))])
 
 
+@pytest.mark.parametrize("limit", [1, 100, 1000])
+async def test_a_large_transactions_events_come_back_whole_and_in_order(rig, limit):
+    def event(n):
+        did, rule = (10**12 + n % 7, uuid4()) if n % 5 else (None, None)
+        return Event("test", did, rule, n % 3 or None, f'"é\\{n}' if n % 11 else None, f"p{n}" if n < 200 else None)
+
+    told = [event(n) for n in range(300)]
+
+    async def work(tx):
+        tx.events += told
+
+    await rig.db.run(work, actor="daemon")
+    await tell(rig, "end")
+    await read_until(rig, None, "end")
+    seen, cursor = [], None
+    while not seen or seen[-1].detail != "end":
+        found, cursor = await rig.db.read(partial(feed.page, after=cursor, limit=limit))
+        assert 0 < len(found) <= limit
+        seen += [one for one in found if one.kind == "test"]
+    assert [(one.rule, one.detail, one.actor) for one in seen[:-1]] == [
+        (one.rule and one.rule.hex, one.detail, one.actor or "daemon") for one in told
+    ]
+    assert [one.id for one in seen] == sorted({one.id for one in seen})
+    query = "SELECT kind, did, rule, store, detail FROM events_of($1) ORDER BY id"
+    own = await rig.db.read(lambda tx: tx.rows(query, 10**12 + 3))
+    assert list(map(tuple, own)) == [one[:-1] for one in told if one.did == 10**12 + 3]
+
+
 async def test_a_cursor_behind_the_trimmed_history_is_refused(rig):
-    await rig.db.run(lambda tx: tx.execute("DELETE FROM events"))
+    await rig.db.run(lambda tx: tx.execute("DELETE FROM event_batches"))
     await tell(rig, "first", 3 * DAY)
     _, behind = await read_until(rig, None, "first")
     await tell(rig, "second", 2 * DAY)
@@ -92,7 +122,7 @@ async def test_events_from_a_server_with_later_transaction_ids_are_read_after_a_
     _, cursor = await read_until(rig, None, "before")
     with pytest.raises(CursorExpired):
         await read(rig, cursor._replace(tx=cursor.tx + 10**9))
-    await rig.db.run(lambda tx: tx.execute("UPDATE events SET tx = '99999999999'"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE event_batches SET tx = '99999999999'"))
     await rig.db.run(feed.restart, long=True)
     await tell(rig, "after")
     with pytest.raises(CursorExpired, match="restored"):

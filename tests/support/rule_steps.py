@@ -69,7 +69,7 @@ async def pass_time(rig, minutes):
         "erasures": ["due", "asked_at", "window_from"],
         "window_restarts": ["at"],
         "order_reviews": ["due"],
-        "events": ["at"],
+        "event_batches": ["at"],
     }.items():
         earlier = ", ".join(f"{column} = {column} - $1::interval" for column in columns)
         await sql(rig, f"UPDATE {table} SET {earlier}", timedelta(minutes=minutes))

@@ -34,4 +34,4 @@ SELECT files_at_like_paths(path) FROM unnest($1::text[]) WITH ORDINALITY wanted 
 -- name: just_deleted
 SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::interval[]) p (store, path, file, lately)
 WHERE EXISTS (
-    SELECT FROM events e WHERE did = p.file AND e.store = p.store AND kind = 'replica.deleted' AND at > now() - lately);
+    SELECT FROM events_of(p.file) e WHERE e.store = p.store AND kind = 'replica.deleted' AND at > now() - lately);

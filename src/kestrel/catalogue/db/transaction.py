@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import asyncpg
 import msgspec
 
+from kestrel.catalogue.db import event_batches
 from kestrel.catalogue.db.statements import as_one, statements_beside
 from kestrel.model.counts import CounterKey
 from kestrel.model.events import Event
@@ -113,7 +114,7 @@ class Tx:
 
     async def flush(self) -> None:
         """Writes the bookkeeping gathered so far. Committing does this too."""
-        self.defer(SQL.add_events, ((*event[:-1], event.actor or self.actor) for event in self.events))
+        self.defer(SQL.add_events, event_batches.packed(self.events, self.actor))
         self.defer(SQL.stir, ((rule,) for rule in self.stirred))
         self.defer(SQL.add_counts, ((*key, files, size) for key, (files, size) in self.counts.items() if files or size))
         if self.stirred:

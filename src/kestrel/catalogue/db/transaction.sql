@@ -16,8 +16,8 @@ SELECT *, (SELECT shard FROM free) FROM unnest($1::counter_kind[], $2::bigint[],
 ON CONFLICT (kind, subject, part, shard) DO UPDATE SET files = c.files + excluded.files, bytes = c.bytes + excluded.bytes;
 
 -- name: add_events
-INSERT INTO events (kind, did, rule, store, detail, actor)
-SELECT * FROM unnest($1::text[], $2::bigint[], $3::uuid[], $4::int[], $5::text[], $6::text[]);
+INSERT INTO event_batches (dids, codes, words)
+SELECT dids::bigint[], codes, words::jsonb FROM unnest($1::text[], $2::bytea[], $3::text[]) new (dids, codes, words);
 
 -- name: stir
 INSERT INTO stirred (rules) VALUES ($1::bigint[]);

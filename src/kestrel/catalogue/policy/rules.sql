@@ -86,5 +86,5 @@ noted AS (INSERT INTO window_restarts (did) SELECT did FROM ended WHERE EXISTS (
 TABLE ended;
 
 -- name: history
-SELECT rule, kind, detail, at FROM events
-WHERE did = $1 AND kind IN ('rule.added', 'rule.removed', 'rule.expired', 'rule.erased') ORDER BY id;
+SELECT rule, kind, detail, at FROM events_of($1)
+WHERE kind IN ('rule.added', 'rule.removed', 'rule.expired', 'rule.erased') ORDER BY id;

@@ -3,7 +3,7 @@ INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy)
 SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM now()), $9 FROM set_config('synchronous_commit', 'off', true)
 ON CONFLICT (id) DO UPDATE
 SET seen_at = now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew, busy = excluded.busy
-RETURNING pg_sequence_last_value('events_id_seq'), now(),
+RETURNING pg_sequence_last_value('event_batches_last_id_seq'), now(),
     ARRAY(SELECT (key::int, max(value::bigint)) FROM workers, jsonb_each(arrears)
           WHERE seen_at > now() - make_interval(secs => $6) GROUP BY key),
     ARRAY(SELECT (id, role = 'mover', sightings::text) FROM workers

@@ -17,7 +17,7 @@ from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
 
-TRIMMED_AT_ONCE = 20_000
+TRIMMED_AT_ONCE = 5000  # Rows of `event_batches`.
 _CURSOR = re.compile(r"([0-9a-f]{8})-([0-9]{1,18})-([0-9]{1,18})")
 
 

@@ -2,9 +2,10 @@
 -- One snapshot for the bounds and the events. Transactions below its xmin have all ended, so none can add an event.
 SELECT f.epoch, f.trimmed_tx, f.trimmed_id, pg_snapshot_xmax(pg_current_snapshot()) AS unborn, e.*
 FROM feed f LEFT JOIN LATERAL (
-    SELECT * FROM events WHERE (tx, id) > (coalesce($1::xid8, f.trimmed_tx), coalesce($2::bigint, f.trimmed_id))
+    SELECT * FROM events WHERE (tx, last_id) > (coalesce($1::xid8, f.trimmed_tx), coalesce($2::bigint, f.trimmed_id))
+        AND (tx, id) > (coalesce($1, f.trimmed_tx), coalesce($2, f.trimmed_id))
         AND tx < pg_snapshot_xmin(pg_current_snapshot())
-    ORDER BY tx, id LIMIT $3) e ON true
+    ORDER BY tx, last_id, id LIMIT $3) e ON true
 ORDER BY e.tx, e.id;
 
 -- name: head
@@ -17,26 +18,27 @@ SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
 -- The end of the run of old events with which the feed begins.
 SELECT tx, id FROM (
     SELECT tx, id, max(at) OVER (ORDER BY tx, id) AS newest FROM (
-        SELECT tx, id, at FROM events WHERE (tx, id) > ($1::xid8, $2::bigint)
+        SELECT tx, last_id AS id, at FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
             AND tx < pg_snapshot_xmin(pg_current_snapshot())
-        ORDER BY tx, id LIMIT $4) first) run
+        ORDER BY tx, last_id LIMIT $4) first) run
 WHERE newest < now() - $3::interval ORDER BY tx DESC, id DESC LIMIT 1;
 
 -- name: begins_old
-SELECT at < now() - $1::interval FROM events
-WHERE (tx, id) > ((SELECT trimmed_tx FROM feed), (SELECT trimmed_id FROM feed)) ORDER BY tx, id LIMIT 1;
+SELECT at < now() - $1::interval FROM event_batches
+WHERE (tx, last_id) > ((SELECT trimmed_tx FROM feed), (SELECT trimmed_id FROM feed)) ORDER BY tx, last_id LIMIT 1;
 
 -- name: trim
 WITH gone AS (
-    DELETE FROM events WHERE (tx, id) > ($1::xid8, $2::bigint) AND (tx, id) <= ($3::xid8, $4::bigint) RETURNING 1),
+    DELETE FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint) AND (tx, last_id) <= ($3::xid8, $4::bigint)
+    RETURNING 1),
 moved AS (UPDATE feed SET trimmed_tx = $3, trimmed_id = $4)
 SELECT count(*) FROM gone;
 
 -- name: renumber
 -- Another server's transaction ids may lie in this one's future.
-UPDATE events SET tx = '1' WHERE (SELECT max(tx) FROM events) >= pg_current_xact_id();
+UPDATE event_batches SET tx = '1' WHERE (SELECT max(tx) FROM event_batches) >= pg_current_xact_id();
 
 -- name: new_epoch
 -- Event ids go on from the clock, so that none which was given out after the backup is given out again.
 UPDATE feed SET epoch = DEFAULT, trimmed_tx = DEFAULT, trimmed_id = DEFAULT
-RETURNING setval(pg_get_serial_sequence('events', 'id'), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);
+RETURNING setval(pg_get_serial_sequence('event_batches', 'last_id'), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);

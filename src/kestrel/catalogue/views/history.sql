@@ -6,16 +6,16 @@ SELECT id, kind::text FROM dids WHERE scope = $1 AND name = $2 AND state <> 'aba
 SELECT id, scope || ':' || name FROM dids WHERE id = ANY($1::bigint[]);
 
 -- name: own
-SELECT * FROM (SELECT * FROM events WHERE did = $1 OFFSET 0) own WHERE id > $2 ORDER BY id LIMIT $3;
+SELECT * FROM events_of($1) WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: of_file
 -- With what happened to the rules above it, which is why it was copied and deleted.
 SELECT * FROM (
-    SELECT * FROM events WHERE did = $1
+    SELECT * FROM events_of($1)
     UNION ALL
-    SELECT e.* FROM (SELECT DISTINCT ancestor FROM above(ARRAY(SELECT dataset FROM contents WHERE file = $1))) a, LATERAL (
-        SELECT * FROM events WHERE did = a.ancestor AND kind LIKE 'rule.%'
-            AND kind NOT IN ('rule.ok', 'rule.stuck') OFFSET 0) e) found
+    SELECT e.* FROM (SELECT DISTINCT ancestor FROM above(ARRAY(SELECT dataset FROM contents WHERE file = $1))) a,
+        events_of(a.ancestor) e
+    WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.stuck')) found
 WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: beneath
@@ -25,7 +25,7 @@ SELECT did FROM beneath($1) ORDER BY did <> $1, did;
 SELECT file FROM contents WHERE (dataset, file) > ($1, $2) AND dataset <= $1 ORDER BY dataset, file LIMIT $3;
 
 -- name: of_files
-SELECT * FROM events WHERE did = ANY($1::bigint[]) ORDER BY did, id;
+SELECT e.* FROM unnest($1::bigint[]) file, events_of(file) e ORDER BY did, id;
 
 -- name: forget_losses
 DELETE FROM losses WHERE id = ANY(ARRAY(
