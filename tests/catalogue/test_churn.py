@@ -29,7 +29,7 @@ from kestrel.catalogue.copies import files
 from kestrel.model.node import NodeConfig
 from kestrel.runner.process import run
 if os.environ.get("WITHOUT_HOLD"):
-    files.SQL.hold = "SELECT $1::bigint[]"
+    files.SQL.hold = "SELECT NULL, clock_timestamp(), * FROM look_at($1::bigint[] || $2::bigint[])"
 role = sys.argv[1]
 run(role, importlib.import_module("kestrel.daemons." + role).main, NodeConfig.from_environment(os.environ))
 """

@@ -104,7 +104,8 @@ async def test_two_reapers_do_not_each_rely_on_the_others_copy(rig):
 
 
 async def test_without_the_hold_two_reapers_doom_the_last_copy(rig, monkeypatch):
-    monkeypatch.setattr(files.SQL, "hold", "SELECT $1::bigint[]")
+    only_look = "SELECT NULL, clock_timestamp(), * FROM look_at($1::bigint[] || $2::bigint[])"
+    monkeypatch.setattr(files.SQL, "hold", only_look)
     assert await two_reapers(rig) == [True, True]
     assert await rig.breaches()  # The second also writes over the first's change to the file's row.
     await rig.db.run(lambda tx: tx.execute("TRUNCATE dids, file_states, counters"))  # The fixture checks again.

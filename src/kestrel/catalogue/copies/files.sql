@@ -1,18 +1,8 @@
 -- name: hold
--- The ids come sorted. An advisory lock, unlike a row lock, writes nothing.
-SELECT count(pg_advisory_xact_lock(id)) FROM unnest($1::bigint[]) id;
-
--- name: try_holds
-SELECT ARRAY(SELECT id FROM unnest($1::bigint[]) id WHERE NOT pg_try_advisory_xact_lock(id));
+SELECT busy, clock_timestamp(), (found_files).* FROM hold_and_look($1, $2);
 
 -- name: look
--- One row of columns, on which both ends spend less than on a row for each file.
-SELECT statement_timestamp(), array_agg(id), array_agg(scope), array_agg(name), array_agg(bytes), array_agg(adler32),
-    array_agg(owner), array_agg(state::text), array_agg(replicas), array_agg(locks), array_agg(datasets),
-    array_agg(keeper),
-    (SELECT ARRAY(SELECT (n.file, incarnation, cached_at, path) FROM replica_notes n WHERE n.file = ANY(noted_files))
-     FROM (SELECT array_agg(f.file) FILTER (WHERE f.noted)) noted (noted_files))
-FROM file_states f JOIN dids ON id = file WHERE file = ANY($1::bigint[]);
+SELECT statement_timestamp(), * FROM look_at($1);
 
 -- name: set_states
 UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;

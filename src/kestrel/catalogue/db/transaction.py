@@ -13,6 +13,7 @@ from kestrel.catalogue.db import event_batches
 from kestrel.catalogue.db.statements import as_one, statements_beside
 from kestrel.model.counts import CounterKey
 from kestrel.model.events import Event
+from kestrel.model.files import File
 from kestrel.model.grid import Grid
 from kestrel.net.pacing import paced
 
@@ -52,7 +53,7 @@ class Tx:
         self.events: list[Event] = []
         self.stirred: set[int] = set()  # Rules whose state may have changed.
         self.wakes: set[str] = set()  # Queues that have gained work.
-        self.holds: set[int] = set()  # Files that `files.hold_free` has taken.
+        self.holds: dict[int, File | None] = {}  # What `files.hold_free` has taken and read, and has yet to lend out.
         self.charges: list[dict[str, object]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 

@@ -1,6 +1,6 @@
 -- name: known
-SELECT scope, name, id, kind, md5, owner FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
-WHERE state <> 'abandoned';
+SELECT scope, name, id, kind::text, md5, owner
+FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name) WHERE state <> 'abandoned';
 
 -- name: register
 INSERT INTO dids (id, scope, name, bytes, adler32, owner, md5, guid, kind, state)

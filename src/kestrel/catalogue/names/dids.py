@@ -3,6 +3,9 @@
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+import asyncpg
+
+from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, ScopeNotFound
@@ -40,8 +43,12 @@ class Entries(dict[Did, Entry]):
 
 
 async def find(tx: Tx, names: Iterable[Did]) -> Entries:
+    return _entries(await tx.for_all(SQL.find, set(names)))
+
+
+def _entries(rows: Iterable[asyncpg.Record]) -> Entries:
     found = Entries()
-    for id_, scope, name, kind, *rest in await tx.for_all(SQL.find, set(names)):
+    for id_, scope, name, kind, *rest in rows:
         did = Did(scope, name)
         found[did] = Entry(id_, did, DidKind(kind), *rest)
     return found
@@ -55,13 +62,11 @@ async def find_steady(tx: Tx, names: Iterable[Did], *, exclusive: bool = False) 
     if not (wanted := set(names)):
         return Entries()
     scopes, own_names = zip(*wanted, strict=True)
-    steady = set(await tx.value(SQL.steady, scopes, own_names, Gate.COLLECTION, exclusive))
-    found = (await find(tx, wanted)).items()
-    return Entries(item for item in found if item[1].kind is DidKind.FILE or item[1].id in steady)
+    return _entries(await tx.rows(SQL.steady, scopes, own_names, Gate.COLLECTION, exclusive))
 
 
-async def scope_owners(tx: Tx, scopes: Iterable[str]) -> dict[str, int]:
-    return {row["name"]: row["account"] for row in await tx.rows(SQL.scope_owners, list(set(scopes)))}
+def scope_owners(tx: Tx, scopes: Iterable[str]) -> Question[dict[str, int]]:
+    return Question(tx, dict, SQL.scope_owners, list(set(scopes)))
 
 
 def owner_of(owners: Mapping[str, int], scope: str) -> int:

@@ -3,13 +3,14 @@
 import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import asyncpg
 
+from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions import plans
@@ -40,10 +41,14 @@ class Subject(NamedTuple):
     reserved: Mapping[int, int] = {}  # The part of what the units have paid that is not locks yet, by store.
 
 
-async def units_beneath(tx: Tx, dids: Collection[int]) -> dict[int, list[Unit]]:
+def units_beneath(tx: Tx, dids: Collection[int]) -> Question[dict[int, list[Unit]]]:
     """For each DID, the datasets beneath it, or the file that it is."""
+    return Question(tx, _units, SQL.units, list(dids))
+
+
+def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
     found: dict[int, list[Unit]] = defaultdict(list)
-    for top, id_, files, size, present, counted in await tx.rows(SQL.units, list(dids)) if dids else ():
+    for top, id_, files, size, present, counted in rows:
         found[top].append(Unit(id_, files, size, dict(present), counted=counted))
     return found
 

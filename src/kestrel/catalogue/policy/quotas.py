@@ -6,8 +6,10 @@ charge under a finite limit, is the account locked and read again.
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Any
 
+from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.policy import planning
@@ -21,17 +23,20 @@ from kestrel.model.rules import Rule
 SQL = statements_beside(__file__)
 
 
-async def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> dict[int, Budget]:
+def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> Question[dict[int, Budget]]:
     """`with_held` also counts the uploads and last copies that no lock pays for, as uploads must."""
-    found = {}
-    accounts, any_store = list(set(accounts)), next(iter(tx.grid.stores), 0)
-    for account, name, limits, usage in await tx.rows(SQL.budgets, accounts, with_held, any_store) if accounts else ():
-        covering = [
-            Limit(expression, tx.grid.index.matching(expression), math.inf if size is None else size)
-            for expression, size in limits
-        ]
-        found[account] = Budget(name, covering, dict(usage))
-    return found
+
+    def answer(rows: Sequence[Any]) -> dict[int, Budget]:
+        found = {}
+        for account, name, limits, usage in rows:
+            covering = [
+                Limit(expression, tx.grid.index.matching(expression), math.inf if size is None else size)
+                for expression, size in limits
+            ]
+            found[account] = Budget(name, covering, dict(usage))
+        return found
+
+    return Question(tx, answer, SQL.budgets, list(set(accounts)), with_held, next(iter(tx.grid.stores), 0))
 
 
 async def confirm(

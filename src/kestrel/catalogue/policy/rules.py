@@ -11,6 +11,7 @@ import asyncpg
 import msgspec
 
 from kestrel.catalogue.copies import files
+from kestrel.catalogue.db.questions import Question, ask_together
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
@@ -114,17 +115,18 @@ async def add(
         )
         async for request in tx.paced(requests)
     ]
-    found = [
-        (key, row[0], row[1]) for key, row in zip(keys, await tx.for_all(SQL.earlier, keys), strict=True) if row[0]
-    ]
+    containers = [entry.id for entry in targets.values() if entry.kind is DidKind.CONTAINER]
+    too_wide = await planning.wider_than(tx, containers, planning.MANY_UNITS if briefly else planning.MOST_UNITS)
+    await ask_together(
+        earlier := Question(tx, list, SQL.earlier, *zip(*keys, strict=True)),
+        beneath := planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide),
+        allowed := quotas.budgets(tx, (request.account for request in requests)),
+    )
+    found = [(key, row[0], row[1]) for key, row in zip(keys, await earlier, strict=True) if row[0]]
     stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
     live = await get(tx, stated) if stated else {}
-    containers = [entry.id for entry in targets.values() if entry.kind is DidKind.CONTAINER]
-    too_wide = await planning.wider_than(tx, containers, planning.MANY_UNITS if briefly else planning.MOST_UNITS)
-    units = await planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide)
-    budgets = await quotas.budgets(tx, (request.account for request in requests))
-    free = await planning.free_space(tx)
+    units, budgets, free = await beneath, await allowed, await planning.free_space(tx)
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
     async for request, key in tx.paced(zip(requests, keys, strict=True)):
