@@ -51,8 +51,10 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
     elif failing:
         error = closed.cause(row["hindered_at"], row["hindered_from"]) or row["failure"]
     stuck = lost + unplaced + failing
-    drifts = (Drift(grid, store, tape, json.loads(attributes)) for store, tape, attributes in row["drifts"])
-    pending = row["pending"] or any(drift.concerns(row["clauses"], row["weight"], row["stores"]) for drift in drifts)
+    pending = row["pending"] or any(
+        Drift(grid, store, tape, json.loads(attributes)).concerns(json.loads(clauses), weight, stores)
+        for store, tape, attributes, clauses, weight, stores in row["drifts"] or ()
+    )
     state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or pending else RuleState.OK
     return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], pending, error)
 

@@ -2,18 +2,20 @@
 SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
-    r.clauses, r.weight, r.stores, ARRAY(SELECT (store, tape, attributes::text) FROM drifts WHERE next_rule <= r.id) AS drifts,
+    CASE WHEN (SELECT EXISTS (SELECT FROM drifts)) THEN ARRAY(
+        SELECT (store, tape, attributes::text, r.clauses::text, r.weight, r.stores) FROM drifts WHERE next_rule <= r.id) END AS drifts,
     hindered.files AS hindered, hindered.store AS hindered_at, hindered.sources AS hindered_from,
     own.walking,
-    own.walking OR EXISTS (SELECT FROM beneath(r.did) b,
-                           LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p) AS pending
+    own.walking OR CASE WHEN (SELECT true FROM links WHERE parent = r.did LIMIT 1)
+        THEN EXISTS (SELECT FROM beneath(r.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p)
+        ELSE EXISTS (SELECT FROM pending WHERE did = r.did AND rule IS NULL OFFSET 0) END AS pending
 FROM rules r,
     LATERAL (SELECT EXISTS (SELECT FROM pending WHERE rule = r.id) AS walking OFFSET 0) own,
     LATERAL (SELECT sum(cardinality(files)) AS files, min(error) AS error FROM tasks
              WHERE rule = r.id AND attempts > 0 AND attempts >= $2) failures,
     LATERAL (SELECT sum(cardinality(files)) FILTER (WHERE attempts < $2) AS files, min(sources) AS sources,
                  coalesce(min(store) FILTER (WHERE store = ANY($3)), min(store)) AS store
-             FROM hindered_tasks(r.id, $3, $4)) hindered
+             FROM hindered_tasks(r.id, $3, $4) WHERE $3::int[] <> '{}' OR $4::int[] <> '{}') hindered
 WHERE r.id = ANY($1::bigint[]);
 
 -- name: take_stirred
