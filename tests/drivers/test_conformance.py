@@ -205,7 +205,7 @@ async def test_many_copies_and_checks_at_once(driver, site, other, path):
 
 async def test_the_self_test_passes_and_leaves_no_file(driver, site, other):
     checks = await check_store(driver, site.store, other.store)
-    assert len(checks) == 11
+    assert len(checks) == 12
     assert [check for check in checks if check.problem] == []
     assert [*site.root.glob(".kestrel-test/*"), *other.root.glob(".kestrel-test/*")] == []
 

@@ -219,6 +219,18 @@ MUTATIONS = {
         "pass",
         "catalogue/test_payers.py::test_locks_that_were_planned_under_no_limit_do_not_pass_a_change_of_it",
     ),
+    "write-once-proof": Mutation(
+        "storage/uploading.py",
+        "await prove_write_once(self._driver, store, path)",
+        "pass",
+        "drivers/test_dialects.py::test_an_eos_where_writers_can_overwrite_fails_and_is_readied_for_no_upload",
+    ),
+    "token-without-tls": Mutation(
+        "net/client.py",
+        'if name != "Authorization"',
+        "if name",
+        "drivers/test_dialects.py::test_a_redirect_without_tls_is_followed_without_the_token_and_only_for_such_kinds",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",

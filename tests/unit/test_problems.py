@@ -76,6 +76,7 @@ WRONG = [
     ("backup_failing", {"backups": [backup(2, error="Full.")]}),
     ("backup_failing", {"backups": [backup(2, base_at=NOW - timedelta(days=3))]}),
     ("store_sick", {"grid": grid(sick_writing_since=NOW), "failing": FAILING}),
+    ("store_failed_test", {"grid": grid(failed_test="write: refused")}),
     ("store_full", {"stored": FULL}),
     ("rules_stuck", {"stuck_rules": 1}),
     ("subscription_refused", {"refused": [Refused("prod", "raw", 2, "Not enough quota.")]}),

@@ -29,7 +29,7 @@ from kestrel.verification.uploads import UploadChecker
 
 # Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
 UNHURRIED_READINGS = 8
-REWRITE_REST, LONGEST_REWRITE_REST = 2.0, 86400.0  # Seconds from one write for tape until the next.
+REWRITE_REST, LONGEST_REWRITE_REST = 1.0, 86400.0  # Seconds from one write for tape until the next.
 
 
 class Verifier:

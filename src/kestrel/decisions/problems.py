@@ -177,6 +177,13 @@ def store_sick(now: Measures) -> Iterator[Case]:
             yield Case(store.name, store.sickness or "", store=store.name)
 
 
+@_kind("warning", "{n} store{s} with a failed test", "kestrel store test STORE", "a-store-is-sick")
+def store_failed_test(now: Measures) -> Iterator[Case]:
+    for store in now.grid.stores.values():
+        if store.failed_test and store.can_write:
+            yield Case(store.name, f"It gets no new rules until it passes. {store.failed_test}", store=store.name)
+
+
 @_kind("warning", "{n} store{s} nearly full", "kestrel store list", "a-store-is-full")
 def store_full(now: Measures) -> Iterator[Case]:
     """A cache is meant to be full."""

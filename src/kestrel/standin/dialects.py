@@ -42,7 +42,8 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     put_needs_folder: bool = False
     plain_data_server: bool = False  # Sends each GET and PUT of a file on to a server without TLS.
     sums_when_written: bool = False  # No checksum for a file whose write has not ended well.
-    requests_a_second: float = 0  # From one address, then 429. Three bad tokens also block it for 10 s.
+    requests_a_second: float = 0  # From one address, then 429.
+    bad_logins: int = 3  # With that limit, so many missing or bad tokens block an address for 10 s.
     copies_at_once: int = 0  # Others wait, with markers. None waits if this is 0.
     copies_from_one_source: int = 0
     reports_failed_archival: bool = False  # As an error beside the locality DISK.
@@ -91,6 +92,7 @@ DIALECTS = {
         bad_token_status=401,
         keys_life=6 * 3600,
         requests_a_second=250,
+        bad_logins=100_000,  # As docs/storage-systems.md asks of the site.
         copies_at_once=100,
         open_recalls=5000,
         creates_beneath=True,
@@ -126,7 +128,7 @@ DIALECTS = {
         expired_delete_status=404,
         token_parameter="authz=Bearer%20",
         writes_need_modify=True,
-        write_once_subject="kestrel-write-once",  # As docs/storage.md asks of the site.
+        write_once_subject="kestrel-write-once",  # As docs/storage-systems.md asks of the site.
         strict_mkcol=True,
         put_needs_folder=True,
         plain_data_server=True,

@@ -45,7 +45,7 @@ class Front:
         self._webdav = WebDav(self._disk, library, http)
         dialect = spec.dialect
         self._token_in_query = re.compile(rf"(?:^|&){dialect.token_parameter}([^&]+)")
-        self._limit = RateLimit(dialect.requests_a_second / spec.processes) if dialect.requests_a_second else None
+        self._limit = RateLimit(spec) if dialect.requests_a_second else None
         self.data_server = DataServer(self._serve_data, PATIENCE) if dialect.plain_data_server else None
         self._hung: set[Wire] = set()
         self._watcher: asyncio.Task[None] | None = None

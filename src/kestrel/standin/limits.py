@@ -4,10 +4,10 @@ import asyncio
 import math
 import random
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from kestrel.net.server import Response
 from kestrel.standin.faults import get_fault
@@ -15,7 +15,7 @@ from kestrel.standin.spec import StoreSpec
 
 # dCache's defaults.
 _LONGEST_RETRY = 9
-_BAD_LOGINS, _BLOCKED_FOR, _LOGINS_COUNT_FOR = 3, 10, 20
+_BLOCKED_FOR, _LOGINS_COUNT_FOR = 10, 20
 
 
 def too_many(retry_after: int) -> Response:
@@ -27,14 +27,15 @@ class _Client:
     allowance: float = 0
     seen_at: float = -math.inf
     blocked_until: float = -math.inf
-    bad_logins: deque[float] = field(default_factory=lambda: deque(maxlen=_BAD_LOGINS))
+    bad_logins: int = 0
+    failed_at: float = -math.inf
 
 
 class RateLimit:
     """For each address. A second's worth of requests may come at once."""
 
-    def __init__(self, rate: float) -> None:
-        self._rate = rate
+    def __init__(self, spec: StoreSpec) -> None:
+        self._rate, self._bad_logins = spec.dialect.requests_a_second / spec.processes, spec.dialect.bad_logins
         self._clients: defaultdict[str | None, _Client] = defaultdict(_Client)
 
     def refusal(self, address: str | None) -> Response | None:
@@ -50,10 +51,10 @@ class RateLimit:
 
     def note_bad_login(self, address: str | None) -> None:
         client, now = self._clients[address], time.monotonic()
-        client.bad_logins.append(now)
-        if len(client.bad_logins) == _BAD_LOGINS and now - client.bad_logins[0] < _LOGINS_COUNT_FOR:
-            client.blocked_until = now + _BLOCKED_FOR
-            client.bad_logins.clear()
+        client.bad_logins = client.bad_logins + 1 if now - client.failed_at < _LOGINS_COUNT_FOR else 1
+        client.failed_at = now
+        if client.bad_logins >= self._bad_logins:
+            client.blocked_until, client.bad_logins = now + _BLOCKED_FOR, 0
 
 
 class CopyQueue:

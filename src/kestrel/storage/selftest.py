@@ -11,13 +11,17 @@ from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.stores import Store
 from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
+from kestrel.net.wire import HttpError
+from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.driver import Driver, Facts
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.session import no_answer
 from kestrel.storage.tape import Locality, Tape
 from kestrel.storage.tokens import url_of
 from kestrel.storage.uploading import UploadFolders, prove_write_once
 
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
+_UNSIGNED_LOOKS = 10
 _ADVICE = {
     Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
     Failure.TIMEOUT: "Check that the store is running and not overloaded.",
@@ -46,6 +50,7 @@ async def check_store(driver: Driver, store: Store, peer: Store | None = None) -
         steps |= {"no overwriting": trial.no_overwriting}
         steps |= {"tape API": trial.tape} if store.tape else {}
         steps |= {"tokens required": trial.tokens_required, "tokens expire": trial.tokens_expire}
+        steps |= {"Rucio's client": trial.unsigned_looks}
         checks += [await _run(name, step) for name, step in steps.items()]
     return [*checks, await _run("delete", trial.delete)]
 
@@ -126,6 +131,25 @@ class _Trial:
         await self._driver.session.call(self._store, "DELETE", url_of(self._store, path), {"Authorization": expired})
         problem = f"A token that expired {format_duration(ago)} ago deleted a file: check the store's clock and kind."
         await self._expect_kept(path, problem)
+
+    async def unsigned_looks(self) -> None:
+        """That client asks for the root with no token whenever it connects, which is several times for each file."""
+        for _ in range(2):  # One refusal may be of mere load.
+            await self._driver.exists(self._store, self._path)  # It sits out a block.
+            if TOO_MANY not in [await self._unsigned_status() for _ in range(_UNSIGNED_LOOKS)]:
+                return
+        raise _Wrong(
+            "The store blocks an address after a few requests with no token, and Rucio's client sends such requests. "
+            "At dCache, raise webdav.limits.error.max-allowed."
+        )
+
+    async def _unsigned_status(self) -> int:
+        session, url = self._driver.session, self._store.url
+        try:
+            with await session.http.send("HEAD", url, {}, session.timeout) as reply:
+                return reply.status
+        except HttpError as error:
+            raise no_answer(self._store, "HEAD", url, error) from None
 
     async def delete(self) -> None:
         for store, path in self._written:

@@ -45,29 +45,45 @@ def certificates(directory: Directory, authority: bool) -> None:
 @directory_option
 @click.option("--after", "notice", type=DURATION, default="1d", help="Time for stores to learn the key. Default: 1d.")
 @click.option(
-    "--leaked", is_flag=True, help="Sign with it at once, and withdraw all others. Work in flight is retried."
+    "--leaked",
+    is_flag=True,
+    help="Sign with it at once, and withdraw all others. dCache and StoRM then need a restart.",
 )
 def keys(directory: Directory, notice: timedelta, leaked: bool) -> None:
     """Add a key for storage tokens, and retire those that no token needs any more."""
     from kestrel.catalogue.db.database import Database
     from kestrel.catalogue.db.transaction import Tx
     from kestrel.catalogue.grid import signing_keys
+    from kestrel.decisions.store_habits import habits_of
     from kestrel.storage.tokens import new_signing_key
 
     key = new_signing_key()
 
-    async def work(tx: Tx) -> list[str]:
+    async def work(tx: Tx) -> tuple[list[str], list[str]]:
+        """The keys that were retired, and the stores that will not know the new one in time."""
+        lags = {store.name: habits_of(store).keeps_keys for store in tx.grid.stores.values()}
+        stale = sorted(name for name, lag in lags.items() if lag > (timedelta() if leaked else notice))
         if leaked:
-            return await signing_keys.replace_all(tx, key.id, key.private_pem)
-        return await signing_keys.rotate(tx, key.id, key.private_pem, notice)
+            return await signing_keys.replace_all(tx, key.id, key.private_pem), stale
+        if stale:
+            raise LaunchError(
+                f"{', '.join(stale)} would refuse a key that is so new. "
+                f"Nothing was changed. Give --after {format_duration(max(lags.values()))} or more."
+            )
+        return await signing_keys.rotate(tx, key.id, key.private_pem, notice), stale
 
-    async def run() -> list[str]:
+    async def run() -> tuple[list[str], list[str]]:
         with closing(Database(node_config(directory).database_url, "rotate", size=1)) as database:
             return await database.run(work)
 
-    retired = in_catalogue(run())
+    retired, stale = in_catalogue(run())
+    warning = (
+        f"\nFor hours, {', '.join(stale)} may take only the leaked key. "
+        "Ask each site to restart its door and gPlazma (dCache) or its WebDAV service (StoRM)."
+    )
     when = "now" if leaked else f"in {format_duration(notice)}"
     output.show(
-        {"key": key.id, "retired": retired},
-        f"Key {key.id} is published, and starts to sign {when}. Retired {output.plural(len(retired), 'old key')}.",
+        {"key": key.id, "retired": retired, "stale_stores": stale},
+        f"Key {key.id} is published, and starts to sign {when}. Retired {output.plural(len(retired), 'old key')}."
+        + warning * bool(stale),
     )
