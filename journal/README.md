@@ -29,6 +29,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Reading the last other copy before a good one goes](rotten-witness.md)
 - [The CPU of a deletion and of a call to a store](deleting.md)
 - [How far a store is believed](believing-stores.md)
+- [Speaking to dCache, EOS and StoRM, and to a busy store](storage-dialects.md)
 - [Draining a store](draining.md)
 - [Were locked replicas deleted under overload?](reports-of-p4.md)
 

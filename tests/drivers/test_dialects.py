@@ -112,11 +112,11 @@ async def test_a_broken_upload_at_storm_has_a_size_and_no_checksum(issuer, drive
 
 @pytest.mark.parametrize("name", ["dcache", "storm"])
 async def test_a_copy_waits_in_the_queue_for_longer_than_it_may_stall(issuer, sites, path, name):
-    site, driver = sites[name], issuer.driver(stall=3)
+    site, driver = sites[name], issuer.driver(stall=6)
     sites["plain"].plant(path, DATA)
     set_fault(site.state, "queued")
     copying = asyncio.create_task(driver.copy(sites["plain"].store, path, site.store, path))
-    ended, _ = await asyncio.wait([copying], timeout=4)
+    ended, _ = await asyncio.wait([copying], timeout=7)
     set_fault(site.state, "ok")
     await copying
     await driver.close()
@@ -125,13 +125,22 @@ async def test_a_copy_waits_in_the_queue_for_longer_than_it_may_stall(issuer, si
 
 async def test_a_copy_that_outwaits_its_token_is_put_off_as_busy(issuer, sites, path, monkeypatch):
     monkeypatch.setattr("kestrel.storage.third_party.LONGEST_QUEUE", 0)
-    site, driver = sites["dcache"], issuer.driver(stall=3)
+    site, driver = sites["dcache"], issuer.driver(stall=6)
     set_fault(site.state, "queued")
     with pytest.raises(StorageError) as raised:
         await driver.copy(sites["plain"].store, path, site.store, path)
     set_fault(site.state, "ok")
     await driver.close()
     assert raised.value.kind is Failure.BUSY
+
+
+async def test_a_store_that_is_too_busy_does_not_fail_its_test(issuer, sites):
+    driver = issuer.driver(busy=0)
+    set_fault(sites["plain"].state, "busy")
+    with pytest.raises(StorageError, match="too busy"):
+        await check_store(driver, sites["plain"].store)
+    set_fault(sites["plain"].state, "ok")
+    await driver.close()
 
 
 async def test_more_requests_than_dcache_allows_all_succeed(driver, sites, path):

@@ -114,6 +114,36 @@ async def test_failed_polls_cancel_no_recall(start, calls, monkeypatch, blindnes
     assert stagings.count(True) == (1 if blindness else 2)
 
 
+@pytest.mark.parametrize("away", ["T", "B"])
+async def test_a_short_outage_of_either_end_cancels_no_recall(start, calls, monkeypatch, away):
+    rig = await start(T={"tape": TapeSpec(mount_delay=0.05)})
+    stagings, endings, poll = calls(Tape, "stage"), calls(Tape, "forget"), Tape.poll
+    looks, still_wanted = [], recalls._Request._still_wanted
+
+    async def none_yet(*arguments):
+        await poll(*arguments)
+        return {}
+
+    async def noted(request):
+        looks.append(request._flow.route.obstacle)
+        return await still_wanted(request)
+
+    monkeypatch.setattr(Tape, "poll", none_yet)
+    monkeypatch.setattr(recalls._Request, "_still_wanted", noted)
+    monkeypatch.setattr(recalls, "LONGEST_POLL", 0.2)
+    async with rig.running():
+        await archive(rig, "set", 5)
+        rule = await rig.add_rule("set", "B")
+        await rig.until_true(lambda: stagings)
+        rig.fault(away, "down")
+        await rig.until_true(lambda: rig.context.breakers.doubt(rig.store(away).id) or any(looks))
+        rig.fault(away, "ok")
+        assert endings == []
+        monkeypatch.setattr(Tape, "poll", poll)
+        await rig.until_state(rule)
+    assert stagings == [True]
+
+
 def test_a_real_tape_system_is_polled_less_often_as_its_recall_ages():
     assert [recalls.least_pause(age) for age in (0, 40, 120, 6 * 3600)] == [1, 10, 30, 30]
 

@@ -41,7 +41,10 @@ class _Wrong(Exception):
 
 
 async def check_store(driver: Driver, store: Store, peer: Store | None = None) -> list[Check]:
-    """Writes a few small files under FOLDER and deletes them. With a peer, copies to and from it as well."""
+    """Writes a few small files under FOLDER and deletes them. With a peer, copies to and from it as well.
+
+    Raises StorageError if a store is too busy for that, which is no failure.
+    """
     trial = _Trial(driver, store, peer or store)
     checks = [await _run("write", trial.write)]
     if not checks[0].problem:
@@ -59,6 +62,8 @@ async def _run(name: str, step: Callable[[], Awaitable[None]]) -> Check:
     try:
         await step()
     except StorageError as error:
+        if error.kind is Failure.BUSY:
+            raise
         return Check(name, f"{error} {_ADVICE.get(error.kind, '')}".strip())
     except _Wrong as error:
         return Check(name, str(error))

@@ -10,6 +10,7 @@ from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
+from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.files import ReplicaState
@@ -27,6 +28,7 @@ REQUEST_FILES = 500
 HOLD_SECONDS = 6 * 3600
 FIRST_POLL, LONGEST_POLL = 0.1, 30.0
 LONGEST_BLINDNESS = 3600.0  # Seconds for which polls may fail before that is told as the files' failure.
+LONGEST_OUTAGE, OUTAGE_LOOK = 900.0, 0.5
 ENDINGS = 5  # Tries at ending a request, which the store would otherwise count against us until it expires.
 WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
 
@@ -157,7 +159,7 @@ class _Request:
         slow = habits_of(self._context.db.grid.stores[self.store]).slow_tape_api
         id_ = await self._stage()
         began, pause = time.monotonic(), FIRST_POLL
-        while self._staged or (self._awaited and _recalls_from(self._flow, self.store)):
+        while self._staged or (self._awaited and await self._still_wanted()):
             self._changed.clear()
             self._backlog.note_use(self._flow)
             released = await self._release(id_)
@@ -166,6 +168,16 @@ class _Request:
             least = least_pause(time.monotonic() - began) if slow else FIRST_POLL
             await asyncio.sleep(least)
             await wait_for(self._changed, max(0, pause - least))
+
+    async def _still_wanted(self) -> bool:
+        """It sits out a short outage of either end."""
+        give_up, flow = time.monotonic() + LONGEST_OUTAGE, self._flow
+        while flow.alive and flow.route.obstacle is Obstacle.CLOSED and time.monotonic() < give_up:
+            if not any(end in self._backlog.grid.down for end in (self.store, flow.key.store)):
+                break
+            self._backlog.note_use(flow)
+            await asyncio.sleep(OUTAGE_LOOK)
+        return _recalls_from(flow, self.store)
 
     async def _release(self, id_: str) -> bool:
         """Returns whether it released any. Those that it could not are tried again with the next."""

@@ -5,6 +5,8 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import stores
+from kestrel.model.errors import Conflict
+from kestrel.storage.errors import StorageError
 from kestrel.storage.selftest import check_store
 
 
@@ -25,9 +27,12 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     """
     peer = await call.store(body.peer) if body.peer else None
     store, driver = await call.store(rse), call.context.driver
-    own = checks = await check_store(driver, store, peer)
-    if peer and any(check.problem for check in checks):
-        own = await check_store(driver, store)
+    try:
+        own = checks = await check_store(driver, store, peer)
+        if peer and any(check.problem for check in checks):
+            own = await check_store(driver, store)
+    except StorageError as error:
+        raise Conflict(f"{error} The test has no result. Try again later.") from None
     failure = next((f"{check.name}: {check.problem}" for check in own if check.problem), None)
     await call.write(lambda tx: stores.note_test(tx, store, failure))
     return [Outcome(*check) for check in checks]
