@@ -94,9 +94,7 @@ def _stores(now: Measures) -> Iterator[Metric]:
     yield each("sick", "Whether a breaker has tripped.", lambda s: s.sick)
     yield each("downtime", "Whether it is in scheduled downtime.", lambda s: s.in_downtime(now.time))
     yield each("draining", "Whether it is being drained.", lambda s: s.draining)
-    yield each(
-        "capacity_bytes", "Its capacity, if it has one and is no cache.", lambda s: None if s.cache else s.capacity
-    )
+    yield each("capacity_bytes", "Its capacity, if it has one and is no cache.", lambda s: None if s.cache else s.limit)
     yield each("used_bytes", "Its replicas in any state.", lambda s: now.stored[s.id].used_bytes)
     yield each("available_files", "Its available replicas.", lambda s: now.stored[s.id].files)
     yield each("copies_per_second", "Verified copies to it in the last minute.", lambda s: inflow(s).files)

@@ -24,6 +24,7 @@ from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.scratch import Scratches
+from kestrel.verification.space import SpaceWatch
 from kestrel.verification.tape import Localities, SingleRecalls
 from kestrel.verification.uploads import UploadChecker
 
@@ -222,5 +223,6 @@ async def main(context: Context) -> None:
         context.repeat(lambda: mark_new_stores(context), every=1),
         context.repeat(lambda: complete_old_keys(context), every=2),
         context.repeat(Survey(context).step, every=1),
+        context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(lambda: context.db.run(scrubbing.step), every=2),
     )

@@ -189,8 +189,8 @@ def store_full(now: Measures) -> Iterator[Case]:
     """A cache is meant to be full."""
     for store in now.grid.stores.values():
         used = now.stored[store.id].used_bytes
-        if store.capacity is not None and not store.cache and used and used >= NEARLY_FULL * store.capacity:
-            yield Case(store.name, _share(used, store.capacity), store=store.name)
+        if store.limit is not None and not store.cache and used and used >= NEARLY_FULL * store.limit:
+            yield Case(store.name, _share(used, store.limit), store=store.name)
 
 
 @_kind(

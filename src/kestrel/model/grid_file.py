@@ -38,6 +38,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     continent: str | None = None
     attributes: dict[str, Scalar] | None = None  # If given, replaces all the others.
     capacity: str | None = None
+    space_report: str | None = None  # An empty one is removed.
     cache: bool | None = None
     settling: str | None = None
     max_inbound: Count | None = None
@@ -55,6 +56,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
         fields = {
             "url": self.url,
             "read_urls": self.read_urls,
+            "space_report": self.space_report,
             "tape": self.type and self.type == "tape",
             "attributes": self._attributes(old.attributes if old else {}),
             "kind": self.kind,

@@ -79,6 +79,8 @@ RELOCATE_AFTER = _define(
     "How long a store may be sick before unfinished copies go elsewhere.",
 )
 
+SPACE_EVERY = _define("space.every", "5min", parse_duration, "How often the stores' reports of free space are read.")
+
 DELETION_PAUSED = _define("deletion.paused", "false", parse_flag, "Stops all expiry, erasure and deletion.")
 RESTORED_AT = _define(
     "deletion.restored_at", "never", parse_moment, "The last restore or import. Older dark files wait for an operator."

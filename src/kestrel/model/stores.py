@@ -19,6 +19,14 @@ class StoreKind(StrEnum):
     OTHER = "other"
 
 
+NO_REPORT = "none"  # As a store's `space_report`.
+
+
+class FreeSpace(NamedTuple):
+    bytes: int
+    at: datetime  # When the store measured it.
+
+
 class Downtime(NamedTuple):
     start: datetime
     end: datetime | None = None  # None until it is cancelled.
@@ -37,7 +45,7 @@ class Store:
     url: str  # Kestrel's root at the store, ending in a slash. Every replica path is relative to it.
     tape: bool = False
     attributes: Mapping[str, str] = field(default_factory=dict)
-    capacity: int | None = None  # Bytes; None if unlimited.
+    capacity: int | None = None  # Bytes; None if unlimited. See `limit`.
     cache: bool = False  # Keeps unlocked replicas until their room is needed.
     settling: timedelta = timedelta(minutes=10)  # How long after a write the store may still lose it.
     max_inbound: int = 200  # Copies in flight, over all movers.
@@ -52,6 +60,10 @@ class Store:
     sickness: str | None = None
     marker: str | None = None  # A folder that Kestrel made under the root. A store that lacks it has lost its mount.
     read_urls: tuple[str, ...] = ()  # The same root in other schemes, for readers that ask for them.
+    space_report: str | None = None  # The URL of its report of free space. None for the usual way of its kind.
+    reported_capacity: int | None = None  # The free space in its last report, plus what Kestrel then had there.
+    reported_at: datetime | None = None
+    report_problem: str | None = None
     rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
     kind: StoreKind | None = None  # None if it was never stated.
     token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
@@ -71,6 +83,18 @@ class Store:
     def takes_rules(self) -> bool:
         """It may be chosen for new copies."""
         return self.can_write and not self.failed_test
+
+    @property
+    def limit(self) -> int | None:
+        """The bytes that Kestrel may have there: what the operator allows, or what the store has room for if less."""
+        if self.reported_capacity is None or self.capacity is None:
+            return self.reported_capacity if self.capacity is None else self.capacity
+        return min(self.capacity, self.reported_capacity)
+
+    @property
+    def report_source(self) -> tuple[object, ...]:
+        """When any of this changes, earlier reports of its space no longer count."""
+        return self.url, self.kind, self.tape, self.space_report
 
     @property
     def sick(self) -> bool:

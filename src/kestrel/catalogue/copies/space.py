@@ -23,7 +23,7 @@ USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not writte
 
 async def hold_room(tx: Tx, stores: Iterable[int]) -> dict[int, int]:
     """The free bytes of those stores that have a capacity. No other copy to them begins until this transaction ends."""
-    capacities = {id_: size for id_ in stores if (size := tx.grid.stores[id_].capacity) is not None}
+    capacities = {id_: size for id_ in stores if (size := tx.grid.stores[id_].limit) is not None}
     if not capacities:
         return {}
     await tx.lock(Gate.SPACE, capacities)
@@ -34,13 +34,13 @@ def fits(file: File, store: Store, room: int) -> bool:
     """A bad replica keeps its room until it is replaced. So its replacement may overdraw, or neither could move."""
     if file.bytes <= max(room, 0):
         return True
-    return room >= -OVERDRAFT * (store.capacity or 0) and bool(file.at(store.id, ReplicaState.BAD))
+    return room >= -OVERDRAFT * (store.limit or 0) and bool(file.at(store.id, ReplicaState.BAD))
 
 
 async def outlook(tx: Tx, store: int) -> tuple[int, int]:
     """For a store that has a capacity: its free bytes, and those that are queued for deletion."""
     [(used, going)] = await tx.rows(SQL.outlook, store)
-    return (tx.grid.stores[store].capacity or 0) - used, going
+    return (tx.grid.stores[store].limit or 0) - used, going
 
 
 async def make_room(tx: Tx, store: int, wanted: int) -> bool:
@@ -48,7 +48,7 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
 
     Returns whether room is on its way. What is being deleted counts as free, so slow deletes do not empty the cache.
     """
-    capacity = tx.grid.stores[store].capacity
+    capacity = tx.grid.stores[store].limit
     if capacity is None or not await tx.try_lock(Gate.EVICTION, store):
         return True
     free, going = await outlook(tx, store)

@@ -13,16 +13,18 @@ from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import differences
 from kestrel.decisions import downtimes
 from kestrel.model import read_urls
+from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import Downtime, Store, StoreKind
+from kestrel.model.stores import NO_REPORT, Downtime, Store, StoreKind
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 _URL = re.compile(r"(?:https|davs)://([A-Za-z0-9.-]+|\[[0-9a-fA-F:]+\])(?::(\d{1,5}))?((?:/[A-Za-z0-9._~+=-]*)*)")
+_REPORT_URL = re.compile(r"https://[A-Za-z0-9.:\[\]-]+/[!-~]{1,1000}")
 _COMPUTED = ("rse", "type", "rse_type", "istape")
 
 
@@ -105,6 +107,8 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
             await _refuse_change_of_medium(tx, before, store)
         detail = f"{store.name}: {differences.between(before, store)}" if before else f"{store.name} at {store.url}"
         tx.events.append(Event("store.changed" if before else "store.added", store=store.id, detail=detail))
+    resourced = [s for s in changed if s.name not in old or old[s.name].report_source != s.report_source]
+    await tx.for_all(SQL.save_space_report, [(store.id, store.space_report) for store in resourced])
     await tx.for_all(SQL.save_read_urls, [(store.id, " ".join(store.read_urls)) for store in changed])
     await tx.for_all(SQL.save, map(_columns, changed))
     await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
@@ -145,6 +149,7 @@ def _checked(store: Store) -> Store:
     if computed := [key for key in _COMPUTED if key in store.attributes]:
         raise InvalidObject(f"Store {store.name}: the attribute {computed[0]!r} follows from its name or its type.")
     store = replace(store, read_urls=read_urls.checked(store.name, store.read_urls))
+    store = replace(store, space_report=_checked_report(store))
     if not store.url and not (store.can_read or store.can_write or store.can_delete):
         return store  # Rucio's client adds a store first and its address afterwards.
     address = _URL.fullmatch(store.url)
@@ -155,6 +160,19 @@ def _checked(store: Store) -> Store:
         if not (address[3] + "/").startswith(str(store.token_base)):
             raise InvalidObject(f"The token base of {store.name} must be its URL's path, or a folder above that.")
     return replace(store, url="https:" + store.url.partition(":")[2].rstrip("/") + "/")
+
+
+def _checked_report(store: Store) -> str | None:
+    if not (url := store.space_report) or url == NO_REPORT:
+        return url or None
+    if not _REPORT_URL.fullmatch(url) or not place_of(url).host:
+        raise InvalidObject(f"Store {store.name}: its space report must be an https URL, or {NO_REPORT!r}.")
+    place, root = "".join(place_of(url)), "".join(place_of(store.url)).rstrip("/") + "/"
+    if store.url and place.startswith(root) and is_data_path(place.removeprefix(root)):
+        raise InvalidObject(
+            f"Store {store.name}: a space report there would be cleaned up as a dark file. Put it in {DUMPS_FOLDER}/."
+        )
+    return url
 
 
 def _refuse_overlaps(stores: Iterable[Store]) -> None:

@@ -18,7 +18,7 @@ PATIENCE = timedelta(hours=1)
 
 async def stranded(tx: Tx) -> dict[int, set[int]]:
     """By rule: the stores that have no room for its waiting copies. Queued deletions count as room, for a while."""
-    limited = [store.id for store in tx.grid.stores.values() if store.capacity is not None]
+    limited = [store.id for store in tx.grid.stores.values() if store.limit is not None]
     waiting = await tx.rows(SQL.waiting, limited, PATIENCE) if limited else []
     outlooks = {store: await space.outlook(tx, store) for store in {row["store"] for row in waiting}}
     full: dict[int, set[int]] = defaultdict(set)

@@ -60,7 +60,7 @@ async def wider_than(tx: Tx, dids: Collection[int], most: int) -> set[int]:
 
 async def free_space(tx: Tx) -> dict[int, int]:
     """Bytes left at each store that has a capacity, counting those in flight."""
-    capacity = {store.id: store.capacity for store in tx.grid.stores.values() if store.capacity is not None}
+    capacity = {store.id: store.limit for store in tx.grid.stores.values() if store.limit is not None}
     used = {row[0]: row[1] for row in await tx.rows(SQL.stored, list(capacity))} if capacity else {}
     return {store: size - used.get(store, 0) for store, size in capacity.items()}
 

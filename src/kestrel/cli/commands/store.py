@@ -11,8 +11,14 @@ from kestrel.model.errors import Duplicate
 from kestrel.model.stores import StoreKind
 
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
-GRID_KEYS = ("kind", "token_base", "capacity", "cache", "settling", "max_inbound", "max_outbound", "read_urls")
+GRID_KEYS = (
+    *("kind", "token_base", "read_urls", "capacity", "space_report"),
+    *("cache", "settling", "max_inbound", "max_outbound"),
+)
 SWITCHES = ("read", "write", "delete")
+SPACE_REPORT = click.option(
+    "--space-report", metavar="URL", help="Its WLCG storage resource report, as URL or URL#SHARE. Or none, or ''."
+)
 READ_URLS = click.option(
     "--read-url",
     "read_urls",
@@ -71,9 +77,16 @@ def show(name: str) -> None:
         "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
         "On the way in or out": output.size(passing) if passing else None,
         "Capacity": output.size(one["capacity"]) if one["capacity"] else "unlimited",
+        "Space report": _space_report(one),
         "Attributes": " ".join(f"{key}={value}" for key, value in sorted(one["attributes"].items())) or None,
     }
     output.show(one, lambda _: output.fields(shown))
+
+
+def _space_report(one: dict[str, Any]) -> str | None:
+    reported = one.get("reported_capacity")
+    said = reported and f"room for {output.size(reported)} in all, as of {output.when(one['reported_at'])}."
+    return " ".join(filter(None, (said, one.get("report_problem")))) or None
 
 
 @store.command()
@@ -85,6 +98,7 @@ def show(name: str) -> None:
 @click.option("--site")
 @click.option("--continent")
 @click.option("--capacity", metavar="SIZE")
+@SPACE_REPORT
 @READ_URLS
 def add(name: str, **entry: object) -> None:
     """Add a store. For many, use a grid file and `kestrel apply`."""
@@ -99,6 +113,7 @@ def add(name: str, **entry: object) -> None:
 @KIND
 @TOKEN_BASE
 @click.option("--capacity", metavar="SIZE", help="A size, or unlimited.")
+@SPACE_REPORT
 @click.option("--cache/--no-cache", default=None, help="Keep unlocked replicas until their room is needed.")
 @click.option("--settling", metavar="DURATION", help="How long after a write the store may still lose it.")
 @click.option("--max-inbound", type=int, help="Copies in flight to it.")

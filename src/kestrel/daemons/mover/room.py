@@ -21,7 +21,7 @@ class Room:
 
     def ask(self, ticket: Ticket, file: int, size: int) -> Later:
         store = self._db.grid.stores[ticket.store]
-        if store.cache and size <= (store.capacity or 0):
+        if store.cache and size <= (store.limit or 0):
             self._wanted.setdefault(store.id, {})[file] = size
             self.wake.set()
             if store.id not in self._hopeless:

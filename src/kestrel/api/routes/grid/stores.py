@@ -253,6 +253,6 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
 async def show_rse_usage(call: Call, rse: str, query: UsageFilter) -> AsyncIterator[list[RseUsage]]:
     store = await call.store(rse)
     files, _, used = (await call.read(lambda tx: measures.stored(tx, [store.id])))[store.id]
-    free = None if store.capacity is None else store.capacity - used
-    usage = RseUsage(rse, "rucio", files, used, free, store.capacity or used, rucio_date(clock.now()))
+    free = None if store.limit is None else store.limit - used
+    usage = RseUsage(rse, "rucio", files, used, free, store.limit or used, rucio_date(clock.now()))
     yield [usage] if query.source == usage.source else []

@@ -30,7 +30,12 @@ class StoreInfo(msgspec.Struct):
     type: Literal["disk", "tape"]
     site: str
     attributes: Mapping[str, str]
-    capacity: int | None
+    capacity: int | None  # The lesser of the next two.
+    stated_capacity: int | None
+    reported_capacity: int | None  # The free space that it last reported, plus what Kestrel then had there.
+    reported_at: datetime | None
+    report_problem: str | None
+    space_report: str | None
     files: int  # Available replicas.
     bytes: int
     used_bytes: int  # With the room of replicas that are on their way in or out.
@@ -68,7 +73,8 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> lis
     return [
         StoreInfo(
             *(store.name, store.url, store.read_urls, "tape" if store.tape else "disk"),
-            *(store.site, store.attributes, store.capacity),
+            *(store.site, store.attributes, store.limit, store.capacity),
+            *(store.reported_capacity, store.reported_at, store.report_problem, store.space_report),
             *contents[store.id],
             *_state(store, time),
             store.kind,
