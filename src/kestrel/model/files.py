@@ -5,7 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct, structs
 
-from kestrel.model.names import Did, replica_path
+from kestrel.model.names import Did, incarnation_of, replica_path
 
 
 class DidKind(StrEnum):
@@ -43,7 +43,7 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     read_at: datetime | None = None  # When its bytes were last written or really read.
     keep_until: datetime | None = None  # Not deleted before this. For an open upload, when its time runs out.
     cached_at: datetime | None = None  # Set while a cache keeps it without a lock: its last use.
-    path: str | None = None  # Only for a replica that Kestrel did not write.
+    path: str | None = None  # Unless it is `replica_path`: one that was adopted, or in a dataset's folder on tape.
 
 
 class Lock(Struct, frozen=True, array_like=True, gc=False):
@@ -88,6 +88,10 @@ class File(Struct, array_like=True, gc=False):
 
     def path(self, replica: Replica) -> str:
         return replica.path or replica_path(self.scope, self.name, self.id, replica.incarnation)
+
+    def was_adopted(self, replica: Replica) -> bool:
+        """It lies at a path that Kestrel did not make for it."""
+        return replica.path is not None and incarnation_of(replica.path) != (self.id, replica.incarnation)
 
     def at(self, store: int, state: ReplicaState) -> list[Replica]:
         return [replica for replica in self.replicas if replica.store == store and replica.state is state]

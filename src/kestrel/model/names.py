@@ -77,6 +77,17 @@ def path_stem(scope: str, name: str, file_id: int) -> str:
     return f"{scope}/{hex(file_id >> 12)[2:]}/{name[:200].replace('/', '~')}.{hex(file_id)[2:]}-"
 
 
+def dataset_folder(name: str, dataset_id: int) -> str:
+    """Its id tells it from a namesake in another scope, and from a folder of `path_stem`."""
+    return f"{name[:200].replace('/', '~')}.{dataset_id:x}"
+
+
+def moved_to(folder: str, path: str) -> str:
+    """A path that `replica_path` made, in another folder of its scope."""
+    scope, _, name = path.split("/")
+    return f"{scope}/{folder}/{name}"
+
+
 def incarnation_of(path: str) -> tuple[int, int] | None:
     """The file id and incarnation in a path that `replica_path` made."""
     match = INCARNATION_SUFFIX.search(path)

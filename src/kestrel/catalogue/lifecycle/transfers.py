@@ -8,6 +8,8 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files, space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import tape_folders
+from kestrel.catalogue.lifecycle.tape_folders import Folders
 from kestrel.catalogue.queues import backlog, leases, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import transitions
@@ -67,15 +69,22 @@ async def advance(tx: Tx, mover: int, steps: list[Request | Result]) -> list[Ans
     async with files.hold(tx, [step.file for step in steps]) as held:
         ours = await leases.held(tx, mover, stores) if stores else {}
         room = await space.hold_room(tx, ours)
+        folders = await _tape_folders(tx, held, steps) if any(tx.grid.stores[id_].tape for id_ in ours) else {}
         for step in steps:
             if isinstance(step, Result):
                 answers.append(_end(tx, held.get(step.file), step))
             elif ours.get(step.ticket.store) == step.ticket.portion:
-                answers.append(_begin(tx, held.get(step.file), step, room, requeued))
+                answers.append(_begin(tx, held.get(step.file), step, room, requeued, folders))
             else:
                 answers.append(Later("Another mover has taken the store over.", delay=0))
     await tasks.enqueue(tx, requeued)
     return answers
+
+
+async def _tape_folders(tx: Tx, held: files.Held, steps: list[Request | Result]) -> Folders:
+    tapes = {store.id for store in tx.grid.stores.values() if store.tape}
+    requests = [step for step in steps if isinstance(step, Request) and step.ticket.store in tapes]
+    return await tape_folders.for_copies(tx, [(s.ticket.rule, held[s.file]) for s in requests if s.file in held])
 
 
 def _end(tx: Tx, file: File | None, result: Result) -> bool:
@@ -95,7 +104,7 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
 
 
 def _begin(
-    tx: Tx, file: File | None, request: Request, room: dict[int, int], requeued: Requeued
+    tx: Tx, file: File | None, request: Request, room: dict[int, int], requeued: Requeued, folders: Folders
 ) -> Transfer | NoRoom | Later | None:
     ticket = request.ticket
     if file is None:
@@ -117,7 +126,8 @@ def _begin(
     for source in file.at(request.source, ReplicaState.AVAILABLE):
         if space.stale_use(file, source):
             file.change(source, cached_at=file.seen_at)
-    return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING), orphaned=False)
+    folder = folders.get((ticket.rule, file.id)) if store.tape else None
+    return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, folder=folder), orphaned=False)
 
 
 def _queue_of(file: File, ticket: Ticket) -> Queue | None:
