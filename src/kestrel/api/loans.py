@@ -4,6 +4,7 @@ Work that turns out slow may keep only some of them from an account that has non
 in a queue of its own. Work that calls share, as in a batch, is nobody's, and has the rest of the pool.
 """
 
+import asyncio
 import math
 import time
 from collections import Counter
@@ -64,20 +65,22 @@ class Loans:
                 del self._running[loan]
 
     async def _await_turn(self, terms: _Terms, *, endless: bool) -> None:
-        call, waited = terms.call, False
-        turn, queues = Turn(call.party, call.route.path), [self._turns]
+        call, ending = terms.call, terms.ending
+        turn, waited = Turn(call.party, call.route.path), False
         if call.slow:
             self._known_slow[turn] += 1
-            terms.ending.callback(self._forget_slow, turn)
-        if endless or turn in self._known_slow:
-            queues.insert(0, self._slow_turns)
-        else:
-            terms.insecure = turn
-        for queue in queues:
-            if not queue.take_if_free(turn):
-                waited = True
-                await queue.take(turn)
-            terms.ending.callback(queue.give_back, turn)
+            ending.callback(self._forget_slow, turn)
+        if not (endless or turn in self._known_slow):
+            waited = await _take(self._turns, turn)
+            if turn in self._known_slow:  # That has come out meanwhile.
+                self._turns.give_back(turn)
+            else:
+                terms.insecure = turn
+        if not terms.insecure:
+            waited |= await _take(self._slow_turns, turn)
+            ending.callback(self._slow_turns.give_back, turn)
+            waited |= await _take(self._turns, turn)
+        ending.callback(self._turns.give_back, turn)
         if waited:  # Its own slow calls can keep it waiting for as long as the client likes.
             with for_everyone():
                 await call.confirm_access()
@@ -86,6 +89,13 @@ class Loans:
         self._known_slow -= Counter([turn])
 
     async def review(self) -> None:
+        """Call it every beat. While an account has no connection, it looks more often."""
+        self._recall_due()
+        while self._turns.starving:
+            await asyncio.sleep(BEAT / 8)
+            self._recall_due()
+
+    def _recall_due(self) -> None:
         """A recall costs the connection, so work that has only just begun is left to end by itself."""
         lasting, wanted = time.monotonic() - BEAT, self._turns.starving
         for loan, terms in self._running.items():
@@ -100,3 +110,10 @@ class Loans:
                 wanted -= 1
                 terms.call.slow, terms.insecure = True, None
                 loan.recall()
+
+
+async def _take(queue: Turns, turn: Turn) -> bool:
+    """Returns whether it had to wait."""
+    if waited := not queue.take_if_free(turn):
+        await queue.take(turn)
+    return waited
