@@ -15,6 +15,8 @@ from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
+from kestrel.api.merging import MOST_MERGED
+from kestrel.api.routes.policy.rule_lists import FEW_RULES
 from tests.support.api import WAITING, locked, running_api
 from tests.support.cluster import wait_until
 from tests.support.database import fresh_database
@@ -141,6 +143,24 @@ def test_numbered_calls_share_transactions_too(root, catalogue_url):
             return made_by.rowcount < len(names)
 
     wait_until(shared)
+
+
+def test_listings_are_whole_on_both_sides_of_the_size_that_shares_a_read(root):
+    files, sizes = names(MOST_MERGED + 1), (0, 1, MOST_MERGED, MOST_MERGED + 1)
+    for size in sizes:
+        root.ok("POST", f"/dids/s/of{size}", {"type": "DATASET", "dids": files[:size]})
+    root.ok("POST", "/dids/s/above", {"type": "CONTAINER", "dids": [{"scope": "s", "name": "of1"}]})
+    with ThreadPoolExecutor() as threads:
+        listed = threads.map(
+            lambda name: root.ok("GET", f"/dids/s/{name}/files"), [*map("of{}".format, sizes), "above"]
+        )
+        for size, found in zip((*sizes, 1), listed, strict=True):
+            assert sorted(file["name"] for file in found or ()) == sorted(file["name"] for file in files[:size])
+    stated = []
+    for n in range(FEW_RULES + 2):
+        assert [rule["id"] for rule in root.ok("GET", "/dids/s/of0/rules") or ()] == stated
+        rule = {"did": "s:of0", "where": "|".join("A" * (n + 1)), "account": "heavy"}
+        stated += [one["id"] for one in root.ok("POST", "/v1/rules", {"rules": [rule]})]
 
 
 def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres_server, tmp_path):

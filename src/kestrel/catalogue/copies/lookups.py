@@ -94,6 +94,14 @@ async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIter
             yield page
 
 
+async def few_beneath(tx: Tx, tops: list[int], most: int) -> list[list[Listed] | None]:
+    """Each dataset's files, without replicas or parents. None for one with over `most`, or for a container of any."""
+    members = {top: ids for top, ids in await tx.rows(SQL.few_beneath, tops, most + 1) if len(ids) <= most}
+    wanted = list({id_ for ids in members.values() for id_ in ids})
+    found = {file.id: file for file in await _read_page(tx, wanted, with_replicas=False)} if wanted else {}
+    return [[found[id_] for id_ in members[top] if id_ in found] if top in members else None for top in tops]
+
+
 class _Window(NamedTuple):
     """The files of a range of ids."""
 

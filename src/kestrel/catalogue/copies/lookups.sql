@@ -18,6 +18,11 @@ SELECT coalesce(array_agg(file), '{}') AS files, coalesce(array_agg(top), '{}') 
      WHERE $3 < 9223372036854775807) AS following
 FROM members;
 
+-- name: few_beneath
+-- The first $2 files of each collection that has no collections in it.
+SELECT top, ARRAY(SELECT file FROM contents WHERE dataset = top ORDER BY file LIMIT $2) FROM unnest($1::bigint[]) top
+WHERE (SELECT child FROM links WHERE parent = top LIMIT 1) IS NULL;
+
 -- name: page
 SELECT id, scope, name, bytes, adler32, md5, guid FROM dids
 WHERE id = ANY($1::bigint[]) AND state::text IN ('provisional', 'registered') ORDER BY id;

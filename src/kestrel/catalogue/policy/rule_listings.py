@@ -29,6 +29,14 @@ def matching(db: Database, *, did: int | None = None, account: int | None = None
     return _pages(db, SQL.stuck if stuck else SQL.all)
 
 
+async def few_on(tx: Tx, dids: Collection[int], most: int) -> dict[int, list[Rule]]:
+    """The rules on each DID, unless it has over `most`."""
+    found: dict[int, list[Rule]] = {did: [] for did in dids}
+    for rule in map(rules.from_row, await tx.rows(SQL.few_on, list(found), most + 1)):
+        found[rule.did].append(rule)
+    return {did: its for did, its in found.items() if len(its) <= most}
+
+
 def covering(db: Database, did: int) -> Pages:
     """The rules on the DID and on every collection above it."""
     return _pages(db, SQL.covering, did)

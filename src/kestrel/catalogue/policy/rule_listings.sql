@@ -10,6 +10,10 @@ SELECT * FROM rules WHERE (account, id) > ($1, $2) AND account <= $1 AND ended I
 -- name: on_did
 SELECT * FROM (SELECT * FROM rules WHERE did = $1 AND NOT ended OFFSET 0) r WHERE id > $2 ORDER BY id LIMIT $3;
 
+-- name: few_on
+SELECT r.* FROM unnest($1::bigint[]) d (id), LATERAL (SELECT * FROM rules WHERE did = d.id AND NOT ended LIMIT $2) r
+ORDER BY r.id + 0;
+
 -- name: covering
 SELECT * FROM (
     SELECT r.* FROM (SELECT DISTINCT ancestor FROM above($1::bigint || ARRAY(SELECT dataset FROM contents WHERE file = $1))) up

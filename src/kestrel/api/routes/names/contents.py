@@ -1,12 +1,14 @@
 """What a DID is, what it holds, what holds it, and which stores have it."""
 
 from collections.abc import AsyncIterator, Iterable
+from functools import partial
 from typing import Literal
 
 import msgspec
 
 from kestrel.api import sources
 from kestrel.api.call import Call
+from kestrel.api.merging import MOST_MERGED, Merged
 from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date, rucio_id
 from kestrel.api.subjects import DESCRIPTIONS, ENTRIES
 from kestrel.api.table import Input, Who, route
@@ -161,10 +163,18 @@ async def list_tree(call: Call, scope: str, query: TreeQuery) -> AsyncIterator[l
                     waiting.append((one.id, DidKind(one.type.lower()), Named(one.scope, one.name), level + 1))
 
 
+_FEW_FILES: Merged[int, list[lookups.Listed] | None] = Merged(
+    partial(lookups.few_beneath, most=MOST_MERGED), writes=False
+)
+
+
 @route("GET", "/dids/{scope}/{name}/files", Who.USER)
 async def list_files(call: Call, scope: str, name: str, query: Long) -> AsyncIterator[list[FileInfo]]:
     """Every file beneath the DID, once."""
     found = await sources.find(call, [Did(scope, name)])
+    if found.collections and (few := await _FEW_FILES.one(call, *found.collections)) is not None:
+        yield [FileInfo(*_file_columns(file)) for file in few]
+        return
     async for _, page in lookups.pages(call.context.db, found, with_replicas=False):
         yield [FileInfo(*_file_columns(file)) for file in page]
 

@@ -59,6 +59,7 @@ class LockInfo(msgspec.Struct):
 
 
 _STATES = ("OK", "REPLICATING", "STUCK", "SUSPENDED", "WAITING_APPROVAL", "INJECT", "O", "R", "S", "U", "W", "I")
+FEW_RULES = 10
 
 
 async def _shown(tx: Tx, ids: list[UUID]) -> list[tuple[Rule, RuleInfo] | KestrelError]:
@@ -71,6 +72,17 @@ async def _shown(tx: Tx, ids: list[UUID]) -> list[tuple[Rule, RuleInfo] | Kestre
 
 
 _SHOWN: Merged[UUID, tuple[Rule, RuleInfo]] = Merged(_shown, writes=False)
+
+
+async def _on_dids(tx: Tx, dids: list[int]) -> list[list[RuleInfo] | None]:
+    """None for a DID with too many rules to share a read."""
+    found = await rule_listings.few_on(tx, dids, FEW_RULES)
+    infos = {info.id: info for info in await describe(tx, [rule for its in found.values() for rule in its])}
+    shown = {did: [infos[rule.uuid.hex] for rule in its if rule.uuid.hex in infos] for did, its in found.items()}
+    return [shown.get(did) for did in dids]
+
+
+_ON_DIDS: Merged[int, list[RuleInfo] | None] = Merged(_on_dids, writes=False)
 
 
 async def _described(call: Call, page: list[Rule]) -> list[RuleInfo]:
@@ -91,6 +103,9 @@ async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleIn
         raise InvalidObject("The filter 'name' needs the filter 'scope'.")
     did = await ENTRIES.one(call, Did(query.scope, query.name)) if query.scope and query.name else None
     owner = await call.read(lambda tx: accounts.named(tx, account)) if account else None
+    if did and (few := await _ON_DIDS.one(call, did.id)) is not None:
+        yield query.sift(few)
+        return
     pages = rule_listings.matching(
         call.context.db, did=did.id if did else None, account=owner.id if owner else None, stuck=state in ("S", "STUCK")
     )
