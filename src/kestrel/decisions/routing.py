@@ -1,6 +1,6 @@
 """Which of its sources a copy may come from now."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from datetime import datetime
 from enum import Enum, auto
 from typing import NamedTuple
@@ -25,10 +25,12 @@ class Route(NamedTuple):
     obstacle: Obstacle | None = None
 
 
-def route(grid: Grid, now: datetime, store: int, sources: Iterable[int], standing: Standing | None) -> Route:
+def route(grid: Grid, now: datetime, store: int, sources: Collection[int], standing: Standing | None) -> Route:
     """Healthy stores come before sick ones, and then disk before tape."""
     if standing is None or standing.ended:
         return Route(obstacle=Obstacle.ENDED)
+    if len(sources) > MOST_SOURCES:
+        sources = _drawn(grid, now, store, sources, standing)
     known = [grid.stores[id_] for id_ in sources if id_ in grid.stores]
     if not known or store not in grid.stores:
         return Route(obstacle=Obstacle.UNKNOWN)
@@ -42,8 +44,20 @@ def route(grid: Grid, now: datetime, store: int, sources: Iterable[int], standin
             return Route(obstacle=Obstacle.EXCLUDED)
     sick, tape = best = min(ranks.values())
     chosen = tuple(id_ for id_, rank in ranks.items() if rank == best)
-    if len(chosen) > MOST_SOURCES:
-        chosen = tuple(sorted(chosen, key=lambda id_: hash((id_, store)))[:MOST_SOURCES])
     return Route(
-        chosen[:1] if tape else chosen, tape, Obstacle.SICK if sick or destination.sick_writing_since else None
+        chosen[: 1 if tape else MOST_SOURCES], tape, Obstacle.SICK if sick or destination.sick_writing_since else None
     )
+
+
+def _drawn(grid: Grid, now: datetime, store: int, sources: Collection[int], standing: Standing) -> list[int]:
+    """In this destination's own order, which new sources do not upset. If enough are sound disks, only those."""
+    allowed, sound = grid.index.matching(standing.source_expression or "*"), []
+    for id_ in (ordered := sorted(sources, key=(hash((store,)) >> 16 & 0xFFFFFFF).__xor__)):
+        source = grid.stores.get(id_)
+        if not source or source.tape or source.down or source.sick_reading_since:
+            continue
+        if id_ in allowed and source.readable(now):
+            sound.append(id_)
+            if len(sound) == MOST_SOURCES:
+                return sound
+    return ordered

@@ -80,7 +80,8 @@ class File(Struct, array_like=True, gc=False):
     @property
     def holders(self) -> tuple[int, ...]:
         """The stores at which it is available, in order."""
-        return tuple(sorted([replica.store for replica in self.replicas if replica.state is ReplicaState.AVAILABLE]))
+        available = ReplicaState.AVAILABLE
+        return tuple(sorted([replica.store for replica in self.replicas if replica.state is available]))
 
     @property
     def lost(self) -> bool:
