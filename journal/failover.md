@@ -46,8 +46,24 @@ takes longer than the stall would have. Of a frozen machine's 6 s, 2 s are Patro
   So the disk check rightly stopped it, and Patroni rightly promoted nobody. But every acknowledged commit is then on one of
   the two standbys. A primary that has lost its disk now compares them, and names the one that is ahead. Only it may: had a
   standby decided, a primary that was merely cut off could still have had commits confirmed by the other.
-- **Not mended:** when the standby's machine dies and holds etcd's leader, the election can outlast Patroni's 3 s of
-  patience, and the primary steps down. That cost 7.8 s once, where about 1 s is usual.
+- **When a standby's machine dies and holds etcd's leader,** the election could outlast Patroni's patience, and the primary
+  stepped down. That cost 7.8 s once, where about 1 s is usual. It is [mended](#a-primary-that-stepped-down-for-an-election).
+
+## A primary that stepped down for an election
+
+A test that freezes the spare once lost its primary, on a machine at a load of 50. We blamed the [sick-disk watchdog](sick-machines.md), and were wrong.
+Thirteen freezes on two cores with 24 spinning processes and two syncing writers, on a real disk, caused no step-down. With etcd's leader moved to the spare first,
+one of eight freezes did, with no added load. No watchdog had acted. Patroni had asked each member for a second, got no answer during the election,
+and fallen back on its failsafe mode, which needs every node.
+
+| Option | Verdict |
+|---|---|
+| `retry_timeout` of 9 s, and nothing else | Patroni divides it among the members, so a frozen one would cost each failover 3 s instead of 1. Read from its source, not built |
+| Keep etcd's leader on the primary's node | Every loss of a primary would then need an election. Not built |
+| Let the synchronous standby alone satisfy the failsafe | It would not help when that standby is the one that is lost. Not built |
+| **9 s in all, and 1 s for a member** | Chosen. `patient_patroni.py` wraps one private method, and a test fails if either figure stops holding |
+
+A primary that is cut off now runs for 6 s longer before it stops itself. That is safe, as it commits nothing without its standby.
 
 ## The disk check
 

@@ -60,7 +60,25 @@ and so showed that calls with unknown tokens had never been counted. They now ta
 schemathesis 4.32 sent 17,731 calls to 188 routes, as an administrator, with real names mixed in and the API's outgoing connections cut. It found
 one 500, in the dashboard's list of datasets, which a new column had broken.
 
+## Many slow accounts
+Turns are fair only at a release. Enough accounts with slow calls took all seven connections, and one item that waited for a lock took its batch to a 503.
+`python -m benchmarks.slow_neighbours` gives a bystander's worst call, in one run each on a busy VM:
+
+| Beside ten slow calls from each of | Before | Slow work gives way | Also for calls that were already queued |
+|---|---|---|---|
+| 12 accounts, unmerged | 39.9 s | 2.5 s, and a median of 2.2 | 0.8 s, and a median of 0.01 |
+| 4 accounts, merged | 503 after 40 s | 2.4 s | 2.3 s |
+| 12 accounts, merged | 503 after 40 s | 5.2 s | 3.1 s |
+
+**Slow work gives way.** Nobody knows beforehand which call is slow, but any may be run again until it commits. So only five loans may outlast a beat for certain. A sixth
+is recalled if an account with no connection is waiting, and begins again behind the five. Nothing is recalled while nobody starves or the fence is slow, so overload does not become a storm of
+connections. More connections for newcomers would have been simpler, but only move the number of accounts that it takes.
+
+**A batch has 2 s.** Halving it, as after an error, would cost 2 s and a connection at each of up to nine levels. So every item goes alone, in its account's turn, and
+that account stays out of the batches until its item ends. We did not try less than 2 s: a catalogue that is merely busy would lose its batches when it needs them most.
+
 ## What is left
-- Four accounts with slow calls fill the seven connections. Others' unmerged calls then wait up to 20 s, though look-ups and uploads do not.
-- Merged work has no owner. One slow item delays its batch, and a batch that runs out of time still gets 503.
+- Slow work has five connections. While those are taken, a call that needs over a quarter of a second may wait 20 s for one.
+- Each account that turns slow costs the others about 0.15 s once, so dozens at the same moment would cost seconds.
+- An item that waits for a lock costs its batch 2 s, and the next ones that it got into.
 - Turns are for each process, so an account has its share in each.
