@@ -36,7 +36,7 @@ Only the chosen way was built.
 | EOS's own write-once right, for a second subject | Chosen. It costs nothing for each file, and keeps "a signed URL never deletes" too |
 
 The chosen way rests on a site's access lists, which are set for each folder and can be changed. A store test that was passed once would not
-do. So the API proves it in the very folder before it signs, with about nine requests for each folder, process and ten minutes. A site that drops
+do. So the API proves it in the very folder before it signs, with seven calls or more for each folder, process and ten minutes. A site that drops
 the right is open for that long, plus the life of URLs that are out. If sites will not make two accounts, build the third option.
 
 A wrong guess: the trial file was to be empty, so that CTA would not archive it. `Rm.inc` lets a write-once account delete an empty file. So the trial

@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from kestrel.client import Client, Profile, read_rucio_config, route, transport
-from kestrel.client.stores import StoreFailure, Stores
+from kestrel.client.stores import HASTY, PATIENT, StoreFailure, Stores
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import (
     CannotAuthenticate,
@@ -152,6 +152,19 @@ def test_a_store_may_redirect_an_upload_to_its_data_server(server, tmp_path):
     moved = []
     Stores(None).put(f"{server.url}/door", tmp_path / "file", 6, moved.append)
     assert (server.seen, sum(moved)) == ([("/door", b"events"), ("/pool", b"events")], 6)
+
+
+def test_a_busy_store_is_waited_for_unless_another_has_the_file(server, tmp_path):
+    (file := tmp_path / "file").write_bytes(b"events")
+    whole = b"HTTP/1.1 200 OK\r\nContent-Length: 6\r\nConnection: close\r\n\r\nevents"
+    server.script = [(429, ""), (429, ""), (201, ""), (429, "x" * 2_000_000), whole, (429, "")]
+    sent, received = [], []
+    Stores(None).put(server.url, file, 6, sent.append)
+    with file.open("wb") as into:
+        assert Stores(None).get(server.url, into, 3_000_000, received.append, PATIENT).size == 6
+        with pytest.raises(StoreFailure, match="429"):
+            Stores(None).get(server.url, into, 6, int, HASTY)
+    assert (sum(sent), sum(received), file.read_bytes()) == (6, 6, b"events")
 
 
 def test_a_store_that_sends_too_much_or_too_little_is_noticed(server, tmp_path):

@@ -56,7 +56,7 @@ def test_files_are_uploaded_copied_repaired_archived_deleted_recalled_and_read(c
 
     def place(store):
         cluster.cli("rule", "add", dataset, "--where", store, "--wait")
-        assert held(store) == contents(folder)
+        wait_until(lambda: held(store) == contents(folder), 120)
 
     cluster.cli("upload", folder, "--to", first, "--dataset", dataset)
     place(second)
@@ -75,6 +75,16 @@ def test_files_are_uploaded_copied_repaired_archived_deleted_recalled_and_read(c
     cluster.cli("download", dataset, "--to", tmp_path / "down")
     assert contents(tmp_path / "down", "**/*") == contents(folder)
     cluster.check()
+
+
+def test_more_files_than_dcache_takes_in_a_second_are_uploaded_copied_and_downloaded(cluster, tmp_path):
+    folder = make_files(tmp_path / "up", "many", range(1, 601))
+    cluster.cli("upload", folder, "--to", "DCACHE", "--dataset", "demo:many", timeout=280)
+    cluster.cli("download", "demo:many", "--to", tmp_path / "down", timeout=280)
+    cluster.cli("rule", "add", "demo:many", "--where", "STORM", "--wait", timeout=280)
+    assert contents(tmp_path / "down", "**/*") == contents(folder)
+    # A copy whose source says 429 leaves an empty file, which the reaper removes.
+    wait_until(lambda: contents(cluster.store_root("STORM"), "demo/**/many-*") == contents(folder), 180, every=0.5)
 
 
 def test_an_upload_goes_straight_to_cta(cluster, tmp_path):

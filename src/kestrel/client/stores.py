@@ -4,13 +4,16 @@ It uses libcurl, which works outside Python's global lock, so that threads reall
 """
 
 import hashlib
+import random
 import ssl
 import threading
+import time
 import zlib
 from collections.abc import Callable, Mapping
+from functools import partial
 from http.client import responses
 from pathlib import Path
-from typing import IO, NamedTuple
+from typing import IO, NamedTuple, TypeVar
 
 import pycurl
 
@@ -18,6 +21,7 @@ CHUNK = 1 << 20
 SILENCES = 12  # Requests in a row with no answer, after which a store counts as away.
 PATIENT = 30  # Seconds with no byte moving. A store that is merely busy may take its time over a file.
 HASTY = 5  # When another store has the file too.
+BUSY_PATIENCE, LONGEST_BUSY_WAIT = 120, 8  # Seconds, for a store that answers 429.
 OPTIONS = {
     pycurl.PROTOCOLS: pycurl.PROTO_HTTP | pycurl.PROTO_HTTPS,
     pycurl.CONNECTTIMEOUT: 5,  # Includes the TLS handshake, which is where a hung store shows.
@@ -32,6 +36,7 @@ OPTIONS = {
 }
 
 Moved = Callable[[int], object]
+T = TypeVar("T")
 
 
 class Facts(NamedTuple):
@@ -95,6 +100,26 @@ class _Exchange:
             return pycurl.READFUNC_ABORT
 
 
+def _outlasting_busy(attempt: Callable[[Moved], T], moved: Moved) -> T:
+    """Repeats an attempt that gets 429. Each thread waits, so the whole command slows down."""
+    give_up, wait, count = time.monotonic() + BUSY_PATIENCE, 0.25, 0
+
+    def counted(size: int) -> None:
+        nonlocal count
+        count += size
+        moved(size)
+
+    while True:
+        try:
+            return attempt(counted)
+        except StoreFailure as failure:
+            if failure.status != 429 or time.monotonic() > give_up:
+                raise
+        counted(-count)
+        time.sleep(wait * random.uniform(0.5, 1))
+        wait = min(2 * wait, LONGEST_BUSY_WAIT)
+
+
 class Stores:
     def __init__(self, ca_file: str | None) -> None:
         # A wheel's libcurl does not know where this system keeps its authorities.
@@ -104,6 +129,20 @@ class Stores:
         self._handles: dict[int, pycurl.Curl] = {}  # By thread. Each keeps its connections.
 
     def put(self, url: str, path: Path, size: int, moved: Moved) -> None:
+        _outlasting_busy(partial(self._put, url, path, size), moved)
+
+    def get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
+        """Stops reading once more than `most` bytes have come. A busy store is waited for, unless we are HASTY."""
+        start = into.tell()
+
+        def attempt(moved: Moved) -> Facts:
+            if into.tell() != start:  # A refusal had a long text.
+                into.truncate(into.seek(start))
+            return self._get(url, into, most, moved, patience)
+
+        return attempt(moved) if patience == HASTY else _outlasting_busy(attempt, moved)
+
+    def _put(self, url: str, path: Path, size: int, moved: Moved) -> None:
         with path.open("rb", buffering=0) as file:
 
             def send(most: int) -> bytes:
@@ -119,8 +158,7 @@ class Stores:
             options = {pycurl.UPLOAD: True, pycurl.INFILESIZE_LARGE: size, pycurl.SEEKFUNCTION: rewind}
             self._perform(url, options | {pycurl.LOW_SPEED_TIME: PATIENT}, _Exchange(lambda _: True, send))
 
-    def get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
-        """Stops reading once more than `most` bytes have come."""
+    def _get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
         tally = _Tally(moved)
         waiting = bytearray()  # TLS delivers 16 KiB at a time, which is too little to be worth handing over the lock.
 
