@@ -15,7 +15,7 @@ from benchmarks import background
 from benchmarks.peer.harness import BATCH, CLIENTS, SCOPE, SOURCE, file_name, report, require, together
 from kestrel.standin import synthetic
 
-TABLES = ("dids", "contents", "replicas", "locks")
+TABLES = ("dids", "contents", "file_states", "replica_notes", "store_files")
 RESTART = 3  # Seconds for daemons that were kept down to start again.
 WRK_SCRIPT = """
 wrk.method = "POST"
