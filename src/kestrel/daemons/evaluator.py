@@ -12,6 +12,7 @@ from kestrel.catalogue.policy import crowding, drift, evaluation, matching, pend
 from kestrel.decisions.throttle import EVERYONE
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
+from kestrel.runner.pace import Patience
 from kestrel.runner.process import together
 
 log = logging.getLogger(__name__)
@@ -19,6 +20,8 @@ log = logging.getLogger(__name__)
 SMALL_OVERRUN = 5.0  # Seconds.
 BULK_OVERRUN = 22.0  # Just over the catalogue's own limit for a transaction.
 STIRRED_AT_ONCE = 200
+# Those who ask for a rule's state do not wait for this. An open dataset's rules are stirred many times a second.
+ANNOUNCING = Patience(1.0, 2)
 REPLACED_AT_ONCE = 4
 MOST_SMALL_LANES = 4
 FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule off a full store.
@@ -121,7 +124,7 @@ async def main(context: Context) -> None:
     await together(
         poll(small, every=1, woken_by=listen(pending.QUEUE)),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
-        poll(announce, every=1, woken_by=listen(progress.QUEUE)),
+        poll(announce, every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
         poll(retry_shortfalls, every=2),
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),
