@@ -135,9 +135,11 @@ MUTATIONS = {
     "cancelled-commit-returns": Mutation(
         CONNECTIONS, 'raise ConnectionError("no standby confirmed the commit")', "pass", CANCELLED
     ),
-    "fence-of-refusals": Mutation(DATABASE, "ROLLBACK; {FENCE}{reset}", "ROLLBACK{reset}", STANDBY),
-    "fence-of-commits": Mutation(DATABASE, "{FENCE}; COMMIT{reset}", "COMMIT{reset}", STANDBY),
-    "fence-of-reads": Mutation(DATABASE, "(connection, FENCE, tx.grid)", '(connection, "", tx.grid)', STANDBY),
+    "fence-of-refusals": Mutation(DATABASE, "ROLLBACK; EXECUTE fence{reset}", "ROLLBACK{reset}", STANDBY),
+    "fence-of-commits": Mutation(DATABASE, "EXECUTE fence; COMMIT{reset}", "COMMIT{reset}", STANDBY),
+    "fence-of-reads": Mutation(
+        DATABASE, '(connection, "EXECUTE fence", tx.grid)', '(connection, "", tx.grid)', STANDBY
+    ),
     # Restoring and migrating.
     "restore-seal": Mutation(
         "launcher/swap.py",

@@ -29,6 +29,9 @@ LONG_DEADLINE = 3600.0
 FENCE_DEADLINE = 3.0  # After a partition, a new connection is quicker than the old one's next retransmission.
 PATIENCE = 30.0  # How long a call waits for a catalogue that is away.
 FENCE = "SELECT pg_logical_emit_message(true, 'f', '')"
+# These share a message with BEGIN or COMMIT. Such a message is not prepared, so each would else be planned every time.
+PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM grid_version WHERE version = $1;
+    PREPARE confirm (text) AS SELECT confirm_charges(convert_from(decode($1, 'hex'), 'UTF8')::jsonb)"""
 # For work that reads whole tables or filters in ways that only the planner can judge.
 UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
@@ -61,7 +64,7 @@ def _with_fence(statement: str, parameters: int) -> str:
 class Database:
     def __init__(self, url: str, name: str = "kestrel", size: int = 10) -> None:
         self.name = name
-        self.pool = Pool(url, name, size)
+        self.pool = Pool(url, name, size, prepare=PREPARED.format(fence=FENCE))
         self.grid = Grid()  # The newest version seen. Inside a transaction, use its own.
         self.on_wake: Callable[[set[str]], None] = lambda queues: None
         self._loading_grid = asyncio.Lock()
@@ -155,10 +158,10 @@ class Database:
                     result = await work(tx)
                     await tx.flush()
                     committing = True
-                    await connection.execute(f"{tx.last_checks()}; {FENCE}; COMMIT{reset}")
+                    await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
                 except (KestrelError, *CONFLICTS) as refusal:
                     committing = False
-                    await connection.execute(f"ROLLBACK; {FENCE}{reset}")
+                    await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")
                     return refusal
         except ConnectionError as error:
             if committing:
@@ -180,7 +183,7 @@ class Database:
                 if await self._is_current(connection, "", tx.grid):
                     raise
                 outcome = Retry()
-            if tx.fenced or await self._is_current(connection, FENCE, tx.grid):
+            if tx.fenced or await self._is_current(connection, "EXECUTE fence", tx.grid):
                 return outcome
             await self._load_grid(connection, tx.grid)
             return Retry("the stores or settings keep changing")
@@ -193,7 +196,7 @@ class Database:
     @staticmethod
     async def _is_current(connection: asyncpg.Connection, first: str, grid: Grid) -> bool:
         # The row count of the last statement comes back with its status, which saves a round trip.
-        status = await connection.execute(f"{first}; SELECT FROM grid_version WHERE version = {grid.version:d}")
+        status = await connection.execute(f"{first}; EXECUTE grid_is({grid.version:d})")
         return status == "SELECT 1"
 
     async def _load_grid(self, connection: asyncpg.Connection, stale: Grid) -> None:

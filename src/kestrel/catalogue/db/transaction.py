@@ -131,4 +131,4 @@ class Tx:
         if not self.charges:
             return ""
         spelt = msgspec.json.encode(self.charges).hex()
-        return f"SELECT confirm_charges(convert_from(decode('{spelt}', 'hex'), 'UTF8')::jsonb)"
+        return f"EXECUTE confirm('{spelt}')"
