@@ -57,7 +57,7 @@ def feed(cluster, count, files):
     assert read == count
     [total] = cluster.sql("SELECT count(*) FROM events")
     with timed("Events trimmed", total["count"]):
-        cluster.client.put("/v1/settings", {"history.keep": "1s"})
+        cluster.client.put("/v1/settings", {"history.keep": "1s", "deletion.token_life": "1s"})
         cluster.wait_until(lambda: not cluster.sql("SELECT FROM events LIMIT 1"), timeout=600, every=0.5)
 
 

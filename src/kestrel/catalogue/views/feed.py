@@ -12,8 +12,10 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import history
 from kestrel.catalogue.views.history import Happening
+from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import CursorExpired, InvalidObject
 from kestrel.model.events import Event
+from kestrel.model.settings import DELETE_TOKEN_LIFE
 
 SQL = statements_beside(__file__)
 
@@ -70,10 +72,14 @@ async def begins_old(tx: Tx, age: timedelta) -> bool:
 
 
 async def trim(tx: Tx, age: timedelta) -> bool:
-    """Removes old events from the feed's beginning only, and records how far. Returns whether there may be more."""
+    """Removes old events from the feed's beginning only, and records how far. Returns whether there may be more.
+
+    Invariant: a deletion's event stays while a late DELETE could land, since `paths.just_deleted` relies on it.
+    """
     if not (trimmed := await tx.row(SQL.bounds)):
         return False
-    last = await tx.row(SQL.last_old, *trimmed, age, TRIMMED_AT_ONCE)
+    landing = tx.grid[DELETE_TOKEN_LIFE] + longest_overrun(tx.grid.stores.values())
+    last = await tx.row(SQL.last_old, *trimmed, age, TRIMMED_AT_ONCE, landing)
     return last is not None and await tx.value(SQL.trim, *trimmed, *last) == TRIMMED_AT_ONCE
 
 

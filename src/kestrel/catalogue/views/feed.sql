@@ -15,13 +15,15 @@ SELECT epoch, pg_snapshot_xmin(pg_current_snapshot()) FROM feed;
 SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
 
 -- name: last_old
--- The end of the run of old events with which the feed begins.
+-- The end of the run of old events with which the feed begins. Deletions are not old before $5.
 SELECT tx, id FROM (
-    SELECT tx, id, max(at) OVER (ORDER BY tx, id) AS newest FROM (
-        SELECT tx, last_id AS id, at FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
+    SELECT tx, id, bool_and(old) OVER (ORDER BY tx, id) AS all_old FROM (
+        SELECT tx, last_id AS id,
+            at < now() - $3::interval AND (at < now() - $5::interval OR NOT words ? 'replica.deleted') AS old
+        FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
             AND tx < pg_snapshot_xmin(pg_current_snapshot())
         ORDER BY tx, last_id LIMIT $4) first) run
-WHERE newest < now() - $3::interval ORDER BY tx DESC, id DESC LIMIT 1;
+WHERE all_old ORDER BY tx DESC, id DESC LIMIT 1;
 
 -- name: begins_old
 SELECT at < now() - $1::interval FROM event_batches
