@@ -2,10 +2,15 @@
 -- One snapshot for the bounds and the events. Transactions below its xmin have all ended, so none can add an event.
 SELECT f.epoch, f.trimmed_tx, f.trimmed_id, pg_snapshot_xmax(pg_current_snapshot()) AS unborn, e.*
 FROM feed f LEFT JOIN LATERAL (
-    SELECT * FROM events WHERE (tx, last_id) > (coalesce($1::xid8, f.trimmed_tx), coalesce($2::bigint, f.trimmed_id))
-        AND (tx, id) > (coalesce($1, f.trimmed_tx), coalesce($2, f.trimmed_id))
-        AND tx < pg_snapshot_xmin(pg_current_snapshot())
-    ORDER BY tx, last_id, id LIMIT $3) e ON true
+    SELECT own.* FROM (
+        SELECT tx, last_id FROM event_batches
+        WHERE (tx, last_id) > (coalesce($1::xid8, f.trimmed_tx), coalesce($2::bigint, f.trimmed_id))
+            AND tx < pg_snapshot_xmin(pg_current_snapshot())
+        ORDER BY tx, last_id OFFSET 0) b,
+    -- Batch by batch, so that no plan can unpack and sort all that follows the page.
+    LATERAL (SELECT * FROM events WHERE (tx, last_id) = (b.tx, b.last_id)
+                 AND (tx, id) > (coalesce($1, f.trimmed_tx), coalesce($2, f.trimmed_id)) ORDER BY id) own
+    LIMIT $3) e ON true
 ORDER BY e.tx, e.id;
 
 -- name: head
