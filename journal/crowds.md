@@ -59,5 +59,20 @@ Counters and tasks come from comparing a file before and after, which went throu
 only when their account's room or total has changed. Each is still planned again when it first sticks and then at doubling intervals,
 which takes two cores for 20 s each time. An account whose room keeps growing by too little would cause that again and again.
 
+## 6. A file at hundreds of stores
+When the same 100 files went to 299 stores, a profile gave 27% of a mover to `files.hold`, and a third to the scheduler. [Earlier tries](scheduling.md#a-flood-on-the-same-files)
+had dropped the idea of judging only the stores that changed, because whether a replica is spare depends on the whole file. But it depends on few facts: that there are two available
+copies, that some lock is met, and that no rule is stuck. So `narrowed` keeps the changed stores and two unchanged ones that are locked and available, and gives up if it finds no two.
+The file is still read and written whole. A copy also chooses among 8 sources, not 32, since each is a lane in the mover and a connection between two stores.
+
+| Side by side, 8 cores each | Movers' CPU a copy | Others' median, p99 | The flood |
+|---|---|---|---|
+| Before | 1.84 ms | 0.70 s, 1.45 s | 32.5 s |
+| Both changes | 1.38 ms | 0.10 s, 0.90 s | 32.5 s |
+
+The two were not timed apart, and the price of fewer sources, where only a few of many are near, was not measured. The flood itself was no quicker. We guessed that the account's 200 commit slots bound it,
+but with 300 it took 33.4 s. One mover took 51 s. What bounds two is not known; they take turns at the same 100 files. A quarter of a mover's time still grew with the replicas.
+The largest part, 7.5%, ranked every holder for every copy, so the sources are now drawn first. That change was timed only on shared cores.
+
 ## What would reopen it
-A file at hundreds of stores. Replicas are not narrowed, so each copy still reads and writes all of them.
+A real need for hundreds of copies of one file. Each copy still unpacks and packs all its replicas.

@@ -246,7 +246,7 @@ rules had become 47,000 tasks of 1.3 files and 150 sources each. We tried two th
 
 Neither finishes, so we kept neither. The second would not be safe as tried: whether a replica is spare depends on all of the file's locks. What
 remains is reading 2,000 rows for each change, while movers and the evaluator take turns at the same 100 files. To avoid that, a holder would have to see
-only part of a file, and the one entrance rests on its seeing the whole. A real need for hundreds of copies of one file would reopen this.
+only part of a file, and the one entrance rests on its seeing the whole. A [safe form of the second](crowds.md#6-a-file-at-hundreds-of-stores) came later.
 
 ## The storm on a quick VM
 

@@ -69,6 +69,51 @@ in those seconds keeps its wrong date.
   In the repeat's catalogue one reaper had held tasks for over four minutes, with no attempt, from just after it had missed stores. A task that is cancelled before its first
   step runs no clean-up, which fits. A test forces that and it is mended, but the seed has not been run since. Seed 1602 had no breach in 238 faults.
 
+## The calls that took over 10 s
+Writes were back within 7 s, yet some calls took 17 s, and we had put that down to a backlog on four cores. Sorting the slow calls by kind showed that nearly all were
+calls that are not merged. The test has one main account, which gets three connections in each API process. After a failover the new primary is short of CPU, each round trip
+takes longer, and those three serve fewer calls than arrive. Once the queue is 4 s long, clients give up just as their turn comes, and it stays that long.
+
+| Step | Where | Calls of over 10 s, sent in the 30 s of a hung disk |
+|---|---|---|
+| Before | Namespaces on 8 starved cores, K = 3 | 598, of which 467 made datasets or rules. Some were never answered |
+| Numbered creations, attachments and rules are merged | The same, side by side | 57, all listings |
+| The same code | Separate VMs, K = 5 | 393, all listings of a dataset's rules or files. Some were never answered. Under a crawling disk, 86 |
+| Short listings of those share their reads | The same VMs | None, in two runs. Under a crawling disk, 31 and 7 |
+
+Numbered calls had gone alone only because merged writes once [ignored the number](late-tries.md). Copies caught up within 8 s in all eight faults on the VMs. We did not
+find which change brought that about, and the VMs were not those of the earlier runs.
+
+What is left is a crawling disk. Its node stepped out after 3.6 and 3.8 s, and calls were answered again from about 7 s, after an election in etcd and the promotion. One try that then runs out at 4 s
+makes 11. A shorter `catalogue.failover_after` would gain some of that, and take more busy disks for sick ones. It was not tried. Any other unmerged route can still fall into the same queue.
+
+### The runs before that
+The first figure of each cell is from a commit before `22844fc`, and the second from that one. The load kept the primary 70 to 80% busy.
+
+| Fault | No write acknowledged | Slowest call | No copy finished | A tenth of copies late until |
+|---|---|---|---|---|
+| The primary's disk hangs | 5.8, 5.1 | 8.4, **10.2** | 5.8, 5.8 | **13.9**, 0 |
+| It crawls | 4.4, 7.0 | 9.1, **13.1** | 4.0, 4.0 | **13.9**, **17.9** |
+| It does 20 operations a second | 3.0, 3.6 | **10.5**, **12.3** | 2.5, 5.8 | 5.9, 9.5 |
+| The synchronous standby's disk hangs | 6.0, 5.7 | 7.2, 7.4 | 5.7, 5.4 | 6.6, 0 |
+| It crawls (first run only) | 1.6 | 5.5 | 1.5 | 2.6 |
+| It does 20 operations a second | 4.8, 5.7 | 6.3, **30.7**\* | 3.5, 5.3 | **10.9**, 0 |
+| The primary is cut from the API and daemon machines | 6.6, 5.4 | **12.5**, **11.9** | 5.0, 5.0 | 5.9, 6.5 |
+| The primary's clock is 2 h ahead | 2.9, 2.9 | 5.8, 6.6 | 2.2, 1.7 | 0, 0 |
+| One of two service machines is cut from the stores | 0.6, 0.3 | 5.3, **50.4**\* | 1.3, 0.4 | 6.9, **38.5**\* |
+| Its clock is 2 h ahead | 0.1, 0.2 | 0.6, 0.9 | 0.3, 0.2 | 0, 0 |
+| A migration is frozen | 0.3, 0.3 | 0.7, 1.1 | 0.4, 0.4 | 0, 0 |
+| Overload: 32 spinning processes and 8 writers on the primary's machine | 0.4, 0.9 | 26.5, 63.7 | 0.7, 1.3 | 0, 21.9 |
+
+\* These two faults came 43 and 83 s after the overload, while calls were still taking 20 to 35 s. So they do not show their own cost.
+
+The goal is 10 s. Writes and copies were back within 9 s of every fault's start. The goal is missed by the slowest calls, and by the
+copies that catch up afterwards: of the calls sent during a fault of the primary, up to 0.4% took over 10 s. Overload caused no failover,
+and no store was called sick in either run.
+
+A third run, at `c06ab7c`, had the faults that need nothing from outside. Writes stopped for 6.2 s at most, and the slowest call under a sick disk took 16.7 s.
+During its overload 14 calls were never answered, and the median call was back at 0.2 s in the 20 s that followed.
+
 ## What would reopen it
 - A failover under real overload, or a real sick disk that stays above the limits.
 - A hung system disk that takes the watchdog with it. The standby would then need a verdict of its own, and a way to keep the old primary from its lease.
