@@ -72,7 +72,8 @@ The file is still read and written whole. A copy also chooses among 8 sources, n
 
 The two were not timed apart, and the price of fewer sources, where only a few of many are near, was not measured. The flood itself was no quicker. We guessed that the account's 200 commit slots bound it,
 but with 300 it took 33.4 s. One mover took 51 s. What bounds two is not known; they take turns at the same 100 files. A quarter of a mover's time still grew with the replicas.
-The largest part, 7.5%, ranked every holder for every copy, so the sources are now drawn first. That change was timed only on shared cores.
+The largest part, 7.5%, ranked every holder for every copy, so the sources are now drawn first. That change was timed only on shared cores:
+1.3 s for 30 stores and 29.4 s for 299, a ratio of 23, with others' p99 at 2.3 s.
 
 ## What would reopen it
 A real need for hundreds of copies of one file. Each copy still unpacks and packs all its replicas.

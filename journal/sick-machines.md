@@ -81,7 +81,7 @@ takes longer, and those three serve fewer calls than arrive. Once the queue is 4
 | The same code | Separate VMs, K = 5 | 393, all listings of a dataset's rules or files. Some were never answered. Under a crawling disk, 86 |
 | Short listings of those share their reads | The same VMs | None, in two runs. Under a crawling disk, 31 and 7 |
 
-Numbered calls had gone alone only because merged writes once [ignored the number](late-tries.md). Copies caught up within 8 s in all eight faults on the VMs. We did not
+The last runs had the change of `0371ac5` before it was rebased over a few others. Numbered calls had gone alone only because merged writes once [ignored the number](late-tries.md). Copies caught up within 8 s in all eight faults on the VMs. We did not
 find which change brought that about, and the VMs were not those of the earlier runs.
 
 What is left is a crawling disk. Its node stepped out after 3.6 and 3.8 s, and calls were answered again from about 7 s, after an election in etcd and the promotion. One try that then runs out at 4 s
