@@ -70,6 +70,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [One launcher for a laptop and for a thousand machines](launcher.md)
 - [Failing over in seconds without losing a write](failover.md)
 - [Machines that are sick but alive](sick-machines.md)
+- [Backing up to the second, and catching up from the backup](continuous-backup.md)
 - [Restoring under a running cluster](backup.md)
 - [What a restore must carry over, and when](restore.md)
 - [A commit that warns and succeeds, and a migration that freezes](cancelled-commit.md)

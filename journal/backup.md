@@ -14,10 +14,7 @@ Load a `pg_dump` into a second database, pause deletion there, and rename both d
 notes the id of its database, and ends when it finds another. The same code serves one server, three nodes and someone
 else's server, moves a catalogue between them, and keeps what it replaced.
 
-A physical backup was considered and not built. It would not hold back vacuum, which a dump does for as long as it runs,
-and it would allow recovery to a chosen moment. But restoring one under Patroni means emptying etcd and all three disks,
-with the cluster stopped. A dump of a catalogue far larger than memory has not been timed. If it takes hours, that
-reopens this choice.
+The [continuous backup](continuous-backup.md) is physical, and its restore ends in this same swap.
 
 ## What went wrong on the way
 

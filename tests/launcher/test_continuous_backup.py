@@ -26,13 +26,24 @@ def upload(cluster, folder, name):
     return content
 
 
+@pytest.fixture
+def backed_up(start_cluster):
+    """`kestrel up` waits only so long for the first cut."""
+
+    def start(settings, grid=GRID):
+        wait_until_backed_up(cluster := start_cluster(settings, grid=grid))
+        return cluster
+
+    return start
+
+
 def files(cluster):
     return {row["name"] for row in cluster.sql("SELECT name FROM dids WHERE kind = 'file'")}
 
 
-def test_a_restore_goes_to_the_chosen_moment_and_newer_files_come_back(start_cluster, tmp_path):
+def test_a_restore_goes_to_the_chosen_moment_and_newer_files_come_back(backed_up, tmp_path):
     folder = tmp_path / "it's a $folder, 100%f"
-    cluster = start_cluster({"backup.to": folder, "deletion.token_life": "1s"}, grid=GRID)
+    cluster = backed_up({"backup.to": folder, "deletion.token_life": "1s"})
     upload(cluster, tmp_path, "older")
     moment = now(cluster)
     content = upload(cluster, tmp_path, "newer")
@@ -56,19 +67,21 @@ def test_a_restore_goes_to_the_chosen_moment_and_newer_files_come_back(start_clu
     cluster.check()
 
 
-def test_a_new_cluster_takes_over_a_dead_ones_folder_and_revives_nothing(start_cluster, tmp_path):
+def test_a_new_cluster_takes_over_a_dead_ones_folder_and_revives_nothing(backed_up, start_cluster, tmp_path):
     settings = {"backup.to": (folder := tmp_path / "backup")}
-    old = start_cluster(settings, grid=GRID + '[accounts.mei]\npassword = "first"')
+    old = backed_up(settings, grid=GRID + '[accounts.mei]\npassword = "first"')
     upload(old, tmp_path, "spared")
     old.cli("erase", "demo:spared-set")
     moment = now(old)
     old.cli("erase", "demo:spared-set", "--undo")
     old.cli("account", "suspend", "mei")
     upload(old, tmp_path, "newer")
+    wait_until_backed_up(old)
     old.stop()
 
     new = start_cluster(settings, grid=GRID)
-    assert "another cluster" in backup_problems(new) and len(series_in(folder)) == 1
+    new.wait_until(lambda: "another cluster" in backup_problems(new))
+    assert len(series_in(folder)) == 1
     restored = new.json("restore", folder, "--to", moment.isoformat(), "--yes")
     assert files(new) == {"spared"} and restored["lost"]["file"] == 1
     assert new.json("erase", "--list") == []
@@ -79,25 +92,26 @@ def test_a_new_cluster_takes_over_a_dead_ones_folder_and_revives_nothing(start_c
     new.check()
 
 
-def test_a_disk_that_was_put_back_does_not_spoil_the_backup(start_cluster, tmp_path):
-    cluster = start_cluster({"backup.to": (folder := tmp_path / "backup")}, grid=GRID)
+def test_a_disk_that_was_put_back_does_not_spoil_the_backup(backed_up, tmp_path):
+    cluster = backed_up({"backup.to": (folder := tmp_path / "backup")})
     cluster.stop()
     subprocess.run(["cp", "-a", cluster.dir / "catalogue", tmp_path / "snapshot"], check=True)
     cluster.start()
     upload(cluster, tmp_path, "later")
+    wait_until_backed_up(cluster)
     cluster.stop()
     shutil.rmtree(cluster.dir / "catalogue")
     (tmp_path / "snapshot").rename(cluster.dir / "catalogue")
     cluster.start()
-    assert "a later state" in backup_problems(cluster)
+    cluster.wait_until(lambda: "a later state" in backup_problems(cluster))
     cluster.cli("restore", folder, "--yes")
     assert files(cluster) == {"later"}
     wait_until_backed_up(cluster)
 
 
-def test_a_broken_folder_stops_nothing_and_shows_and_is_made_good(start_cluster, tmp_path):
+def test_a_broken_folder_stops_nothing_and_shows_and_is_made_good(backed_up, tmp_path):
     settings = {"backup.to": (folder := tmp_path / "backup"), "catalogue.kept_wal": "128MiB"}
-    cluster = start_cluster(settings, grid=GRID)
+    cluster = backed_up(settings)
     with cluster.held("backup"):
         folder.rename(away := tmp_path / "away")
         folder.touch()
@@ -123,8 +137,9 @@ def test_a_broken_folder_stops_nothing_and_shows_and_is_made_good(start_cluster,
 
 def test_a_full_folder_stops_nothing_and_the_backup_goes_on_with_no_gap(tmp_path):
     with on_small_disks(tmp_path, ["backup"], "200m", "--set=backup.to=backup") as cluster:
+        wait_until_backed_up(cluster)
         with full(cluster, "backup"):
-            write_wal(cluster, 1)
+            write_wal(cluster, 4)
             cluster.wait_until(lambda: "No space left" in backup_problems(cluster))
             upload(cluster, tmp_path, "meanwhile")
         wait_until_backed_up(cluster)
@@ -132,9 +147,9 @@ def test_a_full_folder_stops_nothing_and_the_backup_goes_on_with_no_gap(tmp_path
         assert len(series.contents().bases) == 1
 
 
-def test_old_bases_and_their_wal_are_removed_and_a_damaged_base_is_passed_over(start_cluster, tmp_path):
+def test_old_bases_and_their_wal_are_removed_and_a_damaged_base_is_passed_over(backed_up, tmp_path):
     folder = tmp_path / "backup"
-    cluster = start_cluster({"backup.to": folder, "backup.every": "1s", "backup.keep": "5s"}, grid=GRID)
+    cluster = backed_up({"backup.to": folder, "backup.every": "1s", "backup.keep": "5s"})
     [series] = series_in(folder)
     upload(cluster, tmp_path, "kept")
     first, wal = min(series.contents().bases), cluster.wait_until(lambda: series.contents().segments)
@@ -159,8 +174,8 @@ def test_old_bases_and_their_wal_are_removed_and_a_damaged_base_is_passed_over(s
     assert cluster.sql("SELECT oid, datname FROM pg_database ORDER BY oid") == databases
 
 
-def test_a_backup_and_a_restore_that_are_killed_leave_nothing_behind(start_cluster, tmp_path):
-    cluster = start_cluster({"backup.to": (folder := tmp_path / "backup"), "backup.every": "1s"}, grid=GRID)
+def test_a_backup_and_a_restore_that_are_killed_leave_nothing_behind(backed_up, tmp_path):
+    cluster = backed_up({"backup.to": (folder := tmp_path / "backup"), "backup.every": "1s"})
     [series] = series_in(folder)
     with Ledger(cluster) as ledger:
         archiver = psutil.Process(cluster.processes("backup")[0]["pid"])

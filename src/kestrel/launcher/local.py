@@ -47,6 +47,8 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
         raise LaunchError(
             "backup.to needs a catalogue that Kestrel runs. Use your server's own backups, or `kestrel backup`."
         )
+    if folder:  # A folder that fails later does not keep the cluster from starting.
+        _require_writable(plan.options["backup.to"])
     changes = Contents(settings=settings)
     if request.grid or not previous:
         changes.grid = _place_standins(plan, request.grid or DEFAULT_GRID)
@@ -56,6 +58,12 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
         contents = Contents(changes.grid or first.grid, first.settings | settings)
         plan.founding = Founding(plan.founding.root_password, contents)
     return plan, changes
+
+
+def _require_writable(folder: Path) -> None:
+    nearest = next(path for path in (folder, *folder.parents) if os.path.lexists(path))
+    if not (os.path.isdir(nearest) and os.access(nearest, os.W_OK | os.X_OK)):
+        raise LaunchError(f"Setting backup.to: {nearest} is not a folder that this user can write to.")
 
 
 def _new_plan(request: Request) -> Plan:

@@ -39,6 +39,7 @@ log = logging.getLogger(__name__)
 
 _CUT_EVERY = 2.0
 _LOOK_EVERY = 10.0
+_LOG_EVERY = 20.0
 _LONGEST_PAUSE = 3600.0  # Between attempts at a base. Each costs the primary a checkpoint.
 _RESERVE = 2**30  # Left free on a disk that the folder shares with the catalogue.
 _STREAMING, _COPYING, _PRUNING = "Saving the WAL", "Taking a base backup", "Removing old backups"
@@ -72,7 +73,7 @@ class Archiver:
         self._errors: dict[str, str] = {}
         self._copying: asyncio.Task[None] | None = None
         self._copying_for: object = None
-        self._next_attempt = 0.0
+        self._next_attempt = self._next_logged = 0.0
         self._pruning: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
@@ -142,6 +143,9 @@ class Archiver:
             cut = pending.popleft()
         if cut:
             await asyncio.to_thread(series.note_cut, stream, cut)
+            if time.monotonic() > self._next_logged:
+                await asyncio.to_thread(series.log_cut, stream, cut)
+                self._next_logged = time.monotonic() + _LOG_EVERY
             self._note(_STREAMING, None)
             if base and base.end <= cut.position:
                 self._reached, self._base_at = cut.at, base.at

@@ -3,6 +3,7 @@
 FOLDER/GROUP/SERIES/base/NAME/           pg_basebackup's files, and base.json
                     wal/NAME.zst         whole segments, and timelines' histories
                     streams/NODE.ID/     the segment that a machine is receiving, and cut.json, its last cut
+                    cuts/DAY.NODE            earlier cuts, for a folder that has lost its end or was copied in use
 
 A group is one replicated PostgreSQL. A series is one unbroken life of it: a restore into a new cluster begins the next.
 """
@@ -73,12 +74,24 @@ class Series:
     def streams(self) -> Path:
         return self.root / "streams"
 
+    @property
+    def logs(self) -> Path:
+        return self.root / "cuts"
+
     def archived(self, name: str) -> Path:
         return self.wal / f"{name}.zst"
 
     def make(self) -> None:
         """It holds signing keys and password hashes."""
-        for folder in (self.root.parents[1], self.root.parent, self.root, self.bases, self.wal, self.streams):
+        for folder in (
+            self.root.parents[1],
+            self.root.parent,
+            self.root,
+            self.bases,
+            self.wal,
+            self.streams,
+            self.logs,
+        ):
             if not folder.is_dir():
                 folder.mkdir(0o700, parents=True, exist_ok=True)
                 sync(folder.parent)
@@ -86,13 +99,25 @@ class Series:
     def cuts(self) -> dict[Cut, Path]:
         return {cut: stream for stream in _children(self.streams) if (cut := _read(stream / "cut.json", Cut))}
 
-    def contents(self) -> Contents:
-        """Cuts are read first, since all that a cut needs is there before it."""
-        cuts = self.cuts()
+    def earlier_cuts(self) -> Iterator[tuple[Cut, Path]]:
+        for log in _children(self.logs):
+            for line in log.read_bytes().splitlines():
+                with suppress(msgspec.DecodeError):  # A power loss may tear one.
+                    cut, stream = msgspec.json.decode(line, type=tuple[Cut, str])
+                    yield cut, self.streams / stream
+
+    def contents(self, *, thorough: bool = False) -> Contents:
+        """Cuts are read first, since all that a cut needs is there before it. Only a restore need be `thorough`."""
+        cuts = (dict(self.earlier_cuts()) if thorough else {}) | self.cuts()
         whole = (folder for folder in _children(self.bases) if not folder.suffix)
         bases = [base for folder in whole if (base := _read(folder / "base.json", Base))]
         segments = {name[:24] for name in _names(self.wal) if SEGMENT_NAME.fullmatch(name.removesuffix(".zst"))}
-        return Contents(bases, cuts, segments, backups.spans(bases, list(cuts), segments))
+        held = [cut for cut, stream in cuts.items() if not thorough or self._has_end(cut, stream, segments)]
+        return Contents(bases, cuts, segments, backups.spans(bases, held, segments))
+
+    def _has_end(self, cut: Cut, stream: Path, segments: set[str]) -> bool:
+        name = backups.segment_name(cut.history, cut.segment)
+        return name in segments or any(path.exists() for path in (*unarchived(stream, name), self.archived(name)))
 
     async def archive_finished(self, stream: Path) -> list[str]:
         """Moves what pg_receivewal has finished into the archive, in order. Another machine may have been quicker."""
@@ -120,6 +145,10 @@ class Series:
         sync(self.wal)
         write_private(stream / "cut.json", msgspec.json.encode(cut))
 
+    def log_cut(self, stream: Path, cut: Cut) -> None:
+        with (self.logs / f"{cut.at:%Y%m%d}.{stream.stem}").open("ab") as log:
+            log.write(b"\n" + msgspec.json.encode((cut, stream.name)))
+
     @contextmanager
     def lock(self, name: str, how: int) -> Iterator[None]:
         """A dead process holds none."""
@@ -138,11 +167,13 @@ class Series:
                 (self.bases / base.name).rename(self.bases / f"{base.name}.expired")
             for folder in self.bases.glob("*.expired"):
                 shutil.rmtree(folder)
-            if starts := [base.start // SEGMENT for base in now.bases if base not in gone]:
-                first = min(starts)
+            if oldest := min((base for base in now.bases if base not in gone), key=lambda b: b.start, default=None):
                 for name in now.segments:
-                    if backups.segment_number(name) < first:
+                    if backups.segment_number(name) < oldest.start // SEGMENT:
                         self.archived(name).unlink(missing_ok=True)
+                for log in _children(self.logs):
+                    if log.stem < f"{oldest.at:%Y%m%d}":
+                        log.unlink(missing_ok=True)
 
     def prune_streams(self, now: Contents, writer: str, in_use: Path | None) -> None:
         """Removes a machine's earlier streams, but for those in which a span ends."""
@@ -161,6 +192,11 @@ class Series:
     def _unread(self) -> AbstractContextManager[None]:
         """Nothing is removed while a restore reads."""
         return self.lock("reading", fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def unarchived(stream: Path, name: str) -> tuple[Path, Path]:
+    """A segment moves through these in order, and then into the archive."""
+    return stream / f"{name}.partial", stream / name
 
 
 def series_in(folder: Path) -> list[Series]:

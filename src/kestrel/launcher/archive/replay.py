@@ -16,10 +16,10 @@ import asyncpg
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.decisions import backups
-from kestrel.decisions.backups import Span
+from kestrel.decisions.backups import Cut, Span
 from kestrel.launcher import backup, binaries, postgres, roster, tether, unprivileged
 from kestrel.launcher.archive import bases
-from kestrel.launcher.archive.folder import Series, series_in, zstd
+from kestrel.launcher.archive.folder import Series, series_in, unarchived, zstd
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
 from kestrel.launcher.tools import ToolFailed
@@ -27,8 +27,7 @@ from kestrel.launcher.tools import ToolFailed
 _GREATEST_LOSS = timedelta(minutes=1)  # A moment this soon after a span is given that span's end.
 _NEXT_CUT = timedelta(seconds=8)  # A backup that is running stores one sooner.
 _FETCH = """#!/bin/sh
-[ -e tail/"$1" ] && exec cp tail/"$1" "$2"
-[ -e {wal}/"$1".zst ] || exit 1
+[ -e {wal}/"$1".zst ] || {{ [ -e tail/"$1" ] && exec cp tail/"$1" "$2"; exit 1; }}
 {zstd} --decompress --quiet --stdout {wal}/"$1".zst >"$2" || exit 255  # Damage is not the end of the WAL.
 """
 
@@ -58,28 +57,36 @@ async def catch_up(folder: Path, to: datetime | None) -> None:
 
 def choices(folder: Path, to: datetime | None) -> list[Choice]:
     """The ways to reach the moment, the quickest first. Without one, the ways to the last cut."""
-    every = [
-        Choice(series, span, contents.cuts[span.cut], None)
-        for series in series_in(folder)
-        for contents in [series.contents()]
-        for span in contents.spans
-    ]
+    every, last = _survey(folder)
+    if to and (exact := [one._replace(to=to) for one in every if one.span.base.at <= to < one.span.cut.at]):
+        return exact
+    goal = to or last.at
+    if near := [one for one in every if timedelta() <= goal - one.span.cut.at <= _GREATEST_LOSS]:
+        return [one for one in near if one.span.cut == near[0].span.cut]
+    starts = {one.span.cut.at: one.span.base.at for one in every}  # The oldest base comes last.
+    spans = ", and ".join(f"{stamp(start)} to {stamp(end)}" for end, start in sorted(starts.items()))
+    lack = f"does not hold {stamp(to)}" if to else f"lacks WAL or a base for its latest moment, {stamp(goal)}"
+    raise LaunchError(f"{folder} {lack}, so nothing was changed. It holds {spans}. Choose a moment there with --to.")
+
+
+def last_moment(folder: Path) -> datetime:
+    """That can be restored."""
+    return _survey(folder)[0][0].moment
+
+
+def _survey(folder: Path) -> tuple[list[Choice], Cut]:
+    """Every span, the latest first, and the last cut that was made."""
+    found = {series: series.contents(thorough=True) for series in series_in(folder)}
+    every = [Choice(series, span, held.cuts[span.cut], None) for series, held in found.items() for span in held.spans]
     if not every:
         raise LaunchError(f"{folder} has no whole base backup with its WAL, so nothing was changed.")
     every.sort(key=lambda one: (one.series.number, one.span.cut.number, one.span.base.start), reverse=True)
-    if to is None:
-        return [one for one in every if one.span.cut == every[0].span.cut]
-    if exact := [one._replace(to=to) for one in every if one.span.base.at <= to < one.span.cut.at]:
-        return exact
-    if near := [one for one in every if timedelta() <= to - one.span.cut.at <= _GREATEST_LOSS]:
-        return [one for one in near if one.span.cut == near[0].span.cut]
-    starts = {one.span.cut.at: one.span.base.at for one in every}  # The oldest base comes last.
-    held = ", and ".join(f"{stamp(start)} to {stamp(end)}" for end, start in sorted(starts.items()))
-    raise LaunchError(f"{folder} does not hold {stamp(to)}, so nothing was changed. It holds {held}.")
+    return every, [max(held.cuts) for held in found.values() if held.cuts][-1]
 
 
 def stamp(moment: datetime) -> str:
-    return moment.astimezone(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    """To the microsecond, so that it can be given to --to."""
+    return moment.astimezone(UTC).isoformat(timespec="microseconds").replace("+00:00", "Z")
 
 
 async def dump(folder: Path, to: datetime | None, target: Path, sizing: Sizing, say: Callable[[str], None]) -> datetime:
@@ -129,9 +136,9 @@ def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
     cut = choice.span.cut
     last = backups.segment_name(cut.history, cut.segment)
     (data / "tail").mkdir()
-    for name in (f"{last}.partial", last):  # It moves in this order, and then into the archive.
+    for path in unarchived(choice.stream, last):
         with suppress(FileNotFoundError):
-            shutil.copyfile(choice.stream / name, data / "tail" / last)
+            shutil.copyfile(path, data / "tail" / last)
             break
     (data / "fetch").write_text(_FETCH.format(wal=shlex.quote(str(choice.series.wal)), zstd=shlex.quote(str(zstd()))))
     settings = postgres.parameters(sizing) | {
@@ -175,5 +182,10 @@ async def _wait_until_replayed(server: asyncio.subprocess.Process, url: str, log
         line for line in lines if "LOG:" not in line and "not yet accepting" not in line and "starting up" not in line
     ]
     raise LaunchError(
-        "\n  ".join(["The WAL could not be replayed to that moment, so nothing was changed:", *said[-8:]])
+        "\n  ".join(
+            [
+                "The WAL could not be replayed to that moment, so nothing was changed. An earlier --to may work.",
+                *said[-8:],
+            ]
+        )
     )

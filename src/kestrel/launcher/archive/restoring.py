@@ -46,12 +46,12 @@ async def restore(
             kinship = await source.kinship(found[-1])
     await replay.catch_up(folder, to)
     notes = []
-    wanted, latest = (replay.choices(folder, moment)[0].moment for moment in (to, None))
-    if to and wanted < latest and kinship is Kinship.FOREIGN:
+    latest = replay.last_moment(folder)
+    if to and replay.choices(folder, to)[0].moment < latest and kinship is Kinship.FOREIGN:
         # Only the backup knows what was revoked, spared and written after that moment.
         say("This cluster has not seen the backup's latest moment, so that is restored first, to compare with.")
         try:
-            notes = (await _restore(plan, directory, folder, None, say)).comparison.notes
+            notes = (await _restore(plan, directory, folder, latest, say)).comparison.notes
         except (KestrelError, asyncpg.PostgresError) as error:
             notes = [f"The latest moment could not be restored, so repeat the revocations and undone erasures: {error}"]
     restored = await _restore(plan, directory, folder, to, say)

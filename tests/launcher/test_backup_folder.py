@@ -1,0 +1,75 @@
+"""Which moment a restore chooses in a folder that is not whole, and settings that are refused."""
+
+import shutil
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+import pytest
+
+from kestrel.decisions.backups import SEGMENT, Base, Cut, segment_name
+from kestrel.launcher.archive import replay
+from kestrel.launcher.archive.folder import next_series
+from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.local import Request, revise
+from kestrel.model.errors import KestrelError
+
+HISTORY = ((1, 0),)
+
+
+def at(seconds):
+    return datetime(2027, 1, 1, tzinfo=UTC) + timedelta(seconds=seconds)
+
+
+@pytest.fixture
+def series(tmp_path):
+    """A base in segment 1, and a cut every 20 s, each in a segment of its own. The ninth is being received."""
+    (series := next_series(tmp_path, None, 7)).make()
+    (series.bases / "first").mkdir()
+    (series.bases / "first/base.json").write_bytes(msgspec.json.encode(Base("first", 1, SEGMENT, SEGMENT + 9, at(0))))
+    (stream := series.streams / "catalogue.a").mkdir()
+    for number in range(1, 10):
+        name, cut = segment_name(HISTORY, number), Cut(number, at(20 * number), number * SEGMENT + 99, HISTORY)
+        (series.archived(name) if number < 9 else stream / f"{name}.partial").touch()
+        series.note_cut(stream, cut)
+        series.log_cut(stream, cut)
+    return series
+
+
+def chosen(folder, to=None):
+    return replay.choices(folder, to)[0].moment
+
+
+def test_a_moment_just_after_the_end_gives_the_end(series, tmp_path):
+    assert [chosen(tmp_path, to) for to in (None, at(5), at(239))] == [at(180), at(5), at(180)]
+    for to in (at(-1), at(241)):
+        with pytest.raises(LaunchError, match=r"It holds 2027-01-01T00:00:00\.0+Z to 2027-01-01T00:03:00"):
+            chosen(tmp_path, to)
+
+
+def test_a_folder_that_has_lost_its_end_restores_as_far_as_it_is_whole(series, tmp_path):
+    (series.streams / "catalogue.a/cut.json").write_text("{")
+    assert chosen(tmp_path) == at(180)
+    shutil.rmtree(series.streams)
+    assert chosen(tmp_path) == at(160)
+
+
+def test_a_restore_does_not_stop_at_a_hole_without_being_told(series, tmp_path):
+    series.archived(segment_name(HISTORY, 4)).unlink()
+    with pytest.raises(LaunchError, match="lacks WAL or a base for its latest moment"):
+        chosen(tmp_path)
+    assert chosen(tmp_path, at(50)) == at(50) and replay.last_moment(tmp_path) == at(60)
+
+
+@pytest.mark.parametrize(
+    ("request_", "message"),
+    [
+        (Request(settings={"backup.to": f"{__file__}/backup"}), "not a folder"),
+        (Request(settings={"backup.to": "two\nlines"}), "whole path"),
+        (Request(settings={"backup.keep": "7"}), "not a duration"),
+        (Request(settings={"catalogue.kept_wal": "1MB"}), "128MiB"),
+        (Request(database_url="postgresql://me@127.0.0.1/mine", settings={"backup.to": "here"}), "own backups"),
+    ],
+)
+def test_a_setting_that_cannot_work_is_refused(request_, message):
+    with pytest.raises(KestrelError, match=message):
+        revise(None, request_)
