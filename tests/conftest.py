@@ -11,6 +11,7 @@ LONGEST_FILES = (
     "faults/test_faults.py",
     "transfers/test_sick_stores.py",
     "launcher/test_failover.py",
+    "launcher/test_continuous_backup.py",
     "launcher/test_upkeep.py",
     "launcher/test_restore.py",
     "launcher/test_full_disk.py",
