@@ -10,6 +10,7 @@ from tests.support.database import fresh_database, running_server
 LONGEST_FILES = (
     "faults/test_faults.py",
     "transfers/test_sick_stores.py",
+    "drivers/test_xrootd_main_job.py",
     "launcher/test_failover.py",
     "launcher/test_continuous_backup.py",
     "launcher/test_upkeep.py",

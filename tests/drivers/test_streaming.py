@@ -1,7 +1,6 @@
 """Jobs read from a real XRootD server over root://, with XRootD's own client and with Rucio's."""
 
 import os
-import subprocess
 from urllib.parse import urlsplit
 
 import pytest
@@ -9,7 +8,7 @@ import pytest
 from kestrel.launcher.certificates import Authority
 from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio, RucioError
-from tests.support.xrootd import programs, running_xrootd
+from tests.support.xrootd import programs, running_xrootd, xrdcp
 
 pytestmark = pytest.mark.slow
 
@@ -43,10 +42,6 @@ def rucio(cluster, door, tmp_path_factory):
     folder = tmp_path_factory.mktemp("mei")
     with Rucio(folder, cluster.url, cluster.ca_file, "mei", password="mei-secret", PATH=path) as client:
         yield client
-
-
-def xrdcp(url):
-    return subprocess.run([programs() / "xrdcp", "--silent", url, "-"], capture_output=True, timeout=120)
 
 
 def test_a_signed_url_streams_its_own_file_and_no_other(cluster, door):

@@ -6,7 +6,7 @@ import pytest
 
 from kestrel.launcher.certificates import Authority
 from tests.support.cluster import wait_until
-from tests.support.xrootd import running_xrootd_cluster
+from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 
 pytestmark = pytest.mark.slow
 
@@ -23,12 +23,10 @@ def test_a_data_server_that_is_away_causes_no_loss_and_no_false_deletion(cluster
         return cluster.client.get("/v1/audit", store="CLUSTER")[0]
 
     identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
-    with running_xrootd_cluster(tmp_path / "xrootd", cluster.url, identity) as servers:
+    with running_xrootd_cluster(tmp_path / "xrootd", cluster.url, identity, lookup=1) as servers:
         cluster.cli("store", "add", "CLUSTER", "--url", servers[0].site.store.url, "--kind", "xrootd-cluster")
-        wait_until(lambda: any(list(server.site.root.glob(".kestrel-*")) for server in servers), 90)
-        wait_until(lambda: cluster.sql("SELECT FROM stores WHERE name = 'CLUSTER' AND marker IS NOT NULL"))
-        marker = cluster.sql("SELECT marker FROM stores WHERE name = 'CLUSTER'")[0]["marker"]
-        [away] = [server for server in servers if not (server.site.root / marker).exists()]
+        wait_for_marker(cluster, servers)  # So it still shows while one is away.
+        away = servers[0]
         files = {name: away.site.plant(f"old/{name}", name.encode()) for name in ("kept", "spare")}
         lines = [f"demo:{name},old/{name},{len(name)},{zlib.adler32(name.encode()):x}" for name in files]
         (manifest := tmp_path / "manifest.csv").write_text("\n".join(["did,path,bytes,adler32", *lines]))

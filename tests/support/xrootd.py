@@ -1,12 +1,18 @@
 """Real XRootD from conda-forge, over https with tokens."""
 
 import os
+import ssl
 import subprocess
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
+from http.client import HTTPException, HTTPSConnection
+from urllib.parse import urlsplit
+from uuid import uuid4
 
 from kestrel.launcher import binaries, unprivileged
 from kestrel.launcher.ports import free_ports
-from kestrel.model.stores import Store
+from kestrel.model.stores import Store, StoreKind
+from tests.support.cluster import wait_until
 from tests.support.standins import Site, store_ids, wait_for_port
 
 # XRootD cannot be told which address to listen on, so `xrd.allow` turns away every peer but this machine.
@@ -29,19 +35,19 @@ acc.authdb {folder}/authdb
 ofs.authlib ++ libXrdAccSciTokens.so config={folder}/tokens.cfg
 http.header2cgi Authorization authz
 """
-# A server that is away is dropped after 10 minutes by default, and a look-up takes 5 s. Here each takes seconds.
+# A server that is away is dropped after 10 minutes by default, and here after a second.
 _MEMBER = """
 all.role {role}
 all.manager localhost:{manager_port}
 cms.allow host localhost
-cms.delay startup 1 servers 1 drop 1 lookup 1 suspend 1 full 1
+cms.delay startup 1 servers 1 drop 1 lookup {lookup} suspend 1 full 1
 cms.fxhold 60
 cms.space min 1m 2m
 http.desthttps yes
 """
 _TOKENS = """
 [Global]
-audience = {url}
+audience = {url}, https://127.0.0.1:{port}/data/
 
 [Issuer kestrel]
 issuer = {issuer}
@@ -54,11 +60,16 @@ def programs():
     return binaries.install("xrootd 5.9.2.*")
 
 
+def xrdcp(url):
+    """Reads it with XRootD's own client, and returns the CompletedProcess."""
+    return subprocess.run([programs() / "xrdcp", "--silent", url, "-"], capture_output=True, timeout=120)
+
+
 def _configure(folder, port, url, issuer_url, identity, more=""):
     for made in ("root/data", "run"):
         (folder / made).mkdir(parents=True)
     (folder / "authdb").touch()
-    (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, issuer=issuer_url))
+    (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, port=port, issuer=issuer_url))
     (folder / "xrootd.cfg").write_text(_SERVER.format(port=port, folder=folder, identity=identity) + more)
     unprivileged.hand_over(folder)
 
@@ -107,18 +118,46 @@ class Member:
         self._processes.close()
 
 
+def _redirected_to(port, identity):
+    """The port of the data server to which the redirector sends a writer now, if it does."""
+    tls = ssl.create_default_context(cafile=identity.ca_file)
+    with suppress(OSError, HTTPException), closing(HTTPSConnection("127.0.0.1", port, timeout=20, context=tls)) as door:
+        door.request("PUT", f"/data/{uuid4().hex}", b"")
+        return urlsplit(door.getresponse().getheader("Location", "")).port
+
+
+def _wait_for_servers(port, awaited, identity):
+    def all_were_chosen():
+        awaited.difference_update(threads.map(lambda _: _redirected_to(port, identity), range(16)))
+        return not awaited
+
+    with ThreadPoolExecutor(16) as threads:
+        wait_until(all_were_chosen, 120)
+
+
 @contextmanager
-def running_xrootd_cluster(folder, issuer_url, identity, servers=2):
-    """Yields the data servers behind a redirector, whose URL is their store's. They join it within seconds."""
+def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5):
+    """Yields the data servers behind a redirector, whose URL is their store's.
+
+    `lookup` is how many seconds the redirector waits for a server to claim a name. XRootD's default is 5.
+    """
     manager_port, *ports = free_ports(2 + servers)
-    store = Store(next(store_ids), "CLUSTER", f"https://127.0.0.1:{ports[0]}/data/")
+    store = Store(next(store_ids), "CLUSTER", f"https://127.0.0.1:{ports[0]}/data/", kind=StoreKind.XROOTD_CLUSTER)
     members = [Member(folder / str(number), port, store) for number, port in enumerate(ports)]
     with ExitStack() as stack:
         for member, port in zip(members, ports, strict=True):
             role = "manager" if member is members[0] else "server"
-            more = _MEMBER.format(role=role, manager_port=manager_port)
+            more = _MEMBER.format(role=role, manager_port=manager_port, lookup=lookup)
             more += f"if exec cmsd\nxrd.port {manager_port if role == 'manager' else 'any'}\nfi\n"
             _configure(member.site.state, port, store.url, issuer_url, identity, more)
             stack.callback(member.stop)
             member.start()
+        _wait_for_servers(ports[0], set(ports[1:]), identity)
         yield members[1:]
+
+
+def wait_for_marker(cluster, servers):
+    """Until each data server has the marker of the store CLUSTER."""
+    marked = "SELECT marker FROM stores WHERE name = 'CLUSTER' AND marker IS NOT NULL"
+    [row] = wait_until(lambda: cluster.sql(marked), 120, every=0.2)
+    wait_until(lambda: all((server.site.root / row["marker"]).is_dir() for server in servers), 120)

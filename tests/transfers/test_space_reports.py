@@ -60,7 +60,7 @@ async def test_copies_stop_at_the_reported_space_and_go_on_when_it_grows(start):
         assert "B is full" in await rig.until("SELECT min(error) FROM tasks WHERE job = 'copy' AND attempts >= 2")
         await rig.until_true(lambda: len(rig.events("B")) == 10)
         assert await free_after_reading(rig) == 0, "The old report was taken for news."
-        rig.sites["B"].plant(REPORT, report(share(2000)))
+        rig.sites["B"].plant(REPORT, report(share(3000)))
         await rig.until_state(rule)
     assert len(rig.events("B")) == 30
 

@@ -20,7 +20,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.absences import MAY_BE_AWAY, Absences, next_look
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
-from kestrel.verification.markers import mark_new_stores
+from kestrel.verification.markers import Spreader, mark_new_stores
 from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.scratch import Scratches
@@ -222,6 +222,7 @@ async def main(context: Context) -> None:
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
         context.repeat(lambda: complete_old_keys(context), every=2),
+        context.repeat(Spreader(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(lambda: context.db.run(scrubbing.step), every=2),

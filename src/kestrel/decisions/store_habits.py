@@ -20,6 +20,8 @@ class Habits(NamedTuple):
     needs_upload_folder: bool = False
     # It sends a PUT on to a data server, which Rucio's client cannot follow.
     redirects_uploads: bool = False
+    # XRootD answers 400 in place of a redirect whose URL, with the token in it, would pass 2 KB. EOS is built on it.
+    needs_short_tokens: bool = False
     # Its data servers may speak plain http. The redirect then carries a permit of the store's own.
     plain_data_servers: bool = False
     # A file has no checksum until its write has ended well.
@@ -34,13 +36,14 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
     Habits,
     {
         StoreKind.STANDIN: Habits(slow_tape_api=False),
-        StoreKind.XROOTD_CLUSTER: Habits(redirects_uploads=True),
+        StoreKind.XROOTD_CLUSTER: Habits(redirects_uploads=True, needs_short_tokens=True),
         StoreKind.DCACHE: Habits(keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True),
         StoreKind.EOS: Habits(
             token_parameter="authz=Bearer%20",
             writes_by_modifying=True,
             needs_upload_folder=True,
             redirects_uploads=True,
+            needs_short_tokens=True,
             plain_data_servers=True,
         ),
         StoreKind.STORM: Habits(

@@ -102,9 +102,11 @@ class _Trial:
         folder = self._new_path(self._store)
         self._written.insert(0, (self._store, path := f"{folder}/file"))
         await UploadFolders(self._driver).prepare(self._store, path)
-        url = self._driver.session.signer().signed_url(self._store, "create", path, clock.seconds() + 600)
+        place = await self._driver.place_for_upload(self._store)
+        url = self._driver.session.signer().signed_url(place, "create", path, clock.seconds() + 600)
         if (status := (await self._driver.session.call(self._store, "PUT", url, {}, self._data)).status) >= 300:
-            raise _Wrong(f"The store answered {status} to an upload into a new folder. Check its kind.")
+            advice = "Check its kind." if place.url == self._store.url else f"It must take the audience {place.url}."
+            raise _Wrong(f"The store answered {status} to an upload into a new folder. {advice}")
         self._expect_intact(await self._driver.stat(self._store, path))
 
     async def copy(self) -> None:
@@ -114,7 +116,8 @@ class _Trial:
         self._expect_intact(await self._driver.stat(self._store, back))
 
     async def no_overwriting(self) -> None:
-        await prove_write_once(self._driver, self._store, self._new_path(self._store))
+        place = await self._driver.place_for_upload(self._store)
+        await prove_write_once(self._driver, place, self._new_path(place))
 
     async def tape(self) -> None:
         localities = await Tape(self._driver).localities(self._store, [self._path])

@@ -17,6 +17,7 @@ from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_dec
 TOKEN_LIFE = 3600
 _TOKEN_REUSE = 300
 _SHARED_LENGTH = 1200  # Of the paths in one token, which keeps its header far under what servers take.
+_SCOPE_LENGTH = len(" storage.modify:/")
 _SHARED_FOR = 0.1  # Seconds for which a token takes more paths.
 _CALLS_AT_ONCE = 64  # For each store, and as many downloads. Copies are bounded by their callers, and take no slot.
 _COPIES_A_CALL = 4
@@ -80,17 +81,19 @@ def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
 class SharedToken:
     """Opens the paths that were added before its first use, when it is signed."""
 
-    def __init__(self, sign: Callable[[list[str]], str]) -> None:
+    def __init__(self, sign: Callable[[list[str]], str], short: bool = False) -> None:
         self._sign = sign
+        self._short = short
         self._paths: list[str] = []
         self._length = 0
         self._value = ""
 
     def add(self, path: str) -> bool:
-        if self._value or (self._paths and self._length + len(path) > _SHARED_LENGTH):
+        length = 2 * (len(path) + _SCOPE_LENGTH) if self._short else len(path)
+        if self._value or (self._paths and self._length + length > _SHARED_LENGTH):
             return False
         self._paths.append(path)
-        self._length += len(path)
+        self._length += length
         return True
 
     def authorization(self) -> str:
@@ -137,7 +140,7 @@ class Session:
             if not self._sharing:
                 asyncio.get_running_loop().call_later(_SHARED_FOR, self._sharing.clear)
             shared = self._sharing[key] = SharedToken(
-                lambda paths: self.signer().token(store, operation, paths, expires)
+                lambda paths: self.signer().token(store, operation, paths, expires), habits_of(store).needs_short_tokens
             )
             shared.add(path)
         return shared

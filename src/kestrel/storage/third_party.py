@@ -16,6 +16,7 @@ from kestrel.storage.session import TOKEN_LIFE, Answer, Session, SharedToken, an
 from kestrel.storage.tokens import needs_decoding, url_of
 
 _MARKER = b"Stripe Bytes Transferred:"
+_STALLED = "Failed to open local resource"  # XRootD's words when it would have had to wait.
 _LONGEST_LINE = 1 << 16
 LONGEST_QUEUE = TOKEN_LIFE - 600  # Seconds that a copy may wait for its turn. It still needs its token for the source.
 _SOURCE_STATUS = re.compile(r"(?:status code|rejected GET:|Error fetching .*:) (\d{3})\b")
@@ -44,6 +45,7 @@ class Pull:
     progress: Callable[[int], None] | None
     stall: float
     token: SharedToken | None
+    root: str = ""  # The destination's at one of its data servers, if the copy is sent straight there.
 
     async def attempt(self) -> Answer | None:
         """None once the destination reports success, or its answer if it would not start."""
@@ -64,7 +66,7 @@ class Pull:
         else:
             expires = clock.seconds() + TOKEN_LIFE
             lent = await self.session.for_path(self.source, "read", self.source_path, expires, self.destination)
-        url = url_of(self.destination, self.path)
+        url = url_of(self.destination, self.path, self.root)
         headers = {  # Old XRootD needs exactly this letter case.
             "Authorization": self.session.store_wide(self.destination, "create"),
             "Source": url_of(self.source, self.source_path),
@@ -88,6 +90,9 @@ class Pull:
     def refused(self, answer: Answer) -> StorageError:
         text = f"{answer.status} {answer.body.decode(errors='replace')}"
         if answer.status == 500:
+            if _STALLED in text and not self.root:
+                advice = f"If {self.destination.name} is a redirector, give it the kind xrootd-cluster."
+                return self._error(f"{_STALLED}. {advice}", self.destination, Failure.OTHER)
             return self._failed(text)
         kind = Failure.EXISTS if answer.status == 409 else failure_of(answer.status)
         # Only a 404 for a file says that it is missing, and this one is not about the source's.

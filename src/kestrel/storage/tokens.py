@@ -76,8 +76,9 @@ def jwks(keys: Iterable[SigningKey]) -> dict[str, Any]:
     return {"keys": [one | {"use": "sig"} for one in published]}
 
 
-def url_of(store: Store, path: str) -> str:
-    return store.url + (path if _PLAIN.fullmatch(path) else quote(path))
+def url_of(store: Store, path: str, root: str = "") -> str:
+    """`root` is the store's at one of its data servers."""
+    return (root or store.url) + (path if _PLAIN.fullmatch(path) else quote(path))
 
 
 class Signer:

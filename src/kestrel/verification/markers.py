@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Iterable
 
 from kestrel.catalogue.grid import stores
@@ -11,7 +12,8 @@ from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.verification.overlaps import ends_with, one_copy
+from kestrel.storage.redirectors import is_redirector
+from kestrel.verification.overlaps import EVERY, RETRY, ends_with, one_copy
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +32,27 @@ async def _make(context: Context, store: Store) -> tuple[int, str] | None:
     except StorageError as error:
         log.info("%s has no marker folder yet: %s", store.name, error)
         return None
+
+
+class Spreader:
+    """Keeps the marker of each XRootD cluster on several of its data servers, as those come and go."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._due: dict[tuple[str, str | None], float] = {}
+
+    async def step(self) -> None:
+        now, known = time.monotonic(), self._context.db.grid.stores.values()
+        clusters = [store for store in known if is_redirector(store) and store.marker and store.can_write]
+        await asyncio.gather(*(self._spread(s) for s in clusters if self._due.get((s.url, s.marker), now) <= now))
+
+    async def _spread(self, store: Store) -> None:
+        try:
+            await self._context.driver.spread_marker(store)
+            self._due[store.url, store.marker] = time.monotonic() + EVERY
+        except StorageError as error:
+            log.info("%s does not have its marker on all data servers: %s", store.name, error)
+            self._due[store.url, store.marker] = time.monotonic() + RETRY
 
 
 async def require_own_bytes(context: Context, file: File, doomed: Replica, alike: Iterable[File]) -> None:

@@ -1,0 +1,129 @@
+"""Finds the data servers behind an XRootD redirector. See journal/xrootd-clusters.md.
+
+Before a redirector lets a file be made, it waits some seconds for any server to claim the name, and it fails a COPY
+rather than wait. Kestrel's names are new, so there is nothing to wait for. *Scouts* ask the redirector where it would
+put a file, and copies go straight to the servers that it has lately named. Those tell it of each file that they make.
+"""
+
+import asyncio
+import random
+import secrets
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from kestrel.model.stores import Store, StoreKind
+from kestrel.net.wire import HttpError
+from kestrel.storage.errors import StorageError
+from kestrel.storage.session import Session, answer_of, no_answer, refusal
+from kestrel.storage.tokens import url_of
+
+CHOICE_LIFE = 60.0  # Seconds for which the redirector's choice of a server is used.
+SCOUT_EVERY = 1.0  # Seconds, while there are copies.
+MOST_SCOUTS = 16  # At once.
+_MOST_ROUNDS = 8  # Of asking who has a folder. A redirector has at most 64 servers.
+
+
+def is_redirector(store: Store) -> bool:
+    return store.kind is StoreKind.XROOTD_CLUSTER
+
+
+@dataclass(slots=True)
+class _Cluster:
+    choices: list[tuple[float, str]] = field(default_factory=list)  # When, and the store's root at the server.
+    scouts: set[asyncio.Task[StorageError | None]] = field(default_factory=set)
+    scouted_at: float = 0.0
+
+    def roots(self) -> list[str]:
+        """A server is here as often as it was chosen, so its share of copies is the one that the redirector gives."""
+        oldest = time.monotonic() - CHOICE_LIFE
+        self.choices = [choice for choice in self.choices if choice[0] > oldest]
+        return [root for _, root in self.choices]
+
+
+class Redirectors:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._clusters: defaultdict[str, _Cluster] = defaultdict(_Cluster)  # By URL.
+
+    def close(self) -> None:
+        for cluster in self._clusters.values():
+            for scout in cluster.scouts:
+                scout.cancel()
+
+    async def server_for_new_file(self, store: Store) -> str:
+        """The store's root there. It waits for the redirector only if that has named no server lately.
+
+        Send a path to one server only, even after a failure: two servers must never hold files of one name.
+        """
+        cluster = self._clusters[store.url]
+        while not (roots := cluster.roots()):
+            self._send_scout(store, cluster)
+            scouts, _ = await asyncio.wait(cluster.scouts)
+            errors = [error for scout in scouts if not scout.cancelled() and (error := scout.result())]
+            if errors and not cluster.roots():
+                raise StorageError(str(errors[0]), store=store.id, kind=errors[0].kind)
+        if time.monotonic() - cluster.scouted_at >= SCOUT_EVERY:
+            self._send_scout(store, cluster)
+        return random.choice(roots)
+
+    async def servers_for_new_files(self, store: Store) -> set[str]:
+        """The roots at those that some scouts find. There may be more."""
+        cluster = self._clusters[store.url]
+        if len(cluster.roots()) < MOST_SCOUTS:
+            for _ in range(MOST_SCOUTS):
+                self._send_scout(store, cluster)
+            await asyncio.wait(cluster.scouts)
+        return set(cluster.roots())
+
+    def forget(self, store: Store, root: str) -> None:
+        """The server has failed. It gets no more copies until the redirector names it again, and it answers."""
+        cluster = self._clusters[store.url]
+        cluster.choices = [choice for choice in cluster.choices if choice[1] != root]
+
+    async def servers_for_listing(self, store: Store, folder: str) -> set[str]:
+        """The roots at the servers that may have the folder. A redirector names one at a time, and never says "all".
+
+        It does not hear of a folder that a server makes for a new file, so those that take new files are included.
+        """
+        found: set[str] = set()
+        for _ in range(_MOST_ROUNDS):
+            asked = await asyncio.gather(*(self._has(store, folder) for _ in range(MOST_SCOUTS)))
+            if not (new := set(filter(None, asked)) - found):
+                break
+            found |= new
+        return found | await self.servers_for_new_files(store)
+
+    async def _has(self, store: Store, folder: str) -> str | None:
+        try:
+            return await self._follow(store, "PROPFIND", folder, 207)
+        except StorageError:
+            return None
+
+    def _send_scout(self, store: Store, cluster: _Cluster) -> None:
+        if len(cluster.scouts) < MOST_SCOUTS:
+            cluster.scouted_at = time.monotonic()
+            cluster.scouts.add(scout := asyncio.create_task(self._scout(store, cluster)))
+            scout.add_done_callback(cluster.scouts.discard)
+
+    async def _scout(self, store: Store, cluster: _Cluster) -> StorageError | None:
+        """A write with a token that can only read. The server refuses it, so nothing is left behind."""
+        try:
+            root = await self._follow(store, "PUT", f".kestrel-scout-{secrets.token_hex(8)}", 403)
+        except StorageError as error:
+            return error
+        cluster.choices.append((time.monotonic(), root))
+        return None
+
+    async def _follow(self, store: Store, method: str, path: str, expected: int) -> str:
+        """The root at the server that answers in the end. It takes no slot from the store's other requests."""
+        session, url = self._session, url_of(store, path)
+        headers = {"Authorization": session.store_wide(store, "read"), "Depth": "0"}
+        try:
+            with await session.http.send(method, url, headers, session.timeout, b"") as reply:
+                answer = await answer_of(reply)
+        except HttpError as error:
+            raise no_answer(store, method, url, error) from None
+        if answer.status != expected:
+            raise refusal(store, method, url, answer)
+        return reply.url.partition("?")[0].removesuffix(url.removeprefix(store.url)).rstrip("/") + "/"
