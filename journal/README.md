@@ -44,6 +44,9 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [What a copy costs the mover](mover-cost.md)
 - [A store that is too busy for one mover](shared-stores.md)
 - [HTTP under the storage driver and the stand-ins](storage-http.md)
+- [Copies and uploads into an XRootD cluster](xrootd-clusters.md)
+- [Free space from the store's own report](space-reports.md)
+- [A folder for each dataset at a tape store](tape-folders.md)
 - [Abandoned uploads at a throttled stand-in](abandoned-uploads.md)
 
 ## The API
