@@ -4,7 +4,7 @@ from contextlib import asynccontextmanager, closing
 
 import psycopg
 
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.connections import Pool
 
 NO_FENCE = """
     CREATE FUNCTION public.pg_logical_emit_message(boolean, text, text) RETURNS pg_lsn LANGUAGE plpgsql AS
@@ -23,7 +23,7 @@ async def deposed_primary(server, db):
                 copy.execute(NO_FENCE)
                 copy.execute(f"ALTER DATABASE {name}_old SET search_path = public, pg_catalog")
                 copy.execute(f"ALTER DATABASE {name}_old SET default_transaction_read_only = on")
-            with closing(Database(url, "astray", 1).pool) as old:
+            with closing(Pool(url, "astray", 1)) as old:
                 yield lambda db: _divert_once(db.pool, old)
         finally:
             admin.execute(f"DROP DATABASE {name}_old WITH (FORCE)")

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import cache
 from typing import TypeVar
+from weakref import WeakSet
 
 import asyncpg
 
@@ -64,10 +65,11 @@ def _with_fence(statement: str, parameters: int) -> str:
 class Database:
     def __init__(self, url: str, name: str = "kestrel", size: int = 10) -> None:
         self.name = name
-        self.pool = Pool(url, name, size, prepare=PREPARED.format(fence=FENCE))
+        self.pool = Pool(url, name, size)
         self.grid = Grid()  # The newest version seen. Inside a transaction, use its own.
         self.on_wake: Callable[[set[str]], None] = lambda queues: None
         self._loading_grid = asyncio.Lock()
+        self._prepared: WeakSet[asyncpg.Connection] = WeakSet()
 
     async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False) -> T:
         """Runs `work` in a transaction, again if need be, so it must do nothing but talk to the catalogue.
@@ -193,8 +195,10 @@ class Database:
         if not await self._is_current(connection, opening, grid):
             await self._load_grid(connection, grid)
 
-    @staticmethod
-    async def _is_current(connection: asyncpg.Connection, first: str, grid: Grid) -> bool:
+    async def _is_current(self, connection: asyncpg.Connection, first: str, grid: Grid) -> bool:
+        if connection not in self._prepared:  # Not on connecting, since a migration would hold up `await_fence`.
+            await connection.execute(PREPARED.format(fence=FENCE))
+            self._prepared.add(connection)
         # The row count of the last statement comes back with its status, which saves a round trip.
         status = await connection.execute(f"{first}; EXECUTE grid_is({grid.version:d})")
         return status == "SELECT 1"
