@@ -19,6 +19,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [A thousand rules on one dataset](crowds.md)
 - [One row a file](one-row.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
+- [Cheaper writes, and a history of packed rows](cheap-writes.md)
 
 ## Deleting
 

@@ -58,6 +58,7 @@ Sharing one SQL function between the plan and the check brought a bug: an accoun
 got the same key, and one replaced the other. The check at the commit caught the wrong plan, so calls failed and no limit broke.
 
 ## Not done
+These were the estimates. [All three have since been measured](cheap-writes.md), and only the last was kept.
 - asyncpg asks whether each element of an array is itself a sequence, 5,100 times for K = 1. Sending numbers as text should save about 1 ms.
 - Making an upload's locks as it starts would spare the evaluator a hold, a reading and a write, or about 2.5 ms. It needs another answer to the race between an upload and a new rule.
 - One packed row for a transaction's events should save 0.5 ms and a quarter of the WAL.
