@@ -18,6 +18,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Packed rows and shards](packed-and-sharded.md)
 - [A thousand rules on one dataset](crowds.md)
 - [One row a file](one-row.md)
+- [Work costs what it touches](work-by-store.md)
+- [The seam between a hub and shards](hub-and-shards.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
 - [Cheaper writes, and a history of packed rows](cheap-writes.md)
 
