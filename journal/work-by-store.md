@@ -32,7 +32,7 @@ busy VM, for one second of K = 1, of which the catalogue's whole side takes abou
 | **One log row a transaction** (kept) | 0.021 | 945 | |
 | **and its folding into bitmaps, by the expirer** | 0.080 | 659 | 1.1 |
 
-Finding the changes costs each of them 0.088 ms of Python. Bitmaps in place are cheaper in sum, but new files share a block,
+Finding the changes costs each of them 0.088 ms of Python. Bitmaps in place cost about the same, but new files share a block,
 so writers would wait for each other's commits. The replay has one writer and cannot show that: it is reasoning.
 The bitmaps are dense here, and will take more room a replica with 1,000 stores.
 
