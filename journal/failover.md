@@ -143,3 +143,20 @@ The worse danger is a half-rewound disk that does start. PostgreSQL's manual say
 So a sign is synced beside the data folder before a rewind, and removed if it succeeds or has not begun to change anything. A
 signed disk is set aside and cloned. A file inside the folder would not do, since `pg_rewind` removes it. A plain file outside could outlive its
 disk and condemn a good clone, so the sign is a hard link to the disk's `PG_VERSION`. The price is a full copy where a second rewind might have worked.
+
+## A backend that outlived its server
+
+In one run of the fault test, a backend was forked while its machine's processes were being killed. It waited for a lock that a dead
+process held, so it never saw that its postmaster was gone, and it kept the shared memory. Crash recovery refused to run 75 times, and
+the node never came back. The launcher had found left-overs only as children of a living postmaster. Now a backend is known by its
+working folder and its title, and is an orphan if its parent is no PostgreSQL. Orphans are ended before each start and after each stop.
+Patroni also starts a server without the launcher, so the watchdog looks once a second while there is no postmaster. Wrapping Patroni's
+two ways to start would save that second, at the price of relying on more of its private methods. `tests/launcher/test_orphans.py` has both cases.
+
+## A clone that confirmed commits
+
+While no standby is named, Patroni sets `synchronous_standby_names` to `*`, which any receiver of WAL matches that reports a flushed
+position. `pg_basebackup` reports one at the end of each segment if it has a slot, and by default it makes a temporary one. So with one standby
+down and the other being cloned, commits were acknowledged that only the primary's disk could bring back. A review suspected it, and
+`tests/launcher/test_clone.py` showed it. The clone now runs with `--no-slot`, and leaves it to the node's own slot to keep the WAL. The backup
+was never affected: its `pg_receivewal` has no slot, and its `pg_basebackup` streams no WAL.

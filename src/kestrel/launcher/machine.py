@@ -127,10 +127,11 @@ def stop(directory: Directory, plan: Plan) -> bool:
 def clear_leftovers(directory: Directory, plan: Plan) -> bool:
     """Ends what outlived its supervisor. All of it is built to survive being killed."""
     found: list[psutil.Process | None] = [entry.find() for entry in Roster.load(directory).entries.values()]
-    for name in plan.catalogue.names() if plan.catalogue else []:
-        found.append(roster.find_postmaster(directory.postgres_data(name)))
+    folders = [directory.postgres_data(name) for name in plan.catalogue.names()] if plan.catalogue else []
+    found += map(roster.find_postmaster, folders)
     leftovers = [member for process in found if process for member in roster.family(process)]
     for process in leftovers:
         roster.kill(process)
     roster.wait_until_gone(leftovers)
-    return bool(leftovers)
+    orphaned = [data for data in folders if roster.end_orphans(data)]  # Last: a postmaster forks until it dies.
+    return bool(leftovers or orphaned)

@@ -92,6 +92,29 @@ def find_postmaster(data: Path) -> psutil.Process | None:
     return None
 
 
+def orphans(data: Path) -> list[psutil.Process]:
+    """The backends on this data folder whose postmaster has died."""
+    found = []
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.Error):
+            process = psutil.Process(pid)
+            if process.name() != "postgres" or not os.path.samefile(process.cwd(), data):
+                continue
+            is_backend = "".join(process.cmdline()).startswith("postgres:")  # A postmaster keeps its command line.
+            if is_backend and not ((parent := process.parent()) and parent.name() == "postgres"):
+                found.append(process)
+    return found
+
+
+def end_orphans(data: Path) -> bool:
+    """Returns whether there were any. One that waits for a dead process's lock would hold the shared memory for ever,
+    and PostgreSQL does not start while that is in use."""
+    for process in (found := orphans(data)):
+        kill(process)
+    wait_until_gone(found)
+    return bool(found)
+
+
 def ask_to_stop(process: psutil.Process, how: signal.Signals = signal.SIGTERM) -> None:
     for member in family(process):
         with suppress(psutil.Error):

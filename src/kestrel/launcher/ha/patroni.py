@@ -14,7 +14,7 @@ from kestrel.launcher.ha import catch_up, disk_check, etcd, rewind
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import wait_until_in
-from kestrel.launcher.roster import find_postmaster
+from kestrel.launcher.roster import end_orphans, find_postmaster
 
 _REPLICATION = {
     "synchronous_commit": "on",
@@ -36,16 +36,25 @@ _PATIENCE = {
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
     await wait_until_in(node)
     if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
+        await asyncio.to_thread(end_orphans, node.data)
         view = await etcd.wait_for_majority(node)
         await asyncio.to_thread(disk_check.set_aside_if_unfit, node, disk_check.mark_of(node, view, sizing.backed_up))
     write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
     _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
-    _write_script(node, "clone", "env", f"PGOPTIONS={_CLONING}", str(binaries.program("pg_basebackup")))
+    _write_script(node, "clone", *clone_command())
     path = node.file("patroni.yml")
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
     node.data.parent.mkdir(exist_ok=True)
     unprivileged.hand_over(node.data)
     return unprivileged.command(sys.executable, "-P", "-m", f"{__package__}.patient_patroni", path)
+
+
+def clone_command() -> list[str]:
+    """With a slot of its own, it would report WAL as flushed, and so confirm commits while no standby is named.
+
+    The slot that Patroni keeps for the node holds the WAL instead.
+    """
+    return ["env", f"PGOPTIONS={_CLONING}", str(binaries.program("pg_basebackup")), "--no-slot"]
 
 
 async def share_patience(node: Node) -> None:

@@ -3,7 +3,7 @@
 It ends the lease of a primary that has gone silent, long before the lease would run out. That can lose no write,
 for the same reason that an expiry cannot: the old primary commits nothing without this very standby.
 It has its standby cloned again when the WAL that it needs is gone. It has a primary whose disk is full step down.
-It sees to the succession, and takes its own node out while that is sick.
+It ends backends that outlive their server. It sees to the succession, and takes its own node out while that is sick.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ import aiohttp
 import asyncpg
 
 from kestrel.decisions.fitness import BEAT
+from kestrel.launcher import roster
 from kestrel.launcher.ha import replaying
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -37,8 +38,18 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
             watchdog.step_down_when_full(),
+            _end_orphans(node),
             SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view).run(),
         )
+
+
+async def _end_orphans(node: Node) -> None:
+    """Patroni starts a dead server again by itself, and would try for ever."""
+    while True:
+        await asyncio.sleep(1)
+        serving = await asyncio.to_thread(roster.find_postmaster, node.data)
+        if not serving and await asyncio.to_thread(roster.end_orphans, node.data):
+            log.warning("Backends of %s outlived their server, and were ended.", node.name)
 
 
 class _Watchdog:
