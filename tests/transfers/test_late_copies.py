@@ -3,18 +3,25 @@
 import asyncio
 from datetime import timedelta
 
-from kestrel.catalogue.lifecycle import replicas
+import pytest
+
+from kestrel.catalogue.lifecycle import adoption, replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
+from kestrel.catalogue.lifecycle.uploads import Upload
+from kestrel.daemons.mover import strays
 from kestrel.decisions import transitions
-from kestrel.model.files import ReplicaState
+from kestrel.model.files import Replica, ReplicaState
+from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Driver
-from tests.support.rig import eventually
+from tests.support.rig import did, eventually
 
 
-async def test_a_copy_that_lands_after_its_path_was_cleaned_up_leaves_nothing_dark(start, monkeypatch):
+@pytest.mark.parametrize("medium", [{}, {"tape": TapeSpec(archive_delay=0.05)}], ids=["disk", "tape"])
+async def test_a_copy_that_lands_after_its_path_was_cleaned_up_leaves_nothing_dark(start, monkeypatch, medium):
     monkeypatch.setattr(transitions, "STRAGGLING", timedelta(0))
-    rig = await start()
-    await rig.upload("f", "A")
+    rig = await start(B=medium)
+    await rig.create("run")  # At tape, the path is in this dataset's folder.
+    await rig.upload("f", "A", dataset="run")
     copy, paused, woken = Driver.copy, asyncio.Event(), asyncio.Event()
 
     async def first_is_late(*arguments):
@@ -42,3 +49,16 @@ async def test_a_copy_that_lands_after_its_path_was_cleaned_up_leaves_nothing_da
         await rig.until_true(lambda: len(rig.files_at("B")) == 1)
         await eventually(forgotten)
     assert rig.files_at("B") == [rig.on_disk("f")["B"]]
+
+
+@pytest.mark.parametrize("name", ["f", "other"])
+async def test_a_late_copy_that_has_been_registered_meanwhile_is_kept(start, name):
+    """It then has another incarnation, so it could bear witness to the deletion of its own bytes."""
+    rig = await start()
+    file, store = await rig.upload("f", "A", b"physics"), rig.store("B")
+    attempt = Replica(1 << 40, store.id, ReplicaState.COPYING)
+    rig.sites["B"].plant(path := file.path(attempt), b"physics")
+    existing = adoption.Existing(Upload(did(name), file.bytes, file.adler32, "B", rig.author), path)
+    assert await rig.db.run(lambda tx: adoption.register(tx, store, [existing])) == [True]
+    await strays.hand_to_reaper(rig.context, file, attempt)
+    assert (await rig.file("f")).at(store.id, ReplicaState.DELETING) == []

@@ -9,6 +9,7 @@ from kestrel.model.files import DidKind
 from kestrel.model.names import replica_path
 from kestrel.standin.spec import TapeSpec
 from tests.support.rig import did
+from tests.support.standins import speaking
 
 SKIP_IDS = "SELECT nextval(pg_get_serial_sequence('dids', 'id')) FROM generate_series(1, 5000)"
 
@@ -80,3 +81,16 @@ async def test_what_an_uploader_wrote_beneath_its_path_is_deleted_with_it(rig):
     await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is a folder")]))
     async with rig.running():
         await rig.until_true(lambda: not rig.files_at("T"))
+
+
+async def test_a_file_that_is_written_again_stays_in_its_datasets_folder(start):
+    rig = await start(T={"tape": TapeSpec()} | speaking("eos"))
+    await rig.fill("run", "A", 1)
+    rig.fault("T", "archival-fails")
+    async with rig.running():
+        rule = await rig.add_rule("run", "T")
+        await rig.until("SELECT count(*) > 0 FROM events WHERE kind = 'replica.rewritten'")
+        rig.fault("T", "ok")
+        await rig.until_state(rule)
+        await rig.until_true(lambda: len(rig.files_at("T")) == 1)
+    assert folders(rig, "T") == {"run": {"run-0"}}

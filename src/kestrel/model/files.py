@@ -94,6 +94,10 @@ class File(Struct, array_like=True, gc=False):
         """It lies at a path that Kestrel did not make for it."""
         return replica.path is not None and incarnation_of(replica.path) != (self.id, replica.incarnation)
 
+    def folder_of(self, replica: Replica) -> str | None:
+        """The dataset's folder that Kestrel put it in, if any."""
+        return replica.path.split("/")[1] if replica.path and not self.was_adopted(replica) else None
+
     def at(self, store: int, state: ReplicaState) -> list[Replica]:
         return [replica for replica in self.replicas if replica.store == store and replica.state is state]
 

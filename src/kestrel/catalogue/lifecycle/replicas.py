@@ -6,7 +6,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import losses, probes
-from kestrel.catalogue.copies import files, space
+from kestrel.catalogue.copies import files, paths, space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.decisions import ending, transitions
@@ -38,6 +38,7 @@ class Scratch(NamedTuple):
     store: int
     keep_for: timedelta
     rescue: bool = False  # It may hold a lost file's only bytes, and so needs no room.
+    folder: str | None = None  # At tape it may take its original's place, so it goes into the same folder.
 
 
 async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
@@ -115,13 +116,17 @@ async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]], *, afresh: bool = Tr
 
 
 async def delete_again(tx: Tx, written: File, attempt: Replica) -> None:
-    """Lists a forgotten path at which bytes have landed since. An earlier DELETE may yet land too, so it is doomed."""
+    """Lists a forgotten path at which bytes have landed since. An earlier DELETE may yet land too, so it is doomed.
+
+    Invariant: never a path that a replica has. An operator or the audit may have adopted it, under another incarnation.
+    """
     async with files.hold(tx, [written.id]) as held:
-        file = held.get(written.id)
-        if not file or file.path(attempt) != written.path(attempt):  # A restore may have given its id to another.
+        file, store, path = held.get(written.id), attempt.store, written.path(attempt)
+        if not file or file.did != written.did or store not in tx.grid.stores:  # A restore may have reused its id.
             return
-        if attempt.store in tx.grid.stores and all(one.incarnation != attempt.incarnation for one in file.replicas):
-            transitions.begin(file, attempt.store, ReplicaState.DELETING, incarnation=attempt.incarnation)
+        if (await paths.claim(tx, store, [paths.Claim(path)]))[path] is not paths.Standing.IN_USE:
+            folder = file.folder_of(attempt)
+            transitions.begin(file, store, ReplicaState.DELETING, incarnation=attempt.incarnation, folder=folder)
 
 
 async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
@@ -132,9 +137,10 @@ async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
     begun: list[Replica | None] = []
     async with files.hold(tx, (one.file for one in wanted)) as held:
         room = await space.hold_room(tx, {one.store for one in wanted} & tx.grid.stores.keys())
-        for id_, store, keep_for, rescue in wanted:
+        for id_, store, keep_for, rescue, folder in wanted:
             if (file := held.get(id_)) and (rescue or file.bytes <= room.get(store, file.bytes)):
-                begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=file.seen_at + keep_for))
+                until = file.seen_at + keep_for
+                begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=until, folder=folder))
                 if store in room:
                     room[store] -= file.bytes
             else:
