@@ -4,6 +4,7 @@ import asyncio
 from datetime import timedelta
 
 import pytest
+from msgspec import structs
 
 from kestrel.catalogue.lifecycle import adoption, replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
@@ -62,3 +63,13 @@ async def test_a_late_copy_that_has_been_registered_meanwhile_is_kept(start, nam
     assert await rig.db.run(lambda tx: adoption.register(tx, store, [existing])) == [True]
     await strays.hand_to_reaper(rig.context, file, attempt)
     assert (await rig.file("f")).at(store.id, ReplicaState.DELETING) == []
+
+
+@pytest.mark.parametrize("folder", [None, "run.1"])
+async def test_a_late_copy_is_not_listed_for_another_file_that_has_its_id_since_a_restore(start, folder):
+    rig = await start()
+    file = await rig.upload("f", "A")
+    written = structs.replace(file, name="undone")
+    attempt = transitions.begin(written, rig.store("B").id, ReplicaState.COPYING, folder=folder)
+    await rig.db.run(lambda tx: replicas.delete_again(tx, written, attempt))
+    assert (await rig.file("f")).replicas == file.replicas
