@@ -51,6 +51,16 @@ def test_so_has_one_that_leaves_sound_copies_elsewhere_alone(locks, stuck, kept,
         assert difference(*narrowing.narrowed(before, file)) == difference(before, file)
 
 
+def test_an_heir_takes_over_the_open_upload_of_a_popular_file():
+    locks = frozenset(Lock(rule, 1 + rule % 2, 1) for rule in range(100))
+    replicas = replicas_of(
+        [(1, ReplicaState.AVAILABLE, None), (2, ReplicaState.AVAILABLE, None), (3, ReplicaState.UPLOADING, NOW)]
+    )
+    before = File(1, "s", "f", 1, 1, 1, DidState.REGISTERED, NOW, replicas, locks)
+    file = structs.replace(before, owner=2)
+    assert difference(*narrowing.narrowed(before, file)) == difference(before, file) != ({}, set())
+
+
 def test_beginning_a_copy_of_a_file_at_many_stores_looks_at_three():
     locks = frozenset(Lock(store, store, 1) for store in range(1, 301))
     available = tuple(Replica(store, store, ReplicaState.AVAILABLE) for store in range(1, 200))

@@ -31,7 +31,7 @@ def _stores_that_matter(before: File, file: File, locks: dict[int, list[Lock]]) 
 
     Given those two, and no stuck rule, what follows at one store does not depend on any other.
     """
-    if min(locks) < 0 or (before.state, before.datasets) != (file.state, file.datasets):
+    if min(locks) < 0 or (before.state, before.owner, before.datasets) != (file.state, file.owner, file.datasets):
         return None
     old, new = ({id(replica): replica for replica in one.replicas} for one in (before, file))
     changed = {(old.get(key) or new[key]).store for key in old.keys() ^ new.keys()}
