@@ -18,6 +18,7 @@ class Thing:
     lost: bool = False
     inherited: int = 0  # A moment.
     released: int = -WINDOW  # When it last left a dataset, or a rule of its own was removed.
+    loosened: int = -WINDOW  # The same, or when it lost a dataset or a rule of its own in any other way.
 
 
 @dataclass
@@ -155,17 +156,19 @@ class Model:
             if thing.kind == "file":
                 orphaned = thing.parents and thing.parents <= collections and not self.covering(name)
                 rights = [self.has_right(self.orders[parent], name) for parent in thing.parents] if orphaned else []
+                late = self.now - max(thing.released, thing.loosened) < WINDOW or not all(rights)
                 if name in gone:
                     warned = any(rights) and self.now - thing.released >= WINDOW
                     assert self.is_ripe(name) or warned, f"{name} was erased, and no order allowed it"
                 elif name in put_off and thing.parents & collections:
+                    assert late, f"{name} was put off, and nothing had released it within a window"
                     allowed = [
                         self.orders[parent] for parent, right in zip(thing.parents, rights, strict=True) if right
                     ]
                     order = next(order for order in allowed if order.owner == put_off[name])
                     own = {"cause": WITH_DATASET, "clear_since": thing.released, "ended": {}, "given": next(MOMENTS)}
                     self.orders[name] = replace(order, **own)
-                elif name not in self.orders:
+                elif not (late and name in self.orders and self.orders[name].begun):
                     assert not (rights and all(rights)), f"{name} outlived its datasets"
         self.forget(gone)
 
@@ -174,7 +177,8 @@ class Model:
         self.rules = {uuid: rule for uuid, rule in self.rules.items() if rule.on not in gone}
         self.orders = {name: order for name, order in self.orders.items() if name not in gone}
         for thing in self.things.values():
-            thing.parents -= set(gone)
+            if thing.parents & set(gone):
+                thing.parents, thing.loosened = thing.parents - set(gone), self.now
 
     def retire(self, leaver, heir):
         self.active.discard(leaver)

@@ -33,6 +33,7 @@ from tests.support.rule_steps import expire, new_account, pass_time, retire, rev
 
 SEEDS = range(int(os.environ.get("KESTREL_SEEDS", 4)))
 STEPS = 220
+ALL_RULES = "SELECT r.id, d.name FROM rules r JOIN dids d ON d.id = r.did WHERE r.ended IS NOT TRUE"
 WEIGHTS = {
     "upload": 10, "create": 6, "attach": 10, "detach": 4, "make_monotonic": 1.5, "pass_through": 3,
     "add_rule": 7, "remove_rule": 6, "lock": 2, "extend": 4,
@@ -53,6 +54,7 @@ class History:
         self.rig, self.run, self.chance = rig, rig.db.run, random.Random(seed)
         self.model = Model({"t": "ada", "u": "bob"}, {"ada", "bob", "cho", "dan", "boss"}, {"boss"})
         self.ids, self.dids, self.uuids, self.retired, self.done = {"ada": 1}, {}, [], set(), Counter()
+        self.all_rules = set()
 
     async def set_up(self):
         for name in sorted(self.model.active - {"ada"}):
@@ -296,7 +298,14 @@ class History:
         self.done.update(f"erased {self.model.things[name].kind}" for name in gone)
         listed = await self.rig.db.read(lambda tx: erasures.page(tx, did=None, account=None, after=0, size=1000))
         put_off = {row["did"].partition(":")[2]: row["account"] for row in listed if row["cause"] == WITH_DATASET}
+        await self.note_ended_rules()
         self.model.follow(gone, put_off)
+
+    async def note_ended_rules(self):
+        """They are read from the catalogue, since the model does not know the rules of a drain."""
+        earlier, self.all_rules = self.all_rules, set(map(tuple, await self.rig.db.read(lambda tx: tx.rows(ALL_RULES))))
+        for name in {name for _, name in earlier - self.all_rules} & self.model.things.keys():
+            self.model.things[name].loosened = self.model.now
 
     async def live(self):
         return {did.name for did in await self.rig.db.read(lambda tx: dids.find(tx, self.dids.values()))}
@@ -306,6 +315,7 @@ class History:
             await getattr(self, action)()
             self.done[action] += 1
         self.model.watch_windows()
+        await self.note_ended_rules()
         assert await self.live() == self.model.things.keys(), action
         stated = await self.rig.db.read(lambda tx: rules.get(tx, self.uuids))
         expected = {uuid: self.ids[rule.account] for uuid, rule in self.model.rules.items()}
