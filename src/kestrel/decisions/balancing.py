@@ -7,7 +7,7 @@ from kestrel.model.transfers import Lease
 IDLE_WEIGHT = 1.0  # So that idle stores are spread too.
 TOLERANCE = 0.25  # Of the mean load. A move pauses a store's traffic for a moment, so small gaps are left alone.
 CATCH_UP = 30.0  # Seconds after a store's return.
-HELP_ABOVE = 800.0  # Copies a second. A mover makes a few thousand, and has its other stores too.
+HELP_ABOVE = 600.0  # Copies a second. A mover is full at about 1,800, and must find help well before that.
 HELP_BELOW = 200.0  # That each would make with one helper fewer.
 FADING = 0.97  # Of a store's usual load, in each round. It must outlast the seconds before a breaker trips.
 
@@ -72,7 +72,7 @@ def assign(
 
 
 def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int], slots: int) -> tuple[int, ...]:
-    """One more if the store alone is well over a mover's share of all work, and one fewer once it is quiet.
+    """One more if the store alone is most of a mover's share of all work, and one fewer once it is quiet.
 
     `able` are the live movers that reach the store. Each change has its movers read their tasks again, so few are made.
     Each needs one of the store's inbound `slots`, since no other mover copies its files.
@@ -86,7 +86,7 @@ def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int], sl
         for mover in loads.keys() & {other.mover, *other.helpers}:
             loads[mover] += other.load
     free = [mover for mover in loads if mover != lease.mover and mover not in helpers]
-    wanted = free and lease.load > max(HELP_ABOVE, (1 + TOLERANCE) * sum(loads.values()) / len(loads))
+    wanted = free and lease.load > max(HELP_ABOVE, (1 - TOLERANCE) * sum(loads.values()) / len(loads))
     if wanted and len(helpers) + 1 < slots:
         return (*helpers, min(free, key=loads.__getitem__))
     return helpers

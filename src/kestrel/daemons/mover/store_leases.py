@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Collection
@@ -25,7 +26,8 @@ SMOOTHING = 0.3
 LOAD_IN_FLIGHT = 0.1  # A long copy's progress reports cost about as much as this many copies a second.
 ABSENCE = 2.0  # After we were out of touch for so long, the other movers may have been too.
 GRACE = 1.5
-DRAIN_TIME = 1.5  # A busy mover, which most needs to hand over, takes a second to record its copies.
+DRAIN_TIME = 1.5  # In which a tenth of the copies in hand must end, or they count as long ones.
+LONGEST_DRAIN = 8.0  # A swamped mover, which most needs to hand over, has thousands of them.
 RETRY_HANDOVER = 30.0
 SETTLING = 5.0  # Seconds after a change of helpers, in which the store's load says little.
 
@@ -137,14 +139,18 @@ class StoreLeases:
 
         Long copies are not thrown away for balance. But a busy store nearly always has a few that wait for a source.
         """
-        give_up = time.monotonic() + DRAIN_TIME
+        began, fewest = time.monotonic(), math.inf
+        give_up = began + DRAIN_TIME
         for store in stores:
             self._scheduler.pause(store, True)
         try:
             while left := Counter(store for store, _ in self._scheduler.copies if store in stores) if stores else {}:
-                if time.monotonic() > give_up:
+                now, few = time.monotonic(), all(copies <= self._loads.get(s, 0) for s, copies in left.items())
+                if sum(left.values()) < 0.9 * fewest and not few:
+                    fewest, give_up = sum(left.values()), min(now + DRAIN_TIME, began + LONGEST_DRAIN)
+                if now > give_up or (few and now > began + DRAIN_TIME):
                     break
-                await asyncio.sleep(0.02)
+                await asyncio.sleep(0.05)
             busy = [store for store, copies in left.items() if copies > self._loads.get(store, 0)]
             self._kept_until.update(dict.fromkeys(busy, give_up + RETRY_HANDOVER))
             yield [store for store in stores if store not in busy]
