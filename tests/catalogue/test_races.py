@@ -174,6 +174,62 @@ async def test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet
     assert isinstance((await second)[0], InsufficientAccountLimit)
 
 
+async def _checked_but_not_committed(rig, name, tx):
+    only(await rules.add(tx, requests=[rig.request(name, "B")]))
+    await tx.flush()
+    await tx.execute(tx.last_checks())
+
+
+@pytest.mark.parametrize(("size", "waits"), [(1, False), (10_000, True)])
+async def test_only_small_charges_commit_side_by_side(rig, size, waits):
+    await rig.set_quota("B", 100_000)
+    await rig.upload("f", "A", bytes(1))
+    await rig.upload("g", "A", bytes(size))
+    async with uncommitted(rig, partial(_checked_but_not_committed, rig, "f")):
+        second = await blocked_or_done(rig, partial(rules.add, requests=[rig.request("g", "B")]))
+        assert second.done() != waits
+    assert only(await second).plan.bytes == size
+
+
+async def test_a_small_charge_that_was_planned_far_from_the_limit_takes_its_turn_once_it_is_near(rig):
+    await rig.set_quota("B", 100_000)
+    for name, size in (("f", 1), ("g", 1), ("large", 99_999)):
+        await rig.upload(name, "A", bytes(size))
+    planned, go_on = asyncio.Event(), asyncio.Event()
+
+    async def late(tx):
+        outcomes = await rules.add(tx, requests=[rig.request("f", "B")])
+        planned.set()
+        while not go_on.is_set():
+            await tx.execute("SELECT pg_sleep(0.02)")
+        return outcomes
+
+    first = asyncio.create_task(rig.db.run(late))
+    await planned.wait()
+    await rig.add_rule("large", "B")
+    async with uncommitted(rig, partial(_checked_but_not_committed, rig, "g")):
+        go_on.set()
+        await eventually(lambda: rig.db.peek(lambda tx: tx.value(f"SELECT ({WAITING}) = 1")))
+    assert isinstance((await first)[0], InsufficientAccountLimit)
+
+
+async def test_charges_that_share_a_lock_leave_room_for_those_that_they_cannot_see(rig):
+    await rig.set_quota("B", 100_000)
+    for name, size in (("f", 1), ("large", 90_000)):
+        await rig.upload(name, "A", bytes(size))
+    await rig.add_rule("large", "B")
+    shared = []
+
+    async def mistaken(tx):
+        outcomes = await rules.add(tx, requests=[rig.request("f", "B")])
+        shared.append(not shared)
+        tx.charges = [charge | {"roomy": shared[-1]} for charge in tx.charges]
+        return outcomes
+
+    assert only(await rig.db.run(mistaken)).plan.bytes == 1
+    assert shared == [True, False]
+
+
 @pytest.mark.parametrize("lowered", ["B", "A|B", "*"])
 async def test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits(rig, lowered):
     await rig.set_quota("*", 1000)

@@ -193,6 +193,12 @@ MUTATIONS = {
         "pg_advisory_xact_lock_shared(",
         "catalogue/test_races.py::test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet_to_commit",
     ),
+    "no-room-for-sharers": Mutation(
+        "catalogue/migrations/0036_confirm_charges.sql",
+        "THEN most / 8",
+        "THEN 0",
+        "catalogue/test_races.py::test_charges_that_share_a_lock_leave_room_for_those_that_they_cannot_see",
+    ),
     "undo-without-quota": Mutation(
         "catalogue/erasure/erasures.py",
         "anyhow=True",

@@ -72,7 +72,7 @@ def assign(
 
 
 def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int], slots: int) -> tuple[int, ...]:
-    """One more if the store alone is most of a mover's share of all work, and one fewer once it is quiet.
+    """One more if the store alone is over a mover's share of all work, and one fewer once it is quiet.
 
     `able` are the live movers that reach the store. Each change has its movers read their tasks again, so few are made.
     Each needs one of the store's inbound `slots`, since no other mover copies its files.
@@ -86,7 +86,7 @@ def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int], sl
         for mover in loads.keys() & {other.mover, *other.helpers}:
             loads[mover] += other.load
     free = [mover for mover in loads if mover != lease.mover and mover not in helpers]
-    wanted = free and lease.load > max(HELP_ABOVE, (1 - TOLERANCE) * sum(loads.values()) / len(loads))
+    wanted = free and lease.load > max(HELP_ABOVE, sum(loads.values()) / len(loads))
     if wanted and len(helpers) + 1 < slots:
         return (*helpers, min(free, key=loads.__getitem__))
     return helpers

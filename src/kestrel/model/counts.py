@@ -17,6 +17,9 @@ class Counter(StrEnum):
     STORED = "stored"  # Store, Occupancy: its replicas.
 
 
+PAID_FOR = frozenset({Counter.USAGE, Counter.HELD, Counter.FRESH})
+
+
 class LockStatus(IntEnum):
     OK = 0
     REPLICATING = 1

@@ -11,7 +11,7 @@ import msgspec
 
 from kestrel.catalogue.db import event_batches
 from kestrel.catalogue.db.statements import as_one, statements_beside
-from kestrel.model.counts import CounterKey
+from kestrel.model.counts import PAID_FOR, CounterKey
 from kestrel.model.events import Event
 from kestrel.model.files import File
 from kestrel.model.grid import Grid
@@ -54,7 +54,8 @@ class Tx:
         self.stirred: set[int] = set()  # Rules whose state may have changed.
         self.wakes: set[str] = set()  # Queues that have gained work.
         self.holds: dict[int, File | None] = {}  # What `files.hold_free` has taken and read, and has yet to lend out.
-        self.charges: list[dict[str, object]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
+        self.charges: list[dict[str, Any]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
+        self.added: dict[int, int] = defaultdict(int)  # By account, bytes charged or reserved. Refunds do not count.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
 
     async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
@@ -118,6 +119,9 @@ class Tx:
         self.defer(SQL.add_events, event_batches.packed(self.events, self.actor))
         self.defer(SQL.stir, ((rule,) for rule in self.stirred))
         self.defer(SQL.add_counts, ((*key, files, size) for key, (files, size) in self.counts.items() if files or size))
+        for (kind, account, _), (_, size) in self.counts.items():
+            if size > 0 and kind in PAID_FOR:
+                self.added[account] += size
         if self.stirred:
             self.wakes.add("stirred")
         if self._deferred:
@@ -130,5 +134,5 @@ class Tx:
         """SQL that is sent with the commit, and so can have no parameters. As hexadecimal, users' text stays text."""
         if not self.charges:
             return ""
-        spelt = msgspec.json.encode(self.charges).hex()
+        spelt = msgspec.json.encode([one | {"added": self.added[one["account"]]} for one in self.charges]).hex()
         return f"EXECUTE confirm('{spelt}')"

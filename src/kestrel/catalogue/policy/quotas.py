@@ -22,6 +22,8 @@ from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
 
+ROOMY = 0.75  # Of a limit. The catalogue lets charges share a lock up to 0.875, so they are seldom planned again.
+
 
 def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> Question[dict[int, Budget]]:
     """`with_held` also counts the uploads and last copies that no lock pays for, as uploads must."""
@@ -45,7 +47,7 @@ async def confirm(
     """Invariant: no transaction that charges an account at a store commits with a limit on that store exceeded.
 
     The server locks the accounts and judges again as it commits. So the busiest account, which is in nearly every
-    batch, is never locked while a process thinks.
+    batch, is never locked while a process thinks. Small charges far from a limit share the lock.
     """
     relied_on = {}
     for account, store in charged:
@@ -59,12 +61,14 @@ async def confirm(
                 "expression": limit.expression,
                 "stores": None if limit.expression == "*" else limit.stores,
                 "with_held": with_held,
+                "roomy": limit.used <= ROOMY * limit.bytes,
                 "known": [limit.expression for limit in budget.limits],
             }
     tx.charges += relied_on.values()
 
 
 async def reserve(tx: Tx, rule: int, account: int, plan: Plan) -> None:
+    tx.added[account] += sum(plan.cost.values())
     tx.defer(SQL.reserve, ((rule, store, account, size, plan.counted) for store, size in plan.cost.items() if size))
 
 
