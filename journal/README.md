@@ -21,6 +21,8 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Work costs what it touches](work-by-store.md)
 - [The seam between a hub and shards](hub-and-shards.md)
 - [Fewer and cheaper transactions](cheap-transactions.md)
+- [Pauses that follow the whole cluster's load](pressure.md)
+- [Two ceilings at K = 160 that were not the cores](ceilings.md)
 - [Cheaper writes, and a history of packed rows](cheap-writes.md)
 
 ## Deleting

@@ -1,6 +1,7 @@
 # Fewer and cheaper transactions
 
-**Status:** in use. The gain in CPU is about a twentieth, far less than was hoped.
+**Status:** in use. The gain in CPU is about a twentieth, far less than was hoped. [The cap on pauses](pressure.md) has since changed,
+and [small charges share the account's lock](ceilings.md) after all.
 
 ## The problem
 K = 300 on 32 cores allows Kestrel and its catalogue about 50 ms of CPU for one second of K = 1, and they took about 160.

@@ -1,6 +1,6 @@
 # A store that is too busy for one mover
 
-**Status:** in use: the mover that holds a store's lease takes on helpers by itself, and they divide its files by id.
+**Status:** in use: the mover that holds a store's lease takes on helpers by itself, and they divide its files by id. [Its thresholds](ceilings.md) have since changed.
 
 ## The problem
 
