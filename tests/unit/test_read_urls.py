@@ -47,3 +47,9 @@ def test_addresses_come_in_the_order_asked_and_each_once():
         "https://se/data/a%20b",
         "http://se/data/a%20b",
     ]
+
+
+def test_a_path_that_xrootd_would_cut_short_has_no_root_address():
+    store = Store(1, "A", "https://se/data/", read_urls=("root://se//data/",))
+    assert read_urls.roots_in(store, ["root", "https"], "run/a?b") == ["https://se/data/"]
+    assert read_urls.roots_in(store, ["root"], "run/ab") == ["root://se//data/"]

@@ -25,7 +25,7 @@ class SchemeChooser(Chooser):
     def _at_each_address(self, source: Source) -> list[Source]:
         return [
             structs.replace(source, url=read_urls.url_under(root, source.path))
-            for root in read_urls.roots_in(source.store, self.schemes)
+            for root in read_urls.roots_in(source.store, self.schemes, source.path)
         ]
 
     def url(self, source: Source) -> str:
@@ -37,7 +37,7 @@ class SchemeChooser(Chooser):
 def signed_like(url: str, call: Call, store: Store, path: str, seconds: float) -> str:
     """A URL for reading, in the scheme of `url`. It is made from the store's address, so no token goes astray."""
     scheme = read_urls.scheme_of(url)
-    roots = read_urls.roots_in(store, [scheme])
+    roots = read_urls.roots_in(store, [scheme], path)
     if scheme in read_urls.OWN_SCHEMES or not roots:
         return signed_for_reading(call, store, path, seconds)
     plain = read_urls.url_under(roots[0], path)

@@ -40,8 +40,10 @@ def checked(name: str, urls: Iterable[str]) -> tuple[str, ...]:
     return tuple(by_scheme.values())
 
 
-def roots_in(store: Store, schemes: Iterable[str]) -> list[str]:
-    """The store's addresses that have these schemes, in their order."""
+def roots_in(store: Store, schemes: Iterable[str], path: str = "") -> list[str]:
+    """The store's addresses that have these schemes, in their order, and under which the path can be spelt."""
+    if "?" in path:  # XRootD would end it there, and open another file.
+        schemes = [scheme for scheme in schemes if scheme not in XROOTD_SCHEMES]
     known = dict.fromkeys(OWN_SCHEMES, store.url) | {scheme_of(url): url for url in store.read_urls}
     return list(dict.fromkeys(known[scheme] for scheme in schemes if scheme in known))
 
