@@ -64,7 +64,8 @@ class Message:
         chunk = b"".join(self.pieces)
         self.pieces.clear()
         self.buffered = 0
-        self.wire.resume()
+        if not self.complete:
+            self.wire.resume()
         return chunk
 
     async def read(self, limit: int) -> bytes:
@@ -95,11 +96,11 @@ class Wire(asyncio.Protocol):
         self._reading = self._writable = True
         self._cause = "the connection broke"
 
-    def wait(self, timeout: float) -> asyncio.Future[None]:
+    def wait(self, timeout: float, waiter: asyncio.Future[None] | None = None) -> asyncio.Future[None]:
         """Until something happens on the connection. A timer costs as much as a request, so one serves many waits."""
         if not self.open:
             raise Unreachable(self._cause)
-        self._waiter = self._loop.create_future()
+        self._waiter = waiter or self._loop.create_future()
         self._timeout, self._deadline = timeout, self._loop.time() + timeout
         if not self._timer or self._deadline < self._timer_due:
             self._set_timer()
@@ -206,8 +207,8 @@ class Wire(asyncio.Protocol):
             self.transport.pause_reading()
 
 
-def head(first_line: str, headers: Mapping[str, str]) -> bytes:
-    text = "\r\n".join([first_line, *map(": ".join, headers.items()), "\r\n"])
-    if not text.count("\n") == text.count("\r") == len(headers) + 2:
+def head(start: str, headers: Mapping[str, str], lines_in_start: int = 1) -> bytes:
+    text = "\r\n".join([start, *map(": ".join, headers.items()), "\r\n"])
+    if not text.count("\n") == text.count("\r") == len(headers) + lines_in_start + 1:
         raise Unreachable("a URL or header holds a line break")
     return text.encode()
