@@ -35,7 +35,7 @@ class Copier:
         self._suspect = batched_writes(context.db, replicas.suspect)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
-        self._deadlines: dict[Copy, asyncio.Timeout] = {}  # Of those that are talking to stores.
+        self._talking: set[Copy] = set()  # To stores. Only these can be stopped.
 
     def begin(self, copy: Copy) -> None:
         self._tasks[copy] = asyncio.create_task(self._run(copy))
@@ -46,8 +46,9 @@ class Copier:
 
     def stop(self, copies: Iterable[Copy]) -> None:
         for copy in copies:
-            if (deadline := self._deadlines.get(copy)) and not deadline.expired():
-                deadline.reschedule(0)
+            if copy in self._talking:
+                self._talking.remove(copy)
+                self._tasks[copy].cancel()
 
     def close(self) -> None:
         for task in self._tasks.values():
@@ -92,13 +93,15 @@ class Copier:
         if copy.withdrawn:
             await self._writer.record(copy, replica, Ending.UNUSED)
             return
+        self._talking.add(copy)
         try:
-            async with asyncio.timeout(None) as self._deadlines[copy]:
-                mishap = await self._pull(copy, file, source, replica, token)
-        except TimeoutError:
+            mishap = await self._pull(copy, file, source, replica, token)
+        except asyncio.CancelledError:
+            if copy in self._talking or self._tasks[copy].uncancel():  # The mover is closing.
+                raise
             mishap = Mishap("The copy was stopped.", None)
         finally:
-            del self._deadlines[copy]
+            self._talking.discard(copy)
         if mishap:
             raise await self._give_up(copy, file, replica, mishap)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
