@@ -21,9 +21,11 @@ from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
 from kestrel.model.tasks import Job
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
+from kestrel.runner.pace import Patience
 from kestrel.runner.process import together
 
 STEP_AFTER = 0.001  # Seconds, in which more events gather for the same step.
+ARRIVALS = Patience(0.15, 2)  # Shorter than the writer's, whose batches then start in step with it.
 
 
 class Mover:
@@ -53,6 +55,9 @@ class Mover:
         self._copier.resume(actions.start)
         for copy in actions.prepare:
             self._copier.begin(copy)
+        if self._intake.fresh:
+            self._intake.fresh = False
+            asyncio.get_running_loop().call_soon(self._writer.hurry)  # After those copies' first steps.
         for task in actions.settle:
             self._writer.settle(task)
         for flow in actions.recall:
@@ -87,7 +92,7 @@ class Mover:
                 repeat(self._tick, every=TICK),
                 repeat(self._leases.renew, every=0.5, woken_by=listen(leases.QUEUE)),
                 repeat(self._leases.borrow, every=1, woken_by=self._leases.short_of_slots),
-                repeat(intake.take_arrivals, every=1, woken_by=listen(Job.COPY)),
+                repeat(intake.take_arrivals, every=1, woken_by=listen(Job.COPY), patience=ARRIVALS),
                 repeat(intake.survey, every=1, woken_by=intake.unsurveyed),
                 repeat(intake.fetch_files, every=1, woken_by=intake.hunger),
                 repeat(intake.refresh_standings, every=1),

@@ -29,6 +29,7 @@ class Intake:
         self._polling = asyncio.Lock()
         self._new_stores: set[int] = set()
         self._next_survey = 0.0
+        self.fresh = False  # Tasks have arrived since the mover last cleared this.
         self.unsurveyed, self.hunger = asyncio.Event(), asyncio.Event()
 
     def take_on(self, portions: dict[int, Portion]) -> None:
@@ -40,6 +41,7 @@ class Intake:
         async with self._polling:
             if self._backlog.stores:
                 news, self._snapshot = await self._db.read(self._arrivals)
+                self.fresh |= bool(news[0])
                 self._add(news)
             else:
                 self._snapshot = None

@@ -44,6 +44,10 @@ class Writer:
         answer = (self._heavy if copy.heavy else self._light)(Request(copy.task.ticket, copy.file, copy.lane.source))
         return cast("asyncio.Future[Transfer | NoRoom | None]", answer)
 
+    def hurry(self) -> None:
+        """New tasks come in rounds, and their copies should not sit out a second pause."""
+        self._light.hurry()
+
     def record(
         self, copy: Copy, replica: Replica, ending: Ending, detail: str | None = None, source: Replica | None = None
     ) -> asyncio.Future[Answer]:
