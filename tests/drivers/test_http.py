@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 import pytest
 
-from kestrel.net.client import Http
+from kestrel.net.client import Http, _Pool, _Request
 from kestrel.net.wire import Silent, Unreachable
 
 OK = b"HTTP/1.1 200 OK\r\n"
@@ -168,3 +168,27 @@ async def test_a_process_that_gets_no_cpu_does_not_take_that_for_a_slow_server()
 
 async def test_a_slow_server_gets_many_connections():
     assert await connections_for_a_burst(1, starved=False) > 20
+
+
+async def handshakes_in_a_second(each_takes, *, answering):
+    """At a pool with a long queue, whose origin once shook hands in 2 ms. Its timer is ticked by hand."""
+    pool, opened = _Pool(), 0
+    pool.size, pool._ticking = 20, True
+    pool._set_timer = lambda: None
+    pool.note_handshake(0.002)
+    waiting = [_Request(b"", False, False, 10, asyncio.get_running_loop().create_future()) for _ in range(200)]
+    for request in waiting:
+        pool.submit(request)
+    for _ in range(100):
+        pool._answers += answering
+        pool._tick(0, 0)
+        before, opened = opened, sum(request.news.done() for request in waiting)
+        for _ in range(opened - before):
+            pool.note_handshake(each_takes)
+    return opened
+
+
+async def test_a_server_that_answers_gets_few_more_connections_once_its_handshakes_are_slow():
+    assert 1 <= await handshakes_in_a_second(0.3, answering=True) <= 5
+    assert await handshakes_in_a_second(0.002, answering=True) == 200
+    assert await handshakes_in_a_second(0.3, answering=False) == 200  # Long copies may hold all that it has.
