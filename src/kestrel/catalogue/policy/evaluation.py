@@ -27,12 +27,13 @@ SQL = statements_beside(__file__)
 async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, taken: list[int] | None = None) -> int:
     """Does one transaction's worth of pending work, and returns its size: the files, and one for each piece.
 
+    That is never less than the queue counted, or a full transaction would pass for the end of the work.
     `taken` is given the ids of the rows that it works on, for `pending.set_aside` should it fail.
     """
     pieces = await pending.take(tx, bulk=bulk, taken=taken)
     if not pieces:
         return 0
-    size = sum(1 + len(piece.files) for piece in pieces)
+    size = sum(1 + max(piece.size, len(piece.files)) for piece in pieces)
     if skipper and (busy := await skipper.hold(tx, {id_ for piece in pieces for id_ in piece.files})):
         pieces = pending.put_back(tx, pieces, busy)
     for_every_rule = {id_ for piece in pieces if piece.rule is None for id_ in piece.files}
