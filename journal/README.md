@@ -47,6 +47,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 
 - [Scheduling transfers](scheduling.md)
 - [What a copy costs the mover](mover-cost.md)
+- [Movers, reapers and the evaluator under load](daemons-under-load.md)
 - [A store that is too busy for one mover](shared-stores.md)
 - [HTTP under the storage driver and the stand-ins](storage-http.md)
 - [Copies and uploads into an XRootD cluster](xrootd-clusters.md)

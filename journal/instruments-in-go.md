@@ -1,6 +1,7 @@
 # Stores and a load in Go
 
 **Status:** in use by the daily mix. They take half the CPU of the Python ones, which is less of a gain than was planned.
+The stores were [later made a quarter cheaper](daemons-under-load.md#the-benchmarks-tools).
 
 ## The problem
 
