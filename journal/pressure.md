@@ -44,7 +44,7 @@ Variants ran side by side as API processes of one cluster, so they met the same 
 | `SCHED_IDLE` for daemons and stores | Copies collapsed, and look-ups gained nothing. Each process is its own session, and so its own scheduling group | No |
 | A lower weight for those groups | Look-ups' p99 67 ms against 82, in separate runs. It would starve the daemons on a machine with other work | No |
 | Waking 4 of a batch's callers in a turn of the loop, not 25 | A batch of look-ups took 2.5 and 3.1 ms against 3.9 and 4.0. The p99 did not move beyond the noise | Yes |
-| Collecting garbage five times less often | A collection stalled the loop for 45 ms. The one that we counted freed 595 objects | Yes |
+| Collecting garbage five times less often | A collection stalled the loop for 45 ms. The one that we counted freed 595 objects. But a flood of refusals does leave garbage, and the overload test saw the API grow by 13 MB, against 6 | No |
 | Passing writes to a few processes of their own | Not built. We estimate 11 ms for K = 1, and a commit could no longer ask the kernel whether its client has gone | No |
 
 A call in the mix still costs the API about 330 µs, and that is now the largest part of K. The interpreter has 56% of a look-up, the kernel 20%, and no symbol
