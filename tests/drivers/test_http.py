@@ -1,7 +1,9 @@
 """The HTTP client against scripted answers."""
 
 import asyncio
+import gc
 import time
+import weakref
 from contextlib import asynccontextmanager, suppress
 
 import pytest
@@ -81,6 +83,24 @@ async def test_a_connection_is_reused_after_head_and_replaced_once_dead():
 async def test_an_answer_that_was_not_asked_for_never_reaches_the_next_request():
     async with scripted([HELLO + HELLO.replace(b"hello", b"stale")], [HELLO]) as fetch:
         assert [await fetch(), await fetch()] == [b"hello", b"hello"]
+
+
+async def test_a_request_that_timed_out_leaves_nothing_in_memory():
+    async def never(writer):
+        await ended.wait()
+
+    async def ask():
+        callers_own = asyncio.Event()
+        with pytest.raises(Silent):
+            await fetch(timeout=0.05)
+        return weakref.ref(callers_own)
+
+    ended = asyncio.Event()
+    async with scripted([never]) as fetch:
+        left = await asyncio.create_task(ask())
+        ended.set()
+    gc.collect()
+    assert left() is None
 
 
 async def test_a_late_answer_never_reaches_the_next_request():
