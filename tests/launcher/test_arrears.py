@@ -9,6 +9,7 @@ from tests.support.cluster import wait_until
 from tests.support.rucio import Rucio
 
 pytestmark = pytest.mark.slow
+SETS = 5000  # A caller uses about a thousand before it is slowed, and more on a quick machine.
 GRID = """
 [stores.A]
 [stores.B]
@@ -27,7 +28,7 @@ EXECUTE FUNCTION dawdle()"""
 @pytest.mark.parametrize("daemon", ["evaluator", "mover"])
 def test_the_busiest_account_is_slowed_and_all_that_was_accepted_gets_done(start_cluster, daemon):
     cluster = start_cluster({"standin.synthetic": "true", "standin.sync": "false"}, grid=GRID)
-    sets = [Dataset(f"set{number}", 50, ("A",), "busy") for number in range(2000)]
+    sets = [Dataset(f"set{number}", 50, ("A",), "busy") for number in range(SETS)]
     background.load(cluster.database_url, "demo", sets)
     root = Http(cluster.url, cluster.ca_file, cluster.client.token())
     busy, modest = root.acting_as("busy"), root.acting_as("modest")
@@ -60,7 +61,7 @@ def test_the_busiest_account_is_slowed_and_all_that_was_accepted_gets_done(start
 
 def test_the_stock_client_is_made_to_wait_since_it_gives_up_when_refused(start_cluster, tmp_path):
     cluster = start_cluster({"standin.synthetic": "true", "standin.sync": "false"}, grid=GRID)
-    sets = [Dataset(f"set{number}", 50, ("A",), "busy") for number in range(2000)]
+    sets = [Dataset(f"set{number}", 50, ("A",), "busy") for number in range(SETS)]
     background.load(cluster.database_url, "demo", sets)
     busy = Http(cluster.url, cluster.ca_file, cluster.client.token()).acting_as("busy")
     login = cluster.profile.username, cluster.profile.password
