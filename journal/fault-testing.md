@@ -1,5 +1,7 @@
 # Fault testing
 
+**Status:** in use. [The manual](../docs/promises.md#the-fault-test) says how to run it.
+
 ## The problem
 The other tests were written with the code, and force the interleavings that their writers thought of. We needed a judge
 that knows only the promises. The checker was written from the design's promises, the manual and `/openapi.json`, and
