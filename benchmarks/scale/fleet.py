@@ -18,7 +18,7 @@ import msgspec
 import psycopg
 from msgspec.structs import replace
 
-from benchmarks.mix import clusters, machine, records, staging
+from benchmarks.mix import clusters, machine, records, staging, trace
 from benchmarks.mix.__main__ import EXISTING, FOLDER, judge_run
 from benchmarks.mix.scenario import Shape
 from benchmarks.scale import digest, exchange
@@ -177,6 +177,8 @@ def _lead(fleet, cluster):
     print("Settings:", *(f"{key}={value}" for key, value in staging.unusual_settings(cluster).items()), flush=True)
     print(digest.footing(cluster), flush=True)
     run = staging.prepare(cluster, fleet.shape)
+    if "trace" not in fleet.shape.without:
+        trace.install(cluster)
     scenario, window = run.scenario, fleet.shape.window
     storm = fleet.storm and Storm(cluster, scenario)
     outline = replace(run, tokens={}, scenario=replace(scenario, archive=[], popular=[], rules=[], streams=[]))
