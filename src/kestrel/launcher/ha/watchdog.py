@@ -2,7 +2,8 @@
 
 It ends the lease of a primary that has gone silent, long before the lease would run out. That can lose no write,
 for the same reason that an expiry cannot: the old primary commits nothing without this very standby.
-It has its standby cloned again when the WAL that it needs is gone. It has a primary whose disk is full step down.
+It has its standby cloned again when the WAL that it needs is gone, or it cannot start.
+It has a primary whose disk is full step down.
 It ends backends that outlive their server. It sees to the succession, and takes its own node out while that is sick.
 """
 
@@ -28,6 +29,7 @@ log = logging.getLogger(__name__)
 _REFUSAL = 1.0  # The seconds of silence for which a refused connection counts: that server is not slow but dead.
 _STRANDED_LOOKS = 30  # A second apart.
 _SLOW_LOOKS = 1800  # If it has the WAL. A fresh clone on a slow disk may spend minutes on one segment.
+_FAILED_STARTS = 6  # In a row, some seconds apart.
 
 
 async def watch(node: Node, silence: timedelta) -> None:
@@ -37,6 +39,7 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.follow_etcd(),
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
+            watchdog.rescue_broken_standby(),
             watchdog.step_down_when_full(),
             _end_orphans(node),
             SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view).run(),
@@ -102,9 +105,31 @@ class _Watchdog:
             looks = looks + 1 if position is not None and position == last_position else 0
             last_position = position
             if looks >= (_SLOW_LOOKS if looks and replaying.has_more_to_replay(self._node.data) else _STRANDED_LOOKS):
-                log.warning("%s cannot catch up with a primary that answers: cloning it again.", self._node.name)
-                await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
+                await self._clone_again("cannot catch up with a primary that answers")
                 looks = 0
+
+    async def rescue_broken_standby(self) -> None:
+        """One that was copied from a primary just before that was deposed can never become consistent."""
+        starts: set[int] = set()
+        while True:
+            await asyncio.sleep(1)
+            status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
+            if status.get("state") == "running" or not self._is_spare() or self._node.disk_is_full:
+                starts.clear()
+                continue
+            with suppress(OSError):  # PostgreSQL writes this file each time that it starts.
+                starts.add((self._node.data / "postmaster.opts").stat().st_mtime_ns)
+            if len(starts) > _FAILED_STARTS:
+                await self._clone_again("fails each time that it starts")
+                starts.clear()
+
+    async def _clone_again(self, reason: str) -> None:
+        log.warning("%s %s: cloning it again.", self._node.name, reason)
+        await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
+
+    def _is_spare(self) -> bool:
+        """Whether another node leads and answers, and no commit depends on us."""
+        return bool(self._leader()) and self._silent_beats * BEAT <= 1 and self.view.synchronous != self._node.name
 
     async def step_down_when_full(self) -> None:
         """Once until there is room again, so that three full nodes do not pass the lead round."""
@@ -120,7 +145,7 @@ class _Watchdog:
 
     async def _stranded_at(self) -> int | str | None:
         """Our position in the WAL, if we are a standby that nothing depends on and that is not being fed."""
-        if not self._leader() or self._silent_beats * BEAT > 1 or self.view.synchronous == self._node.name:
+        if not self._is_spare():
             return None
         status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
         if status.get("state", "starting") == "starting":  # Until it is consistent, Patroni is slow to say even that.
