@@ -26,3 +26,9 @@ async def test_a_new_process_strikes_off_only_the_dead_of_its_own_machine(databa
     with pytest.raises(ExceptionGroup):
         await attend(context, main)
     assert set(seen) == {1, 2, context.worker}
+
+
+async def test_the_server_probes_our_idle_connections_whatever_its_own_settings(rig):
+    """Else those that were given up during partitions would fill it."""
+    probing = "SELECT setting, source FROM pg_settings WHERE name = 'tcp_keepalives_idle'"
+    assert tuple(await rig.db.peek(lambda tx: tx.row(probing))) == ("5", "client")
