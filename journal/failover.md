@@ -160,3 +160,12 @@ position. `pg_basebackup` reports one at the end of each segment if it has a slo
 down and the other being cloned, commits were acknowledged that only the primary's disk could bring back. A review suspected it, and
 `tests/launcher/test_clone.py` showed it. The clone now runs with `--no-slot`, and leaves it to the node's own slot to keep the WAL. The backup
 was never affected: its `pg_receivewal` has no slot, and its `pg_basebackup` streams no WAL.
+
+## Two faults that cost no data
+Both showed in 1,009 faults on separate machines, and neither in the 1,046 just before them.
+
+- **A standby that could never start.** It was rewound from a primary that had just been deposed, so its minimum recovery point lay on the abandoned
+  timeline. The watchdog looked only for a server that runs and gets nowhere. It now also counts starts, and has a spare cloned again after six that never
+  reach `running`. We did not match PostgreSQL's message, since any other damage to the disk wants the same cure. The test uses a broken `backup_label`, and fails without the fix.
+- **Dead sessions filled the primary.** Our clients drop a connection after four silent seconds, and during a partition the server never hears of that. An idle
+  session then stayed for the kernel's two hours. After one cut of 10 s, 41 of 60 old sessions were left. With the server probing after 5 s, 6 of 77 were.

@@ -210,3 +210,43 @@ Nor had two runs with the quicker failover: 180 faults at `52fed86` (seed 60517)
 Only seed 81502 put a catalogue's clock two hours ahead.
 Earlier runs, of over 3,000 faults, lost no file and no acknowledged write. [The journal](../fault-testing.md) has
 what they did find, and each change to the checker.
+
+## Five deployments at c06ab7c
+
+Five deployments of commit `c06ab7c` ran at once on 40 VMs, by [these steps](../../docs/promises.md#on-separate-machines), with 540 s of faults.
+A VM had 4 cores, 3 at a site, or 2 for the look-up API. Round trips to and between the stores' sites were set to 20 to 100 ms. Wrong clocks
+were real. Partitions and power losses came from outside the VMs, and hit all five deployments together. Each seed was new, and was run once.
+
+| Seed | K | Faults | Calls | Never answered | Copies | Deletions | Longest time with no write | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 72000, `--sick` | 1 | 328 | 234,326 | 2.0% | 20,083 | 18,005 | 43 s | None |
+| 72001 | 1 | 340 | 247,263 | 0.6% | 23,978 | 23,188 | 24 s | None |
+| 72002, `--sick` | 3 | 334 | 392,559 | 4.9% | 31,194 | 28,101 | 28 s | None |
+| 72003 | 3 | 344 | 434,522 | 2.8% | 37,663 | 37,892 | 15 s | None |
+| 72004, `--sick` | 2 | 319 | 265,997 | 5.2% | 19,759 | 17,143 | 21 s | None |
+
+Each of the longest times without a write spans two or more faults in the catalogue. A call was never answered if its client gave up after 60 s,
+or lost power. So these runs show that the promises hold, but not that the service stays usable under so many faults at once.
+
+| The 1,665 faults | Count |
+|---|---|
+| Kill, restart, keep down, pause | 252, 240, 280, 282 |
+| Partition; one-way partition | 25, 10 |
+| A catalogue machine cut from the services; a service machine cut from the stores | 10, 10 |
+| A catalogue's disk hangs, crawls; a migration is frozen | 11, 11, 36 |
+| Wrong clock, 14 of them a catalogue's | 97 |
+| Power loss at one catalogue machine; at all three, counted for each; at a service machine; at a site | 10, 15, 5, 10 |
+| An old catalogue disk; an empty one | 3, 5 |
+| A store refuses, hangs, crawls, corrupts, loses its mount | 70, 72, 72, 69, 70 |
+
+A catalogue's clock was two hours ahead under seeds 72000 and 72002, so the end of their timers was not judged for 6,401 and 7,853 files.
+No VM was destroyed. Three more runs of the same commit had no breach either:
+
+| Seed | Machines | Faults | Calls |
+|---|---|---|---|
+| 7201, `--sick` | Network namespaces on 8 cores | 236, with a destroyed catalogue machine | 204,910 |
+| 7202 | The same | 254, with two of the kind `stale primary` | 210,114 |
+| 72005, `--sick --timed -k 5` | 8 VMs of 4 cores | 8, [one at a time](../sick-machines.md#the-runs-before-that) | 1,043,157 |
+
+The mover's rate for bulk copies changed after these runs. At `c84e8ae`, which has that change, seeds 7300 and 7301 ran in namespaces for 120 s at K = 2,
+with 69 and 65 faults and no breach.
