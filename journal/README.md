@@ -97,7 +97,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Stores and a load in Go](instruments-in-go.md)
 - [Following the bottleneck of the daily mix](the-mix.md)
 - [Version 0.1 beside the first working version](first-working.md)
-- [Timing version 0.2: the daemons got cheaper, and K did not rise](timing-0.2.md)
+- [Timing version 0.2: K = 110 holds, on a quarter less CPU](timing-0.2.md)
 - [The one row in which Rucio was faster](rucio-comparison.md)
 - [What timing every interface found](breadth.md)
 - [A thousand stores, and separate machines](thousand-stores.md)

@@ -1,8 +1,34 @@
-# Timing version 0.2: the daemons got cheaper, and K did not rise
+# Timing version 0.2: K = 110 holds, on a quarter less CPU
 
-**Status:** K = 100 is missed by look-ups' p99 alone, in 0.1 and 0.2 alike, and so was one five-minute run at K = 75.
-The goals of 300, and of 200 for large files, are far off.
+**Status:** K = 110 held in its one five-minute run, with 20 million files. The goals of 300, and of 200 for large files, are missed.
+"The second round" is current. The sections after it are the first round, in which no K held.
 
+## The second round
+"Short" is `--duration 20 --files 200000 --big 1000000 --without check`. Cores are API, catalogue, movers, reapers, evaluators, stores and load.
+The rows are in order, on three VMs: four runs, one, and six. None reported a breach.
+
+| Commit | Run | Result | Look-ups: median, p99, ms | Small rules' median, s | Cores | CPU for K = 1, ms | Wait for the host, s |
+|---|---|---|---|---|---|---|---|
+| `44fbfd6` | 145, short | Misses 9; 2,503 calls fail | 546, 1,390 | 3.89 | 7.6/6.2/4.0/3.3/0.8/4.7/2.3 | 152.0 | 109 |
+| `44fbfd6` | 110, large, short | Holds | 15.1, 32.9 | 1.51 | 5.5/4.1/2.5/3.1/0.5/4.4/1.7 | 143.7 | 13 |
+| `44fbfd6` | 10, short | Holds | 4.4, 10.3 | 0.16 | 0.7/0.9/0.4/0.1/0.1/0.4/0.2 | 229.9 | 0 |
+| `44fbfd6` | 130, five minutes, 4 million files | Misses 1; 3,258 calls fail | 16.0, 42.4 | 1.74 | 6.5/4.9/3.0/1.8/0.7/3.9/2.1 | 129.6 | 27 |
+| `45d5765` | 110, five minutes, 20 million files | Holds | 13.5, 28.5 | 0.62 | 5.1/4.1/2.3/1.2/0.5/3.3/1.7 | 121.5 | 16 |
+| `0c053eb` | 110, short | Holds | 12.4, 29.7 | 0.32 | 6.5/5.6/2.9/2.1/0.6/3.5/1.7 | 161.5 | 4 |
+| `45d5765` | 110, short | Holds | 13.5, 26.7 | 0.61 | 5.2/3.7/2.4/1.3/0.5/3.2/1.7 | 118.6 | 22 |
+| `0c053eb` | 110, short | Holds | 12.5, 29.6 | 0.33 | 6.6/5.6/2.9/1.9/0.6/3.2/1.7 | 161.5 | 5 |
+| `45d5765` | 110, short | Holds | 13.7, 26.1 | 0.63 | 5.3/3.8/2.4/1.3/0.5/3.3/1.7 | 121.0 | 10 |
+| `0c053eb` | 110, short | Misses look-ups | 12.9, 63.7 | 0.33 | 6.6/5.6/2.9/2.0/0.6/3.2/1.7 | 162.3 | 7 |
+| `45d5765` | 110, short | Holds | 14.1, 29.2 | 0.63 | 5.4/3.9/2.5/1.3/0.5/3.3/1.7 | 123.9 | 15 |
+
+- **Part of the gain over the first round is the instrument's:** a cheaper trace trigger, and twice as many load processes. `0c053eb` gets the new load but
+  keeps its own trigger. It now holds two short runs of three at K = 110, so these runs show less CPU, and do not show a higher K than 0.1's.
+- **K = 130 had held in short runs, and missed in five minutes.** Between seconds 60 and 90, some uploads and rules never finished. We did not keep the failed calls' reasons,
+  and did not run it again on `45d5765`. We then chose 110 as likely to hold, so the highest K may lie above it.
+- **Look-ups still stall briefly.** In the run that held, 99.59% were in time, but six of the 30 measured spans of ten seconds had a p99 of 55 to 191 ms. We do not know why.
+- **The 20 million files had 31 GiB of catalogue memory.** `kestrel check` took 205 s on them, and found nothing.
+
+## The first round
 We needed the best numbers of processes and the highest K, and then a fair comparison with `0c053eb`. Every run was on an otherwise idle 32-core
 AMD EPYC VM, with Python 3.14, the stores and load in Go, and the stores' files in memory. Each group of runs had a fresh VM.
 "Processes" are API, movers, reapers and evaluators. "Wait" is how long the VM's cores waited for the host's, over the whole run.
@@ -38,7 +64,7 @@ These had the standard warm-up and `--duration 20 --files 200000 --big 1000000 -
   host, and no optimum. The numbers of movers date from before `2bba16a`; fewer may now do, and cost less.
 
 ## Beside 0.1
-[performance.md](../docs/performance.md#k-on-one-machine) has the method and the delays of these six runs at K = 100, and three single runs. In cores:
+The last section has the method and the delays of these six runs at K = 100, and three single runs. In cores:
 
 | In order | API | Catalogue | Movers | Reapers | Evaluators | Stores | Load | CPU for K = 1, ms | Look-ups' p99, ms |
 |---|---|---|---|---|---|---|---|---|---|
@@ -63,5 +89,57 @@ The look-ups' p99 was 23 to 46 ms in 21 of the 30 spans of ten seconds, and 69 t
 machine idle. The VM's cores waited 209 s for the host's, which may be the cause; checkpoints, vacuums and Python's collector were not ruled out.
 The stores and the load took 3.1 and 1.2 cores, the catalogue and the API 4.1 each. We did not run it again.
 
-## Not measured
+## Not measured in the first round
 There is no run with 20 million files, none above K = 100 on the final code, and none of `first-working`, of separate machines or beside Rucio.
+
+## The first round's figures, as the manual gave them
+**On one 32-core VM, K = 100 meets every condition but one: look-ups' p99 is 62 to 95 ms, and the limit is 50.** Version 0.1 misses the
+same condition beside it. So does 0.2's only five-minute run, at K = 75, so no K is established for it.
+The goals of K = 300, and of 200 for large files, are missed.
+
+```sh
+options="-k 100 --duration 60 --files 1000000 --without check --stores-folder /dev/shm"
+make bench PYTHON=python3.14 ARGS="$options"
+git worktree add ../old 0c053eb && .venv/bin/python -m benchmarks.mix.other ../old $options
+```
+
+The two versions run [the mix](../docs/performance/mix.md) in turn, three times each, with the same stores and load, on an otherwise idle AMD EPYC
+VM with Python 3.14.8. The stores and the load share its cores, and the stores' files are in memory. The benchmark gives PostgreSQL
+8 GB and lets a store have 1,000 copies in flight. Other settings are the defaults, but for the numbers of processes.
+
+These runs are below the specification, since they measure 60 s and not 300. The catalogue has 4 million files, where the goals ask for
+20 million. `kestrel check` ran only after the third run of 0.2, and found nothing.
+
+| Each run | Limit | 0.2 (`f942ffa`) | 0.1 (`0c053eb`) |
+|---|---|---|---|
+| API processes, evaluators, movers, reapers | | 9, 2, 5, 4 | 8, 3, 5, 4 |
+| Look-ups, p99, ms | 50 | **95, 90, 62** | **150, 76, 70** |
+| Look-ups, median, ms | | 14, 12, 10 | 15, 13, 13 |
+| Small rules OK, p99, s | 5 | 2.0, 2.0, 1.8 | 2.1, 0.62, 0.60 |
+| Small rules OK, median, s | | 1.4, 1.3, 1.2 | 0.35, 0.33, 0.33 |
+| Uploads available, p99, s | 2 | 0.55, 0.53, 0.50 | 1.7, 0.38, 0.38 |
+| Uploads available, median, s | | 0.32, 0.31, 0.30 | 0.21, 0.19, 0.19 |
+| Sending of the load, p99 of its lag, ms | 50 | 18, 11, 8 | 39, 10, 10 |
+| Calls that failed, of 977,000 | 0.1% | 0, 0, 0 | 0, 0, 0 |
+| Oldest unfinished copy or deletion, s | 30 | 2.8, 3.5, 2.8 | 1.0, 1.9, 0.6 |
+| The big rule's copies a second, beside the mix's 2,920 | a tenth | 783, 795, 833 | 710, 797, 778 |
+| Breaches at the stores | 0 | 0, 0, 0 | 0, 0, 0 |
+| CPU for K = 1, of Kestrel and its catalogue, ms | | 157, 158, 149 | 163, 164, 161 |
+| The VM's cores waited for its host's, in all, s | | 38, 8, 2 | 37, 7, 18 |
+
+Version 0.2 takes about 4% less CPU. Its movers and reapers take a fifth less, and its catalogue and evaluators more. Its small rules take
+nearly four times as long at this load, and its uploads 1.6 times. The API and the catalogue each use 5 to 6 cores, the movers and reapers
+3.5, and the stores and the load 5.
+
+These are single runs of 0.2 on such a VM, with the same settings. The first two use `--duration 20 --files 200000 --big 1000000
+--without check`, so their K does not count.
+
+| Run | Result | Look-ups: median, p99 | Small rules, p99 | Uploads, p99 | CPU for K = 1 |
+|---|---|---|---|---|---|
+| `-k 10` | Holds | 5.5, 23 ms | 0.40 s | 0.47 s | 177 ms |
+| `-k 80 --large` | Holds | 9.6, 36 ms | 0.94 s | 0.64 s | 144 ms |
+| `-k 75`: five minutes, 4 million files, with `kestrel check` | Misses look-ups only | 11, **70 ms** | 1.0 s | 0.65 s | 152 ms |
+
+In the five-minute run, 98.8% of look-ups are in time, and the VM's cores waited 209 s for its host's.
+The goal for a look-up's median at K = 10 is 3 ms, and is missed. On the path of large files, a deletion costs the stores 3.6 calls, and
+0.6 of the file's size written and read again.
