@@ -23,6 +23,7 @@ The rows are in order, on three VMs: four runs, one, and six. None reported a br
 
 - **Part of the gain over the first round is the instrument's:** a cheaper trace trigger, and twice as many load processes. `0c053eb` gets the new load but
   keeps its own trigger. It now holds two short runs of three at K = 110, so these runs show less CPU, and do not show a higher K than 0.1's.
+- **A later run at K = 130** (`ed18be9`, five minutes) had no failed call, so the evaluator's ceiling may have been the cause below. We cut it off too early for it to count.
 - **K = 130 had held in short runs, and missed in five minutes.** Between seconds 60 and 90, some uploads and rules never finished. We did not keep the failed calls' reasons,
   and did not run it again on `45d5765`. We then chose 110 as likely to hold, so the highest K may lie above it.
 - **Look-ups still stall briefly.** In the run that held, 99.59% were in time, but six of the 30 measured spans of ten seconds had a p99 of 55 to 191 ms. We do not know why.
