@@ -1,4 +1,4 @@
-"""A cluster run by the code of the last release, taken from git, for testing that today's code carries it over."""
+"""A cluster run by the code of a release, taken from git, for testing that today's code carries it over."""
 
 import io
 import os
@@ -11,7 +11,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 
-RELEASE = "0c053eb"
+RELEASES = RELEASE_0_1, RELEASE_0_2 = "0c053eb", "44018e1"
 GRID = """
 [stores.A]
 [stores.B]
@@ -30,11 +30,11 @@ SETTINGS = {"upload.keep": "0s"}
 DATASETS = ("copied", "taped", "held", "erased", "waiting", "dated", "scheduled", "stuck", "unevaluated")
 
 
-def released_source(folder):
+def released_source(folder, commit):
     """Unpacks the release's src/ in the folder, and returns it."""
-    archive = subprocess.run(["git", "archive", RELEASE, "src"], cwd=Path(__file__).parents[2], capture_output=True)
+    archive = subprocess.run(["git", "archive", commit, "src"], cwd=Path(__file__).parents[2], capture_output=True)
     if archive.returncode:
-        pytest.skip(f"this needs the commit {RELEASE}, and so a clone with its history")
+        pytest.skip(f"this needs the commit {commit}, and so a clone with its history")
     with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as tar:
         tar.extractall(folder, filter="data")
     return folder / "src"
@@ -43,9 +43,10 @@ def released_source(folder):
 class ReleasedCluster(Cluster):
     """Its processes and its `cli` are the release's until `upgrade`. Its `client` is always today's."""
 
-    def __init__(self, folder, settings=SETTINGS, *, grid=GRID):
-        super().__init__(folder, settings, grid=grid)
-        self._source = released_source(self.dir / "release")
+    def __init__(self, folder, settings=SETTINGS, *, grid=GRID, commit=RELEASE_0_1, ha=False):
+        super().__init__(folder, settings, grid=grid, ha=ha)
+        self.commit = commit
+        self._source = released_source(self.dir / "release", commit)
         self.contents = {}  # Of each file that `populate` has uploaded, by DID.
         self.open_upload = None  # The ticket of demo:open, whose bytes are yet to be sent.
 
