@@ -8,7 +8,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.erasure import erasures, held
+from kestrel.catalogue.erasure import held
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.people import accounts
@@ -16,27 +16,20 @@ from kestrel.catalogue.views import measures
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions.problems import problems
 from kestrel.model.errors import DataIdentifierNotFound
-from kestrel.model.files import DidKind, ReplicaState
+from kestrel.model.files import ReplicaState
 from kestrel.model.rules import Grouping
 from kestrel.model.tasks import STUCK_AFTER, Job, Later
 from kestrel.standin.faults import set_fault
-from kestrel.standin.spec import TapeSpec
-from tests.support.rig import did, eventually, only, running_rig
+from tests.support.rig import did, eventually, only
 from tests.support.rule_steps import change_store, expire, pass_time, settle, sql
+from tests.support.tapes import DATA, erase, on_two_tapes, reap, rig_with_tapes, undo
 from tests.support.trust import Doubts
-
-DATA = b"physics"
 
 
 @pytest.fixture
 async def rig(database_url, tmp_path):
-    tapes = {"T": {"tape": TapeSpec(archive_delay=0.1)}, "U": {"tape": TapeSpec(archive_delay=0.1)}}
-    async with running_rig(
-        database_url, tmp_path, {"A": {}, "B": {}, **tapes, "SLOW": {"tape": TapeSpec(archive_delay=3600)}}
-    ) as rig:
-        await rig.set("upload.keep", "0s")
+    async with rig_with_tapes(database_url, tmp_path) as rig:
         yield rig
-        assert await rig.breaches() == []
 
 
 async def all_problems(rig):
@@ -49,31 +42,6 @@ async def all_problems(rig):
 async def listed(rig):
     """The kinds of problem, but for the daemons that the test does not run."""
     return {problem.kind for problem in await all_problems(rig)} - {"part_missing"}
-
-
-async def on_two_tapes(rig, target="set", where="T|U", **terms):
-    await rig.create("box", DidKind.CONTAINER)
-    await rig.create("set")
-    await rig.attach("box", "set")
-    await rig.upload("f", "A", DATA, "set")
-    rule = await rig.add_rule(target, where, 2, **terms)
-    async with rig.running():
-        await rig.until_state(rule)
-        await rig.until_on_disk("f", "TU")
-    return rule
-
-
-async def erase(rig, name):
-    await rig.db.run(lambda tx: erasures.erase(tx, did(name), rig.author))
-
-
-async def undo(rig, name):
-    return await rig.db.run(lambda tx: erasures.undo(tx, did(name), rig.author))
-
-
-async def reap(rig):
-    async with rig.running(reaper):
-        await rig.until_idle()
 
 
 @pytest.mark.parametrize(("target", "grouping"), [("set", "DATASET"), ("box", "DATASET"), ("set", "NONE")])

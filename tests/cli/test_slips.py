@@ -69,3 +69,9 @@ def test_work_that_is_stuck_shows_no_time_left(monkeypatch, capsys):
         line.reach(5, 500)
     _, moving, stuck = capsys.readouterr().err.splitlines()
     assert ("left" in moving, "left" in stuck) == (True, False)
+
+
+def test_a_rule_that_is_waited_for_may_be_stated_again_but_not_with_other_terms(cluster, did):
+    words = ["rule", "add", did, "--where", "LYON_DISK", "--wait", "--lifetime"]
+    assert cluster.json(*words, "14d")["id"] == cluster.json(*words, "14d")["id"]
+    assert cluster.cli(*words, "15d", check=False).returncode == 1

@@ -200,14 +200,14 @@ MUTATIONS = {
         "catalogue/test_races.py::test_charges_that_share_a_lock_leave_room_for_those_that_they_cannot_see",
     ),
     "undo-without-quota": Mutation(
-        "catalogue/erasure/erasures.py",
-        "anyhow=True",
+        "catalogue/policy/twins.py",
+        "anyhow=returning",
         "anyhow=False",
         "catalogue/test_endings_and_stores.py::test_an_erasure_that_lapses_gives_back_a_rule_that_no_longer_fits",
     ),
     "tape-for-stuck-rule": skipping(
         "decisions/dooming.py",
-        "would_meet(file, replica, clause, grid)",
+        "would_meet(file, replica, clauses, grid)",
         "catalogue/test_endings_and_stores.py::test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it",
     ),
     "new-file-patience": skipping(

@@ -1,6 +1,6 @@
 """The last word on deleting replicas, given their files as they are under the hold."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
@@ -32,7 +32,7 @@ class Wants(NamedTuple):
 
     pending: bool = False  # Work that could lock it.
     sources: frozenset[str | None] = frozenset()  # The source expressions of its unfinished copies.
-    unplaced: tuple[Clause, ...] = ()  # The clauses of its stuck rules.
+    unplaced: tuple[Sequence[Clause], ...] = ()  # The clauses of each of its stuck rules.
 
 
 def doom(
@@ -83,7 +83,7 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later("An unfinished copy needs it as its source.")
-        if any(would_meet(file, replica, clause, grid) for clause in wants.unplaced):
+        if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
             return Later("A stuck rule will want it.", delay=60)
     if needs_witness(file):
         vouched = intent.witnesses and all(

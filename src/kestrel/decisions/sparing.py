@@ -1,7 +1,7 @@
 """Which replicas may be deleted, and which copies may bear witness to that."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import datetime, timedelta
 
 from kestrel.model.erasure import Undoable
@@ -81,11 +81,21 @@ def stuck_rules(file: File) -> set[int]:
     return {lock.rule for lock in file.locks if lock.store < 0}
 
 
-def would_meet(file: File, replica: Replica, clause: Clause, grid: Grid) -> bool:
-    """Whether it is a tape copy that a stuck rule will want. Such a rule otherwise spares only a number of copies."""
-    store, allowed = grid.stores[replica.store], grid.index.matching(clause.expression)
-    serving = sum(other.store in allowed for other in file.available)
-    return store.tape and not store.draining and store.id in allowed and serving <= clause.copies
+def would_meet(file: File, replica: Replica, clauses: Sequence[Clause], grid: Grid) -> bool:
+    """Whether it is a tape copy that a stuck rule may want. Such a rule otherwise spares only a number of copies.
+
+    A clause can do without it if the other copies are in enough places for it and for all clauses that vie with it.
+    """
+    store = grid.stores[replica.store]
+    if not store.tape or store.draining:
+        return False
+    others = [grid.stores[id_] for id_ in file.holders if id_ != store.id and not grid.stores[id_].draining]
+    for clause in clauses:
+        if store.id in (allowed := grid.index.matching(clause.expression)):
+            wanted = sum(rival.copies for rival in clauses if allowed & grid.index.matching(rival.expression))
+            if len({clause.place_of(other) for other in others if other.id in allowed} - {None}) < wanted:
+                return True
+    return False
 
 
 def is_needed_source(file: File, replica: Replica, source_expression: str | None, grid: Grid) -> bool:

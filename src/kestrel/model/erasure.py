@@ -7,7 +7,7 @@ from uuid import UUID
 import msgspec
 
 from kestrel.model.files import DidKind
-from kestrel.model.rules import Terms
+from kestrel.model.rules import Rule, Terms
 
 Stage = Literal["scheduled", "waiting", "window", "final"]
 
@@ -20,6 +20,12 @@ class EndedRule(msgspec.Struct):
     subscription: int | None
     by_upload: bool
     clause_ends: tuple[datetime | None, ...] | None = None
+    stores: tuple[int, ...] | None = None
+
+    @classmethod
+    def of(cls, rule: Rule, *, by_upload: bool = False) -> "EndedRule":
+        kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores
+        return cls(rule.uuid, rule.account, rule.terms, *kept)
 
 
 class Undoable(NamedTuple):

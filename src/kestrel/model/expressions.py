@@ -12,6 +12,7 @@ from kestrel.model.stores import Store
 
 MAX_LENGTH = 20_000
 MAX_NESTING = 32
+_OWN_NESTING = 8  # Room for the brackets that Kestrel puts round an expression that it has accepted.
 _REMEMBERED = 10_000
 _TOKEN = re.compile(r"[A-Za-z0-9._-]+(?:(?:[<>]=?|=)[A-Za-z0-9._-]+)?|\S")
 _TERM = re.compile(r"([A-Za-z0-9._-]+)(?:([<>]=?|=)(.+))?")
@@ -41,6 +42,13 @@ def _folded(key: str, value: str) -> str:
     return value.lower() if key in _CASELESS_KEYS or value.lower() in ("true", "false") else value
 
 
+def of_fair_length(expression: str) -> str:
+    """Only for what a user has just typed. Kestrel builds longer text from it, which must never be refused."""
+    if len(expression) > MAX_LENGTH:
+        raise InvalidRSEExpression(f"An expression may have {MAX_LENGTH:,} characters; this has {len(expression):,}.")
+    return expression
+
+
 class StoreIndex:
     """Answers expressions over one fixed set of stores."""
 
@@ -56,7 +64,7 @@ class StoreIndex:
 
     def checked(self, expression: str) -> StoreIds:
         """For what a user has just typed: an unknown name or key, or an empty result, is refused."""
-        found = self._found(expression, True)
+        found = self._found(of_fair_length(expression), True)
         if not found:
             raise InvalidRSEExpression(f"No store matches {expression!r}.{self._hint(expression)}")
         return found
@@ -75,8 +83,6 @@ class StoreIndex:
 
 class _Evaluation:
     def __init__(self, index: StoreIndex, text: str, *, strict: bool) -> None:
-        if len(text) > MAX_LENGTH:
-            raise InvalidRSEExpression(f"An expression may have {MAX_LENGTH:,} characters; this has {len(text):,}.")
         self._index, self._text, self._strict = index, text, strict
         self._tokens: list[str] = _TOKEN.findall(text)[::-1]
 
@@ -99,7 +105,7 @@ class _Evaluation:
         if token == "*":
             return self._index.everything
         if token == "(":
-            if depth == MAX_NESTING:
+            if depth == MAX_NESTING + (0 if self._strict else _OWN_NESTING):
                 raise self._error(f"brackets may nest {MAX_NESTING} deep")
             found = self._sequence(depth + 1)
             if not self._tokens or self._tokens.pop() != ")":

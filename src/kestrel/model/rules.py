@@ -116,6 +116,7 @@ class RuleRequest:
     by_upload: bool = False  # Such an erasure ends this rule too.
     clause_lifetimes: ClauseLifetimes = None
     sentence: str | None = None  # If one was given. Its "until" gives another lifetime each time that it is read.
+    stores: tuple[int, ...] | None = None  # For a rule that comes back: those that it had for all its files.
 
 
 @dataclass(frozen=True, slots=True)
@@ -146,6 +147,10 @@ class Rule:
         ends = [end or self.expires_at for end in self.clause_ends or [None] * len(self.terms.clauses)]
         wanted = [own or request.lifetime for own in request.clause_lifetimes or [None] * len(ends)]
         return any(end and (own is None or end + SAME_END < now + own) for end, own in zip(ends, wanted, strict=True))
+
+    def stands_in_for(self, request: RuleRequest, now: datetime) -> bool:
+        """Whether it keeps the copies as surely as this request for the same clauses would."""
+        return not (self.ends_before(request, now) or self.erases or self.terms.locked < request.terms.locked)
 
     @property
     def each_file_alone(self) -> bool:

@@ -213,7 +213,7 @@ async def _redirect(tx: Tx, drain: Drain, id_: int, taken: set[int], others_move
     await tx.execute(SQL.take_all)
     if await tx.value(SQL.others_redirects, drain.store) == others_moved and (rule := await revision.take(tx, id_)):
         await tx.execute(SQL.note_redirect, drain.store)
-        await revision.revise(tx, rule, replace(rule.terms, clauses=tuple(map(redirected, rule.terms.clauses))))
+        await revision.redirect(tx, rule, tuple(map(redirected, rule.terms.clauses)))
 
 
 async def _note_refusal(tx: Tx, drain: Drain, of: Remainder, why: KestrelError) -> None:

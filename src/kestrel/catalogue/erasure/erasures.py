@@ -18,11 +18,11 @@ from kestrel.catalogue.erasure import orders, subjects
 from kestrel.catalogue.erasure.orders import Case
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import rules, twins
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Cause, Giver, Order
 from kestrel.model.erasure import EndedRule, Stage
-from kestrel.model.errors import DuplicateRule, KestrelError, UnsupportedOperation
+from kestrel.model.errors import KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest
@@ -104,16 +104,7 @@ async def begin(tx: Tx, taken: Mapping[int, Case]) -> None:
         for cover in ending.rules_ended(subject, order) if subject else ():
             if cover.id in rows:
                 rule = rules.from_row(rows[cover.id])
-                kept = EndedRule(
-                    rule.uuid,
-                    rule.account,
-                    rule.terms,
-                    rule.expires_at,
-                    rule.subscription,
-                    cover.by_upload,
-                    rule.clause_ends,
-                )
-                ended[rule.did].append(kept)
+                ended[rule.did].append(EndedRule.of(rule, by_upload=cover.by_upload))
                 ids.append(rule.id)
     await rules.end(tx, ids, "rule.erased")
     await tx.for_all(SQL.begin, ((id_, msgspec.json.encode(ended[id_]).decode()) for id_ in taken))
@@ -196,6 +187,7 @@ async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
                 person,
                 by_upload=one.by_upload,
                 clause_lifetimes=tuple(end - now if end else None for end in one.clause_ends or ()) or None,
+                stores=one.stores,
             ),
         )
         for id_, ended, now, name in rows
@@ -207,10 +199,10 @@ async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
         return undone
     await tx.execute(SQL.free_rule_ids, [request.uuid for request in requests])
     # A refusal would cost the copies that were kept for this. And the ended rules' locks may still use the quota.
-    for (id_, request), outcome in zip(wanted, await rules.add(tx, requests, anyhow=True), strict=True):
+    for (id_, request), outcome in zip(wanted, await twins.bring_back(tx, requests), strict=True):
         if not isinstance(outcome, KestrelError):
             undone.restored_rules.append(outcome.uuid.hex)
-        elif not isinstance(outcome, DuplicateRule):
+        else:
             undone.refused_rules.append(f"{request.terms.wish}: {outcome.message}")
             tx.events.append(Event("rule.refused", id_, request.uuid, detail=undone.refused_rules[-1]))
     return undone

@@ -29,7 +29,7 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
             id_: Wants(
                 id_ in awaited,
                 frozenset(map(sources.get, waiting[id_])),
-                tuple(clause for rule in stuck[id_] for clause in clauses.get(rule, ())),
+                tuple(clauses.get(rule, ()) for rule in stuck[id_]),
             )
             for id_ in waiting
         }

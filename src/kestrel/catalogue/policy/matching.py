@@ -9,15 +9,12 @@ import json
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from dataclasses import replace
-from datetime import datetime
 from functools import cache, lru_cache
-from uuid import UUID
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import metadata
-from kestrel.catalogue.policy import rules, subscriptions
+from kestrel.catalogue.policy import subscriptions, twins
 from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError
 from kestrel.model.filters import Candidate, Filter, Matcher
 from kestrel.model.names import Did
@@ -97,24 +94,6 @@ async def _candidates(tx: Tx, ids: Sequence[int]) -> dict[int, Candidate]:
     return {row["id"]: Candidate._make((*row, values[row["id"]])) for row in await tx.rows(SQL.candidates, ids)}
 
 
-async def _add(tx: Tx, requests: list[RuleRequest], now: datetime) -> list[rules.Accepted | KestrelError]:
-    """A like rule from elsewhere stands in for a subscription's own only if it lasts as long."""
-    if not requests:
-        return []
-    outcomes = await rules.add(tx, requests)
-    twins = {n: UUID(str(one.details["rule"])) for n, one in enumerate(outcomes) if isinstance(one, DuplicateRule)}
-    found = await rules.get(tx, twins.values()) if twins else {}
-    again = {
-        n: replace(requests[n], terms=requests[n].terms.reworded())
-        for n, uuid in twins.items()
-        if (twin := found.get(uuid)) and twin.subscription != requests[n].subscription
-        if twin.ends_before(requests[n], now)
-    }
-    for n, outcome in zip(again, await _add(tx, list(again.values()), now), strict=True):
-        outcomes[n] = outcome
-    return outcomes
-
-
 async def make_rules(tx: Tx) -> bool:
     if not (due := await tx.rows(SQL.take_due, APPLIED_AT_ONCE)):
         return False
@@ -147,7 +126,7 @@ async def make_rules(tx: Tx) -> bool:
                 clause_lifetimes=wish.clause_lifetimes,
             )
             requests.append(((id_, did), template.digest, request))
-    outcomes = await _add(tx, [request for _, _, request in requests], now)
+    outcomes = await twins.add_unless_met(tx, [request for _, _, request in requests])
     for (match, digest, request), outcome in zip(requests, outcomes, strict=True):
         if isinstance(outcome, KestrelError) and not isinstance(outcome, DuplicateRule | DataIdentifierNotFound):
             errors[match] = f"{request.did}: {outcome.message}"

@@ -20,7 +20,7 @@ from kestrel.decisions.plans import Plan
 from kestrel.model.errors import DuplicateRule, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
-from kestrel.model.rules import OPTIONS, Grouping, Rule, Terms
+from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, Terms
 
 SQL = statements_beside(__file__)
 
@@ -41,10 +41,7 @@ async def revise(
     new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
     if new == rule:
         return None
-    if rule.terms.locked and new.terms.locked and _placing(new.terms) != _placing(rule.terms):
-        raise UnsupportedOperation(
-            f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies, stores, grouping or weight."
-        )
+    _check_unlocked(rule, new)
     rules.check_terms(new.terms, tx.grid, rule.terms)
     if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
@@ -54,9 +51,34 @@ async def revise(
     return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False)
 
 
-async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None) -> None:
+async def redirect(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> None:
+    """Like `revise`, for clauses that a drain has worded. The rule stays what it was to its owner."""
+    if clauses == rule.terms.clauses:
+        return
+    new = changed(rule, terms=await _unlike_others(tx, rule, clauses), avoid=())
+    _check_unlocked(rule, new)
+    await _set_terms(tx, rule, new, None, by_person=False)
+    await _place_again(tx, rule, new, best_effort=False)
+
+
+def _check_unlocked(rule: Rule, new: Rule) -> None:
+    if rule.terms.locked and new.terms.locked and _placing(new.terms) != _placing(rule.terms):
+        raise UnsupportedOperation(
+            f"Rule {rule.uuid.hex} is locked. Unlock it before changing its copies, stores, grouping or weight."
+        )
+
+
+async def _unlike_others(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> Terms:
+    """The rule's terms with these clauses, in words that no other rule of its account has there."""
+    terms = changed(rule.terms, clauses=clauses)
+    while await tx.value(SQL.twin, rule.id, rule.did, rule.account, rules.columns_of(terms)[0]):
+        terms = terms.reworded()
+    return terms
+
+
+async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None, *, by_person: bool = True) -> None:
     try:
-        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms))
+        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms), by_person)
     except asyncpg.UniqueViolationError:
         raise Retry("its twin was stated meanwhile") from None
     tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
@@ -69,9 +91,7 @@ async def end_clauses(tx: Tx) -> bool:
     rule = rules.from_row(row)
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
-    terms = changed(rule.terms, clauses=tuple(clause for clause, _ in left))
-    while await tx.value(SQL.twin, rule.id, rule.did, rule.account, rules.columns_of(terms)[0]):
-        terms = terms.reworded()
+    terms = await _unlike_others(tx, rule, tuple(clause for clause, _ in left))
     await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
     await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
     await _place_again(tx, rule, new, best_effort=True)

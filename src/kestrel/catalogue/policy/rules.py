@@ -18,7 +18,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import pending, planning, quotas, rule_ids
 from kestrel.decisions import plans
-from kestrel.decisions.placement import weight_of
+from kestrel.decisions.placement import Unit, weight_of
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import (
     AccessDenied,
@@ -96,12 +96,20 @@ def check_lifetime(lifetime: timedelta | None) -> None:
 
 
 async def add(
-    tx: Tx, requests: list[RuleRequest], *, dry_run: bool = False, briefly: bool = False, anyhow: bool = False
+    tx: Tx,
+    requests: list[RuleRequest],
+    *,
+    dry_run: bool = False,
+    briefly: bool = False,
+    anyhow: bool = False,
+    reworded: bool = False,
 ) -> list[Accepted | KestrelError]:
     """Invariant: an accepted rule has its stores, and quota reserved for every file that was beneath it.
 
     With `briefly`, a rule that has many datasets, or whose files must be counted, is turned down as Lengthy.
     With `anyhow`, for rules that come back, one that lacks quota or stores is accepted and is stuck until it has them.
+    If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
+    With `reworded`, the clauses are Kestrel's own wording of some that it has accepted.
     """
     targets = await dids.find_steady(tx, (request.did for request in requests))
     async with files.hold(tx, (entry.id for entry in targets.values() if entry.kind is DidKind.FILE)) as held:
@@ -125,6 +133,7 @@ async def add(
     found = [(key, row[0], row[1]) for key, row in zip(keys, await earlier, strict=True) if row[0]]
     stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
+    digests = {uuid: asked[1] for _, uuid, asked in found if asked}
     live = await get(tx, stated) if stated else {}
     units, budgets, free = await beneath, await allowed, await planning.free_space(tx)
     outcomes: list[Accepted | KestrelError] = []
@@ -139,10 +148,14 @@ async def add(
                 outcomes.append(Accepted(request.uuid, None))
                 continue
             if twin := twins.get(key[1:]):
-                raise DuplicateRule(f"The account already has this rule on {request.did}: {twin.hex}.", rule=twin.hex)
-            check_terms(request.terms, tx.grid, request.terms if anyhow else None)
-            check_lifetime(request.lifetime)
-            if target.id in too_wide:
+                message = f"The account already has this rule on {request.did}: {twin.hex}."
+                raise DuplicateRule(message, rule=twin.hex, same_request=digests.get(twin) == rule_ids.digest(request))
+            if not anyhow:
+                check_terms(request.terms, tx.grid, Terms(request.terms.clauses) if reworded else None)
+                check_lifetime(request.lifetime)
+            if target.id in too_wide and request.stores:
+                units[target.id] = [Unit(target.id, 0, 0, current=request.stores)]
+            if target.id in too_wide and not anyhow:
                 raise (Lengthy if briefly else RequestTooLarge)(
                     f"{request.did} holds over {planning.MOST_UNITS:,} collections. State a rule for each part."
                 )

@@ -9,6 +9,7 @@ from kestrel.cli import connect, output
 from kestrel.cli.arguments import DID, DURATION_TEXT, sentence_argument
 from kestrel.cli.commands.rule import SHORT_ID, rule, timeout_option, wait_and_show
 from kestrel.client.records import Placement
+from kestrel.model.errors import DuplicateRule
 from kestrel.model.names import Did
 from kestrel.model.units import format_duration, parse_duration
 
@@ -75,7 +76,17 @@ def add(did: Did, sentence: str | None, wait: bool, timeout: timedelta | None, *
     check_options(sentence, wait, timeout, options)
     if sentence is None and options["where"] is None:
         raise click.UsageError('Say where: give --where, or a sentence such as "two copies on disk".')
-    placed = connect().add_rule(did, sentence=sentence, **options)
+    try:
+        placed = connect().add_rule(did, sentence=sentence, **options)
+    except DuplicateRule as twin:
+        if not (wait and twin.details.get("same_request")):
+            raise
+        # A wait that ran out has exit code 75, which asks for the same command again.
+        earlier = connect().rule(str(twin.details["rule"]))
+        ends = f"ends {output.when(earlier.expires_at)}" if earlier.expires_at else "never ends"
+        nothing_new = Placement(earlier.id, [], 0, 0, 0)
+        report(nothing_new, f"Rule {earlier.id} was stated so before, and {ends}.", False, wait, timeout)
+        return
     if options["dry_run"]:
         placed.id = None
     subject = f"Rule {placed.id} keeps" if placed.id else "Would keep"

@@ -1,0 +1,40 @@
+"""States rules that nobody is there to state again, although their account has a rule of the same text: a twin."""
+
+from dataclasses import replace
+from uuid import UUID
+
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import rules
+from kestrel.model.errors import DuplicateRule, KestrelError
+from kestrel.model.rules import Rule, RuleRequest
+
+Outcomes = list[rules.Accepted | KestrelError]
+
+
+async def add_unless_met(tx: Tx, requests: list[RuleRequest]) -> Outcomes:
+    """DuplicateRule is then the outcome only where the twin is as good, or is of the same subscription."""
+    return await _add(tx, requests, returning=False, reworded=False)
+
+
+async def bring_back(tx: Tx, requests: list[RuleRequest]) -> Outcomes:
+    """Each gets its own id again. No twin stands in, since its owner may have meant it as a stopgap, and remove it."""
+    return await _add(tx, requests, returning=True, reworded=False)
+
+
+async def _add(tx: Tx, requests: list[RuleRequest], *, returning: bool, reworded: bool) -> Outcomes:
+    if not requests:
+        return []
+    outcomes = await rules.add(tx, requests, anyhow=returning, reworded=reworded)
+    twins = {n: UUID(str(one.details["rule"])) for n, one in enumerate(outcomes) if isinstance(one, DuplicateRule)}
+    if twins and not returning:
+        found, now = await rules.get(tx, twins.values()), await tx.now()
+
+        def meets(twin: Rule | None, request: RuleRequest) -> bool:
+            own = twin and twin.subscription and twin.subscription == request.subscription
+            return bool(own or (twin and twin.stands_in_for(request, now)))
+
+        twins = {n: uuid for n, uuid in twins.items() if not meets(found.get(uuid), requests[n])}
+    again = [replace(requests[n], terms=requests[n].terms.reworded()) for n in twins]
+    for n, outcome in zip(twins, await _add(tx, again, returning=returning, reworded=True), strict=True):
+        outcomes[n] = outcome
+    return outcomes

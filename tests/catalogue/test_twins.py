@@ -1,0 +1,119 @@
+"""A rule that Kestrel states or rewords by itself is lost neither to another of the same text, nor to its size."""
+
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import planning, rules, twins
+from kestrel.model.errors import DuplicateRule, InvalidRSEExpression
+from kestrel.model.expressions import MAX_LENGTH, MAX_NESTING
+from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
+from tests.support.rig import did, only
+from tests.support.rule_steps import add_as, expire, locked_at, pass_time, revising, settle, sql
+from tests.support.tapes import DATA, erase, on_two_tapes, reap, rig_with_tapes, undo
+
+
+@pytest.fixture
+async def rig(database_url, tmp_path):
+    async with rig_with_tapes(database_url, tmp_path) as rig:
+        yield rig
+
+
+async def add_clauses(rig, name, *expressions, **options):
+    request = RuleRequest(did(name), 1, Terms(tuple(Clause(1, one) for one in expressions)), **options)
+    return only(await rig.db.run(lambda tx: rules.add(tx, [request]))).uuid
+
+
+async def terms_of(rig, uuid):
+    return (await rig.db.read(lambda tx: rules.get(tx, [uuid])))[uuid].terms
+
+
+def longest(name):
+    return name + " " * (MAX_LENGTH - len(name))
+
+
+@pytest.mark.parametrize("way", ["undo", "lapse"])
+async def test_an_ended_rule_comes_back_beside_a_twin(rig, way):
+    rule = await on_two_tapes(rig)
+    await erase(rig, "set")
+    await rig.add_rule("set", "T|U", 2, lifetime=600)
+    if way == "undo":
+        assert (await undo(rig, "set")).restored_rules == [rule.hex]
+    else:
+        await rig.db.run(lambda tx: accounts.change(tx, "ada", status="suspended"))
+    await pass_time(rig, 20)
+    await expire(rig)
+    await settle(rig)
+    assert await locked_at(rig, "f") == "TU" and (await rig.progress(rule)).state == "OK"
+
+
+@pytest.mark.parametrize("twin", ["as good", "shorter", "erases", "unlocked"])
+async def test_a_twin_stands_in_only_if_it_is_as_good(rig, twin):
+    await rig.create("set")
+    days = 1 if twin == "shorter" else 9
+    await add_as(rig, 1, "set", longest("A"), lifetime=days * 86400, erases=twin == "erases")
+    request = rig.request("set", longest("A"), lifetime=5 * 86400, locked=twin == "unlocked")
+    [outcome] = await rig.db.run(lambda tx: twins.add_unless_met(tx, [request]))
+    assert isinstance(outcome, DuplicateRule if twin == "as good" else rules.Accepted)
+
+
+@pytest.mark.parametrize("grouping", Grouping)
+async def test_an_undo_gives_back_the_rule_of_a_container_that_has_grown_too_wide(rig, grouping, monkeypatch):
+    rule = await on_two_tapes(rig, "box", grouping=grouping)
+    await rig.db.run(revising(rule, where="T|U|SLOW|A|B"))
+    monkeypatch.setattr(planning, "MOST_UNITS", 0)
+    await erase(rig, "box")
+    await settle(rig)
+    assert (await undo(rig, "box")).restored_rules == [rule.hex]
+    await settle(rig)
+    assert await locked_at(rig, "f") == "TU" and (await rig.progress(rule)).state == "OK"
+
+
+async def test_a_stuck_rule_keeps_a_tape_copy_for_each_of_its_clauses(rig):
+    await rig.create("set")
+    await rig.upload("f", "A", DATA, "set")
+    await rig.add_rule("f", "A")
+    rule = await add_clauses(rig, "set", "T|U", "U|T")
+    async with rig.running():
+        await rig.until_state(rule)
+    await erase(rig, "set")
+    await settle(rig)
+    await rig.set_quota("*", len(DATA))
+    await undo(rig, "set")
+    await settle(rig)
+    assert (await rig.progress(rule)).state == "STUCK"
+    await reap(rig)
+    assert set(rig.on_disk("f")) == {"A", "T", "U"}
+
+
+async def test_a_clause_ends_although_the_rest_is_a_twin_of_the_greatest_length(rig):
+    await rig.create("set")
+    await add_clauses(rig, "set", longest("T"))
+    rule = await add_clauses(rig, "set", "A", longest("T"), clause_lifetimes=(timedelta(0), None))
+    await expire(rig)
+    assert (await terms_of(rig, rule)).copies == 1
+
+
+async def test_clauses_that_are_each_within_the_limits_can_be_read_together(rig):
+    nested = "(" * MAX_NESTING + "A" + ")" * MAX_NESTING
+    index = rig.db.grid.index
+    for clause in (nested, longest("A")):
+        together = Terms((Clause(1, clause), Clause(1, "B"))).expression
+        assert index.matching(together) == index.checked(clause) | index.checked("B")
+        with pytest.raises(InvalidRSEExpression):
+            index.checked(together)
+
+
+async def test_a_drain_moves_rules_that_become_twins_and_each_stays_the_uploads(rig):
+    await rig.upload("f", "A")
+    both = [await add_as(rig, 1, "f", where, by_upload=True) for where in ("A", "A|A")]
+    await settle(rig)
+    await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
+    for _ in both:
+        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await draining.advance(rig.db)
+        await settle(rig)
+    assert await locked_at(rig, "f") == "BB"
+    assert await sql(rig, "SELECT by_upload FROM rules WHERE uuid = ANY($1::uuid[])", both) == [(True,), (True,)]
