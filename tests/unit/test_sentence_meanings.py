@@ -74,6 +74,9 @@ MEANINGS = {
     "two on tape; one on disk for 30 days": "2 CLF, 1 clft 30d",
     "Keep two on tape. Keep one on disk for 30 days.": "2 CLF, 1 clft 30d",
     "one on disk for 30 days, one on tape, then delete the data after 1 year": "1 clft 30d, 1 CLF 365d erase",
+    "Keep two on tape. Keep one on disk. Delete the data after 30 days.": "2 CLF 30d, 1 clft 30d erase",
+    "Keep two on tape and one on disk. Delete after 30 days.": "2 CLF 30d, 1 clft 30d erase",
+    "two on tape; one on disk; delete after 30 days": "2 CLF 30d, 1 clft 30d erase",
     "one on disk delete after 30 days": "1 clft 30d erase",
     # A clause that borrows from the one before, or divides it up.
     "one copy on tape at CERN and another at Lyon": "1 C, 1 L",
@@ -86,6 +89,7 @@ MEANINGS = {
     "two copies on tape at different sites: one at CERN and the other at FNAL": "1 C, 1 F",
     "two on tape, one at CERN and one at FNAL, and one on disk": "1 C, 1 F, 1 clft",
     "two on tape, one at Tokyo and one at FNAL": "1 , 1 F",
+    "two copies on different continents, one in Europe and one in Asia": "1 cClL, 1 t",
     "three copies, two on disk and one on tape": "2 clft, 1 CLF",
     "two in Europe for 30 days, one on disk and one on tape": "1 cl 30d, 1 CL 30d",
     # Alternatives.
@@ -98,6 +102,8 @@ MEANINGS = {
     "one on disk or on tape": "1 cClLfFt",
     "one on tape or in Asia": "1 CLFt",
     "one on disk in Asia or at CERN_TAPE": "1 Ct",
+    "one on CERN tape or FNAL tape": "1 CF",
+    "one at CERN tape or on disk in Asia": "1 Ct",
     "one on disk at CERN, Lyon or Tokyo": "1 clt",
 }
 
@@ -164,6 +170,23 @@ REFUSED = [
     "one permanent copy on tape for 30 days",
     "one permanent copy on tape and one on disk, delete after 30 days",
     "replicate to CERN and Lyon",
+    "For 30 days, keep one copy on disk. Keep one copy on tape.",
+    "Delete after 30 days: one on disk. Keep one on tape.",
+    "for 30 days one on disk; one on tape",
+    "Keep two copies on tape. Plus one on disk, for 30 days.",
+    "Keep two copies on tape. And one on disk, delete after 30 days.",
+    "Keep two copies on tape. Keep one on disk. Delete after 30 days.",
+    "one on tape; and another anywhere, keep for 7d",
+    "two copies on different continents, one at tier 0 and one at tier 2",
+    "two copies at different sites: one on disk in Asia and one on tape",
+    "two copies at different sites: one on tape at Tokyo and one on disk at Tokyo",
+    "archive to CERN or FNAL tape",
+    "two copies on CERN, Lyon or FNAL tape",
+    "one copy at CERN tape or disk",
+    "one copy not at CERN or FNAL tape",
+    "two copies at tier 0 and 1 on tape",
+    "two copies with tier=1 and 2 in Asia",
+    "one on tape, delete after 1.000 days",
 ]
 
 

@@ -36,7 +36,7 @@ def test_the_sentence_of_the_manual():
         ("one in the North America", [Clause(1, "continent=north-america")], None),
         ("Keep 3 replicas.", [Clause(3, "*")], None),
         ("a copy at geneva_tape for two weeks", [Clause(1, "GENEVA_TAPE")], 14),
-        ("one on tape; and another anywhere, keep for 7d", [Clause(1, "type=tape"), Clause(1, "*")], 7),
+        ("one on tape, and another anywhere, keep for 7d", [Clause(1, "type=tape"), Clause(1, "*")], 7),
     ],
 )
 def test_other_wordings_never_erase(text, clauses, days):

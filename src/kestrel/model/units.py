@@ -40,6 +40,8 @@ def parse_duration(text: str) -> timedelta:
         raise InvalidObject(f"{text!r} could be minutes or months: write {match[1]}min or {match[1]}months.")
     if not match or match[2].lower() not in _SECONDS:
         raise InvalidObject(f"{text!r} is not a duration: give a number and a unit, such as 30s, 10min, 12h or 180d.")
+    if _SECONDS[match[2].lower()] >= _DAY and re.fullmatch(r"[1-9]\d{0,2}\.\d{3}", match[1]):
+        raise InvalidObject(f"The point in {text!r} could mark thousands. Leave it out, or give fewer decimals.")
     seconds = Decimal(match[1]) * _SECONDS[match[2].lower()]
     if seconds > LONGEST.total_seconds():
         raise InvalidObject(f"{text!r} is longer than 1,000 years.")

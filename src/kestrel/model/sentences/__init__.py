@@ -3,6 +3,7 @@
 docs/sentences.md has the grammar. A sentence gets its plain meaning or is refused.
 """
 
+import re
 from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 from typing import NamedTuple
@@ -18,7 +19,8 @@ from kestrel.model.sentences.words import Words, ambiguous
 
 LONGEST = 2000
 
-_JOINTS = (", and", "; and", ", plus", "; plus", "and", "plus", ",", ";", ":")
+_JOINTS = (*(f"{mark} {word}" for mark in ",;." for word in ("and", "plus")), "and", "plus", ",", ";", ".", ":")
+_ENDS_IN_A_NUMBER = re.compile(r"(\D.*[=<>-])?\d+")
 _OPENINGS = ("i want", "we want", "i need", "we need", "make", "create", "store", "put")
 
 
@@ -73,9 +75,8 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             if overall:
                 raise InvalidObject('A sentence may say "for" or "delete after" only once for all its clauses.')
             overall, leading = span, not wishes
-            apart = any(wish.stands_alone and not wish.joint.endswith(("and", "plus")) for wish in wishes)
-            parted = apart and not joint.startswith(";")
-            if wishes and (words or parted or (not joint and len(wishes) > 1)):
+            of_the_data = span.erases and any(data in words.since(start).lower() for data in DATA)
+            if wishes and (words or not _reaches_all(wishes, joint, of_the_data)):
                 raise ambiguous(
                     words.since(start),
                     'For all the copies, say it only once, last, after a comma or "and". For one clause, say '
@@ -85,12 +86,27 @@ def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], S
             if keep:
                 words.position = start + 1
             wishes.append(reader.read(f"{joint} keep" if keep and joint else joint, first=not wishes))
-            if leading and wishes[-1].span:
+            if leading and (wishes[-1].span or (len(wishes) > 1 and wishes[-1].stands_alone)):
                 raise ambiguous(wishes[-1].said, "Put each lifetime after its own clause.")
         if not words:
             return wishes, overall
+        before = words.position - 1
+        after_number = _ENDS_IN_A_NUMBER.fullmatch(words.since(before))
         joint = words.take(*_JOINTS) or ""
+        if after_number and joint == "and" and words.ahead() and words.ahead()[0].isdecimal():  # "At tier 0 and 1".
+            raise ambiguous(
+                f"{words.since(before)} {words.ahead()[0]}", 'For a choice say "or". For more copies say "plus".'
+            )
         if not joint and not words.at("delete", "then delete", "for"):
             raise words.unexpected('a comma, or a place such as "on disk"', places.names)
         if joint == ":" and len(wishes) > 1:
             raise InvalidObject("A colon may follow only the first clause, to say where its copies go.")
+
+
+def _reaches_all(wishes: list[Wish], joint: str, of_the_data: bool) -> bool:
+    """Whether a lifetime that comes last, after that joint, is plainly for every clause and not for the last alone."""
+    apart = [wish for wish in wishes[1:] if wish.stands_alone]
+    if not apart:
+        return bool(joint) or len(wishes) == 1
+    listed = joint.startswith(";") and all(wish.joint.startswith(";") for wish in apart)
+    return listed or (joint.startswith((";", ".")) and of_the_data)

@@ -64,7 +64,7 @@ class Wish:
     @property
     def stands_alone(self) -> bool:
         """It is said as a sentence of its own, so a lifetime at its end does not plainly reach the clauses before."""
-        return self.joint.startswith(";") or self.joint.endswith("keep")
+        return self.joint.startswith((";", ".")) or self.joint.endswith("keep")
 
     @property
     def media(self) -> list[Condition]:
@@ -239,6 +239,12 @@ class ClauseReader:
     def _check_alternatives(self, wish: Wish) -> None:
         groups, matching = _alternatives(wish.wanted), self._places.index.matching
         spell_out = 'Give each alternative in full, as in "on disk in Asia or on tape in Europe".'
+        # In "Geneva or Chicago tape", the medium may be for both. So may the site in "Geneva tape or disk".
+        lone = [place for group in groups if len(group) == 1 for place in group[0].places]
+        every = [place for one in wish.wanted for place in one.places]
+        for places, beside in ((lone, every), *((one.places, one.places) for one in wish.unwanted)):
+            if any(place.medium_apart for place in beside) and not all(place.names_its_medium for place in places):
+                raise ambiguous(wish.said, 'Say the medium first, as in "on tape at Geneva or Chicago".')
         for group in groups:
             locations = [one for one in group if not one.is_medium]
             if len(locations) > 1 and any(len(one.keys) > 1 for one in locations):  # "In Europe at tier 1 or in Asia".

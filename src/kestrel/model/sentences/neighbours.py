@@ -9,8 +9,10 @@ from itertools import pairwise, permutations
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIds, StoreIndex
 from kestrel.model.sentences.clauses import Wish, expression_of
+from kestrel.model.sentences.places import STORE
 from kestrel.model.sentences.words import ambiguous
 
+_GEOGRAPHY = ("site", "continent")  # A site does not move.
 _ADD_UP = 'Clauses add up if "plus" joins them: "two on tape plus one in Asia".'
 
 
@@ -93,9 +95,17 @@ def _parts_of(head: Wish, following: list[Wish], index: StoreIndex) -> list[Wish
 
 
 def _apart(head: Wish, parts: list[Wish], index: StoreIndex) -> bool:
-    """Whether the parts' own places keep their copies as far apart as the head asks."""
-    stores = [index.matching(_within(head, part).expression) for part in parts]
-    return all(sum(bool(ids & some) for some in stores) < 2 for ids in index.values[head.apart_by or ""].values())
+    """Whether the parts' own words keep their copies as far apart as the head asks. The grid may change."""
+    if (key := head.apart_by or "") == STORE:
+        return True
+    binding = {key, STORE, *(_GEOGRAPHY if key in _GEOGRAPHY else ())}
+    stores = []
+    for part in parts:
+        named = [one for one in part.locations if one.keys <= binding and not {"<", ">"} & set(one.term)]
+        if not named:
+            return False
+        stores.append(index.matching(expression_of(named, [])))
+    return all(sum(bool(ids & some) for some in stores) < 2 for ids in index.values[key].values())
 
 
 def _within(head: Wish, part: Wish) -> Wish:

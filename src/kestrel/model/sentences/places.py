@@ -21,6 +21,11 @@ _TEST = re.compile(r"([A-Za-z0-9._-]+)(?:[<>]=?|=)[A-Za-z0-9._-]+")
 class Place(NamedTuple):
     key: str  # The attribute that it tests.
     term: str  # As in an expression.
+    medium_apart: bool = False  # A store whose name was said with its medium as a word of its own: "Chicago tape".
+
+    @property
+    def names_its_medium(self) -> bool:
+        return self.key == STORE and any(word in self.term.lower() for word in MEDIA)
 
 
 def medium(word: str) -> Place:
@@ -82,7 +87,8 @@ class Places:
                     terms = " or ".join(place.term for place in meanings.values())
                     raise InvalidObject(f"{' '.join(said)!r} could mean {terms}. Write one of those.")
                 words.position += length
-                return next(iter(meanings.values()))
+                [place] = meanings.values()
+                return place._replace(medium_apart=place.key == STORE and any(word.lower() in MEDIA for word in said))
         return None
 
     def attribute(self, words: Words, *, plural: bool) -> str:

@@ -30,7 +30,7 @@ _KEYWORDS = (
 
 class Words:
     def __init__(self, text: str) -> None:
-        text = " ".join(text.split()).removesuffix(".").replace(". ", "; ")
+        text = " ".join(text.split()).removesuffix(".").replace(". ", " . ")
         self._all: list[str] = _TOKEN.findall(_SPACED_RELATION.sub(r"\1", text))
         self._lower = [word.lower() for word in self._all]
         self.position = 0
@@ -43,7 +43,7 @@ class Words:
         return self._all[self.position : self.position + count]
 
     def since(self, position: int) -> str:
-        return " ".join(self._all[position : self.position]).replace(" ,", ",")[:200]
+        return " ".join(self._all[position : self.position]).replace(" ,", ",").replace(" .", ".")[:200]
 
     def at(self, *phrases: str) -> str | None:
         """The first of the phrases that comes next."""
