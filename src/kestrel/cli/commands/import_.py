@@ -20,14 +20,7 @@ def import_() -> None:
 @import_.command()
 @click.option("--config", type=FILE, required=True, help="The rucio.cfg of a client of the Rucio to read.")
 @click.option("--token-file", type=FILE, help="Holds a Rucio token, if the configuration has no password.")
-@click.option(
-    "--progress-file",
-    type=click.Path(dir_okay=False, writable=True, path_type=Path),
-    default="kestrel-import.progress",
-    show_default=True,
-    help="Lets an interrupted import skip what it had finished.",
-)
-def rucio(config: Path, token_file: Path | None, progress_file: Path) -> None:
+def rucio(config: Path, token_file: Path | None) -> None:
     """Import a running Rucio's stores, accounts, limits, scopes, files, collections and rules.
 
     Each replica is checked at its store before it is listed. All expiry, erasure and deletion stop until an operator
@@ -41,7 +34,7 @@ def rucio(config: Path, token_file: Path | None, progress_file: Path) -> None:
             progress.unit = what
             progress.reach(count)
 
-        ledger = Ledger(progress_file, f"{source.url} {client.profile.urls[0]}", tell)
+        ledger = Ledger(tell)
         import_rucio(source, client, ledger)
     output.show({"imported": ledger.counts, "problems": ledger.problems}, lambda _: _print_counts(ledger))
     failures.exit_if_any(ledger.problems, "Mend these and repeat the command before you resume deletion.", noun="item")

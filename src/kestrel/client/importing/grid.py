@@ -14,7 +14,9 @@ from kestrel.model.errors import Duplicate, UnsupportedOperation
 from kestrel.model.urls import single_slashes
 
 SWITCHES = ("availability_read", "availability_write", "availability_delete")
-_SECRET = re.compile(r"secret|password|token|access_key", re.IGNORECASE)  # Every user can read attributes.
+BY_TRANSFERS = "third_party_copy_read"
+WEB_SCHEMES = ("davs", "https")
+_SECRET = re.compile(r"secret|password|(?<!space)token|access_key", re.IGNORECASE)  # Every user can read attributes.
 
 
 class GridImport:
@@ -23,6 +25,7 @@ class GridImport:
         self._accounts: set[str] = set()
         self._adding_account = threading.Lock()
         self._roots: dict[str, list[str]] = {}  # By store: what may stand before a replica's path in its URL.
+        self._protocols: dict[str, list[dict[str, Any]]] = {}
 
     def run(self) -> list[str]:
         """Returns the scopes."""
@@ -49,6 +52,14 @@ class GridImport:
         path = single_slashes(urlsplit(url).path)
         return next((path.removeprefix(root) for root in self._roots[store] if path.startswith(root)), None)
 
+    def path_by_name(self, store: str, did: str) -> str | None:
+        """For a store that users may not read: where Rucio's own transfers would look."""
+        for protocol in self._protocols[store]:
+            if protocol["scheme"] in WEB_SCHEMES and protocol["domains"]["wan"].get(BY_TRANSFERS) is not None:
+                question = {"lfn": did, "scheme": protocol["scheme"], "domain": "wan", "operation": BY_TRANSFERS}
+                return self.path_at(store, self._rucio.get(route("rses", store, "lfns2pfns"), **question)[did])
+        return None
+
     def _import_store(self, name: str, url: str | None) -> None:
         """A store that Kestrel has already keeps its address and its switches."""
         rse = self._rucio.get(route("rses", name))
@@ -57,8 +68,12 @@ class GridImport:
             self._kestrel.post(route("rses", name), {"rse_type": rse["rse_type"]})
         if not url:
             protocol = _web_protocol(rse)
-            self._kestrel.post(route("rses", name, "protocols", protocol["scheme"]), protocol)
-            self._kestrel.put(route("rses", name), {switch: rse[switch] for switch in SWITCHES})
+            switches = {switch: str(rse[switch]).lower() for switch in SWITCHES}
+            self._kestrel.post(route("rses", name, "protocols", protocol["scheme"]), protocol, **switches)
+        ours = self._kestrel.get(route("rses", name))
+        if laxer := [switch for switch in SWITCHES if ours[switch] and not rse[switch]]:
+            self._ledger.problems[f"switches of {name}"] = f"Rucio has {' and '.join(laxer)} off, and Kestrel has not."
+        self._protocols[name] = rse["protocols"]
         prefixes = [urlsplit(url or "").path, *(protocol["prefix"] for protocol in rse["protocols"])]
         roots = [single_slashes(f"/{prefix}/") for prefix in prefixes if prefix]
         self._roots[name] = sorted(roots, key=len, reverse=True)
@@ -79,14 +94,20 @@ class GridImport:
     def _import_account(self, name: str) -> None:
         path = route("accounts", name)
         account = self._rucio.get(path)
+        new = False
         with suppress(Duplicate):
             self._kestrel.post(path, {"type": account["account_type"], "email": account["email"]})
+            new = True
         self._ledger.count("accounts")
         if account["status"] != "ACTIVE":  # Rucio tells nothing more of such an account.
             self._kestrel.put(path, {"status": "SUSPENDED"})
             return
         for attribute in self._rucio.get(f"{path}/attr/"):
-            self._kestrel.post(path + route("attr", attribute["key"]), {"value": attribute["value"]})
+            if new or attribute["key"] != "admin":
+                self._kestrel.post(path + route("attr", attribute["key"]), {"value": attribute["value"]})
+            elif str(attribute["value"]).lower() in ("true", "1") and not self._kestrel.get(path)["admin"]:
+                # The right may have been taken away here since an earlier run.
+                self._ledger.problems[f"rights of {name}"] = "It is an administrator in Rucio, and not in Kestrel."
         for identity in self._rucio.values(f"{path}/identities"):
             if identity["type"] == "OIDC":
                 with self._ledger.trying(f"identity {identity['identity']}"), suppress(Duplicate):
@@ -94,16 +115,18 @@ class GridImport:
         limits = self._rucio.get(f"{path}/limits/local")
         for expression, limit in self._rucio.get(f"{path}/limits/global").items():
             limits[expression] = min(limit["limit"], limits.get(expression, math.inf))
+        ours = {one["expression"]: one["limit"] for one in self._kestrel.get("/v1/quotas", account=name)}
         for expression, size in limits.items():
             with self._ledger.trying(f"limit of {name} on {expression}"):
-                body = {"bytes": -1 if size == math.inf else int(size)}
-                self._kestrel.post(path + route("limits", "global", expression), body)
+                if (limit := ours.get(expression, -1)) is not None and limit < size:  # An operator may have raised it.
+                    body = {"bytes": -1 if size == math.inf else int(size)}
+                    self._kestrel.post(path + route("limits", "global", expression), body)
                 self._ledger.count("limits")
 
 
 def _web_protocol(rse: dict[str, Any]) -> dict[str, Any]:
     """The WebDAV address that Rucio prefers for reading."""
-    offered = [protocol for protocol in rse["protocols"] if protocol["scheme"] in ("https", "davs")]
+    offered = [protocol for protocol in rse["protocols"] if protocol["scheme"] in WEB_SCHEMES]
     if not offered:
         raise UnsupportedOperation("It has no https or davs protocol. Add a store of its name first, or give it one.")
     best = min(offered, key=lambda protocol: protocol["domains"]["wan"]["read"] or math.inf)

@@ -1,21 +1,18 @@
 """What an import has done, and what it could not."""
 
-import hashlib
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 from kestrel.model.errors import AccessDenied, CannotAuthenticate, KestrelError, ServiceUnavailable
 
 
 class Ledger:
-    """Every step of an import can be repeated. The file only saves time, by naming the batches that went well."""
+    """Nothing is remembered from one run to the next: each compares the two catalogues afresh."""
 
-    def __init__(self, file: Path, pair: str, tell: Callable[[str, int], None]) -> None:
-        self._file, self._pair, self._tell = file, pair, tell
-        self._finished = set(file.read_text().split()) if file.exists() else set()
+    def __init__(self, tell: Callable[[str, int], None]) -> None:
+        self._tell = tell
         self._lock = threading.Lock()
         self.counts: Counter[str] = Counter()
         self.problems: dict[str, str] = {}
@@ -34,16 +31,3 @@ class Ledger:
             raise
         except KestrelError as refusal:
             self.problems[thing] = refusal.message
-
-    def once(self, step: str, names: list[str], work: Callable[[list[str]], bool]) -> None:
-        """`work` returns whether all went well."""
-        digest = hashlib.sha256("\n".join([self._pair, step, *names]).encode()).hexdigest()[:32]
-        if digest in self._finished:
-            self.count(f"{step} done earlier", len(names))
-        elif work(names):
-            with self._lock, self._file.open("a") as file:
-                file.write(f"{digest}\n")
-
-    def close(self) -> None:
-        """The next import reads everything again, and so catches up."""
-        self._file.unlink(missing_ok=True)

@@ -13,9 +13,14 @@ from kestrel.client.connections import BROKEN, Reply, Server, trusting
 from kestrel.client.profile import client_section
 from kestrel.client.transport import TRY_AGAIN, error_named
 from kestrel.model.errors import CannotAuthenticate, KestrelError, ServiceUnavailable
+from kestrel.model.names import Did
 
 TIMEOUT = 600.0
 PAUSES = (0, 0.5, 1, 2, 4)  # Before each try.
+
+
+def did_of(record: dict[str, Any]) -> str:
+    return str(Did(record["scope"], record["name"]))
 
 
 class Rucio:

@@ -73,6 +73,12 @@ class RseSettings(Input):
         return {name: value for name, value in fields.items() if value is not None}
 
 
+class Switches(Input):
+    availability_read: bool = True
+    availability_write: bool = True
+    availability_delete: bool = True
+
+
 class RseFilter(Input):
     expression: str | None = None
 
@@ -188,13 +194,15 @@ async def list_protocols(call: Call, rse: str, query: ProtocolFilter) -> list[Pr
 
 
 @route("POST", "/rses/{rse}/protocols/{scheme}", Who.ADMIN, status=201)
-async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> None:
-    """With https or davs, gives the store its address and switches it on. Other schemes are for reading only.
+async def add_protocol(call: Call, rse: str, scheme: str, query: Switches, body: Protocol) -> None:
+    """With https or davs, gives the store its address and switches on what the query does not keep off.
 
-    Kestrel tells clients which implementation to use, whatever `impl` says.
+    Other schemes are for reading only. Kestrel tells clients which implementation to use, whatever `impl` says.
     """
     refuse_options(body, "extended_attributes")
     if scheme not in read_urls.OWN_SCHEMES:
+        if query != Switches():
+            raise UnsupportedOperation("Only a store's https protocol takes switches.")
         return await _add_read_url(call, rse, scheme, body)
     if body.domains and not all(body.domains.get("wan", {}).get(operation) for operation in _EVERY_OPERATION):
         raise UnsupportedOperation("A store's https protocol must allow read, write and delete in the domain wan.")
@@ -203,7 +211,7 @@ async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> Non
     async def work(tx: Tx) -> None:
         if (known := (await stores.hold(tx)).get(rse)) and known.url:
             raise Duplicate(f"{rse} has the address {known.url}, and a store has only one. Remove that first.")
-        await stores.change(tx, rse, url=url, **dict.fromkeys(SWITCHED_OFF, True))
+        await stores.change(tx, rse, url=url, **RseSettings(**msgspec.structs.asdict(query)).changes())
 
     await call.write(work)
 

@@ -1,0 +1,219 @@
+"""An import that exits with 0 has left Kestrel agreeing with a Rucio that changes between the runs."""
+
+import json
+import secrets
+import threading
+import time
+import zlib
+from email.utils import formatdate
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+
+from kestrel.client.importing.grid import GridImport
+from kestrel.client.importing.ledger import Ledger
+from kestrel.model.errors import ServiceUnavailable
+
+CLUSTER = {"grid": "[stores.A]\n[stores.B]", "settings": {"deletion.token_life": "1s"}}
+DAY = 86400
+
+
+def date(ahead):
+    return formatdate(time.time() + ahead, usegmt=True).replace("GMT", "UTC")
+
+
+class SmallRucio(ThreadingHTTPServer):
+    """One account, which has one scope of its name with the dataset `run`. The forms are those of the recording."""
+
+    def __init__(self, cluster, folder):
+        super().__init__(("127.0.0.1", 0), Answering)
+        self.cluster, self.folder, self.name = cluster, folder, f"u{secrets.token_hex(4)}"
+        self.files, self.rules, self.attributes, self.stores = {}, [], [], ["A", "B"]
+        self.open, self.limit, self.failing = True, 10**6, None
+        self.reading_at_b = "davs"  # Or "srm", which Rucio then prefers, or None if only its transfers may read.
+
+    def add_file(self, name, stores="AB"):
+        for store in stores:
+            (path := self.cluster.store_root(store) / self.name / f"old-{name}").parent.mkdir(exist_ok=True)
+            path.write_text(name)
+        self.files[name] = stores
+
+    def add_rule(self, **fields):
+        rule = dict.fromkeys(("weight", "source_replica_expression", "comments", "expires_at", "child_rule_id"))
+        rule |= {"id": secrets.token_hex(16), "scope": self.name, "name": "run", "account": self.name, "state": "OK"}
+        rule |= {"copies": 2, "rse_expression": "A|B", "grouping": "DATASET", "locked": False}
+        self.rules.append(rule | {"activity": None, "priority": 3, "purge_replicas": False} | fields)
+        return self.rules[-1]
+
+    def run(self):
+        """The problems, or None if it was stopped."""
+        config = f"[client]\nrucio_host = http://127.0.0.1:{self.server_port}\nusername = u\npassword = p\n"
+        (self.folder / "rucio.cfg").write_text(config)
+        done = self.cluster.cli("import", "rucio", "--config", "rucio.cfg", "--json", check=False, cwd=self.folder)
+        problems = json.loads(done.stdout).get("problems")
+        assert (done.returncode == 0) == (problems == {})
+        return problems
+
+    def url(self, store, name):
+        return f"davs://127.0.0.1:{self.server_port}/data/{self.name}/old-{name}"
+
+    def described(self, name):
+        file = {"did_type": "FILE", "bytes": len(name), "adler32": f"{zlib.adler32(name.encode()):08x}"}
+        shown = {"did_type": "DATASET", "is_open": self.open, "monotonic": False} if name == "run" else file
+        return shown | {"scope": self.name, "name": name, "account": self.name, "md5": None, "guid": None}
+
+    def listed(self, name, schemes):
+        urls = {store: [self.url(store, name)] for store in self.files[name]}
+        if self.reading_at_b == "srm" and not schemes:
+            urls["B"] = [f"srm://127.0.0.1/srm/managerv2?SFN=/pnfs/old-{name}"]
+        elif not self.reading_at_b:
+            del urls["B"]
+        return {"scope": self.name, "name": name, "rses": urls, "states": dict.fromkeys(self.files[name], "AVAILABLE")}
+
+    def values(self, path, query=None, body=None):
+        names = [one["name"] for one in body["dids"]] if body else []
+        match path.strip("/").split("/"):
+            case ["rses"]:
+                return [{"rse": name} for name in self.stores]
+            case ["rses", store]:
+                wan = {"read": 1, "third_party_copy_read": 1}
+                address = {"scheme": "davs", "hostname": "127.0.0.1", "port": self.server_port, "prefix": "/data/"}
+                on = {f"availability_{one}": store != "SHUT" for one in ("read", "write", "delete")}
+                return [on | {"rse_type": "DISK", "protocols": [address | {"domains": {"wan": wan}}]}]
+            case ["rses", store, "lfns2pfns"]:
+                return [{did: self.url(store, did.partition(":")[2]) for did in query["lfn"]}]
+            case ["accounts"]:
+                return [{"account": self.name}]
+            case ["accounts", _]:
+                return [{"account_type": "USER", "email": None, "status": "ACTIVE"}]
+            case ["accounts", _, "attr"]:
+                return [self.attributes]
+            case ["accounts", _, "identities"]:
+                return []
+            case ["accounts", _, "limits", "local"]:
+                return [dict.fromkeys("AB", self.limit)]
+            case ["scopes", "owner"]:
+                return [[{"scope": self.name, "account": self.name}]]
+            case ["dids", _, "dids", "search"]:
+                return list(self.files) if query["type"] == ["file"] else ["run"]
+            case ["dids", "bulkmeta"]:
+                return list(map(self.described, names))
+            case ["dids", _, "run", "dids"]:
+                return [{"scope": self.name, "name": name} for name in self.files]
+            case ["replicas", "list"]:
+                return [self.listed(name, body.get("schemes")) for name in names]
+            case ["rules"]:
+                return self.rules
+        return [{}]
+
+    def get(self, path):
+        return self.values(path)[0]
+
+
+class Answering(BaseHTTPRequestHandler):
+    def do_GET(self):
+        url, body = urlsplit(self.path), json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "null")
+        self.send_response(500 if url.path == self.server.failing else 200)
+        self.send_header("X-Rucio-Auth-Token", "token")
+        self.end_headers()
+        self.wfile.write("\n".join(map(json.dumps, self.server.values(url.path, parse_qs(url.query), body))).encode())
+
+    do_POST = do_GET
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def rucio(cluster, tmp_path):
+    with SmallRucio(cluster, tmp_path) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        server.add_file("first")
+        yield server
+        server.shutdown()
+
+
+def ours(rucio, rule):
+    return rucio.cluster.client.get(f"/rules/{rule['id']}")
+
+
+def test_a_rule_that_was_stated_anew_is_imported_beside_the_old_one(rucio):
+    rucio.add_rule(expires_at=date(DAY))
+    assert rucio.run() == {}
+    rucio.rules.clear()
+    rule = rucio.add_rule(locked=True)
+    assert rucio.run() == rucio.run() == {}
+    assert (ours(rucio, rule)["locked"], ours(rucio, rule)["expires_at"]) == (True, None)
+    rucio.cluster.client.put(f"/v1/rules/{rule['id']}", {"locked": False})
+    rucio.cluster.client.remove_rule(rule["id"])
+    assert "has ended in Kestrel" in rucio.run()[f"rule {rule['id']}"]
+
+
+def test_locks_and_extensions_are_followed(rucio):
+    endless, dated = rucio.add_rule(), rucio.add_rule(copies=1, locked=True, expires_at=date(DAY))
+    assert rucio.run() == {}
+    endless["locked"], dated["expires_at"] = True, date(3650 * DAY)
+    assert rucio.run() == {}
+    assert ours(rucio, endless)["locked"]
+    assert ours(rucio, dated)["expires_at"][8:16] == dated["expires_at"][8:16]
+
+
+def test_a_rule_that_rucio_is_moving_is_kept_and_reported(rucio):
+    child = rucio.add_rule(copies=1, rse_expression="A")
+    moved = rucio.add_rule(copies=1, rse_expression="B", expires_at=date(-60), child_rule_id=child["id"])
+    assert list(rucio.run()) == [f"rule {moved['id']}"]
+    assert ours(rucio, moved)["expires_at"] is None
+
+
+def test_a_resumed_import_sees_members_that_joined_meanwhile(rucio):
+    rucio.failing = "/rules/"
+    assert rucio.run() is None
+    rucio.add_file("second")
+    rucio.failing, rucio.open = None, False
+    assert rucio.run() == {}
+    shown = rucio.cluster.client.get(f"/dids/{rucio.name}/run")
+    assert (shown["length"], shown["open"]) == (2, False)
+
+
+def test_a_copy_that_both_have_made_is_no_problem(rucio):
+    rucio.files["first"] = "A"
+    rule = rucio.add_rule()
+    assert rucio.run() == {}
+    rucio.cluster.client.wait(rule["id"], timeout=60)
+    rucio.files["first"] = "AB"
+    assert rucio.run() == {}
+
+
+@pytest.mark.parametrize("reading", ["srm", None])
+def test_a_replica_is_taken_however_rucio_lets_users_read_it(rucio, reading):
+    rucio.reading_at_b = reading
+    assert rucio.run() == {}
+    assert next(rucio.cluster.client.replicas(f"{rucio.name}:first")).states.keys() == {"A", "B"}
+
+
+def test_a_repeat_undoes_nothing_that_an_operator_has_done(rucio):
+    rucio.limit, rucio.attributes = 1, [{"key": "admin", "value": True}]
+    rule, client = rucio.add_rule(), rucio.cluster.client
+    assert list(rucio.run()) == [f"rule {rule['id']}"]
+    for store in "AB":
+        rucio.cluster.cli("quota", "set", rucio.name, store, "1GB")
+    client.delete(f"/accounts/{rucio.name}/attr/admin")
+    assert list(rucio.run()) == [f"rights of {rucio.name}"]
+    assert ours(rucio, rule) and not client.get(f"/accounts/{rucio.name}")["admin"]
+
+
+def test_a_store_has_its_switches_as_soon_as_it_has_an_address(rucio, monkeypatch):
+    client, post = rucio.cluster.client, rucio.cluster.client.post
+
+    def stopping(path, *body, **query):
+        post(path, *body, **query)
+        if "protocols" in path:
+            raise ServiceUnavailable("The import is killed here.")
+
+    rucio.stores = ["SHUT"]
+    monkeypatch.setattr(client, "post", stopping)
+    with pytest.raises(ServiceUnavailable):
+        GridImport(rucio, client, Ledger(lambda *_: None)).run()
+    store = client.get("/rses/SHUT")
+    assert store["protocols"] and not (store["availability_write"] or store["availability_delete"])
