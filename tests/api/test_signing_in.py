@@ -59,7 +59,16 @@ def test_wrong_passwords_sent_at_once_count_in_full_and_right_ones_not_at_all(ro
     assert statuses.keys() == {401, 429} and statuses[401] <= 21 + (time.monotonic() - began) / 3
 
 
-def test_behind_a_proxy_a_strangers_mistakes_lock_nobody_else_out(root, person):
+def test_a_local_user_cannot_escape_the_lock_out_by_claiming_other_addresses(root, person):
+    guess = {"username": person, "password": "x"}
+    replies = [root("POST", "/v1/login", guess, headers={"X-Forwarded-For": f"192.0.2.{n}"}) for n in range(40)]
+    assert 429 in {reply.status_code for reply in replies}
+
+
+def test_behind_a_proxy_a_strangers_mistakes_lock_nobody_else_out(root, person, request):
+    root.ok("PUT", "/v1/settings", {"api.proxies": "127.0.0.1"})
+    request.addfinalizer(lambda: root.ok("PUT", "/v1/settings", {"api.proxies": ""}))
+    root.ok("GET", "/ready")
     assert statuses_at_once(root, person, map(str, range(40)), headers={"X-Forwarded-For": "192.0.2.1"})[429]
     assert statuses_at_once(root, person, ["secret"], headers={"X-Forwarded-For": "192.0.2.2"}) == {200: 1}
 

@@ -7,6 +7,7 @@ import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 
 import psycopg
 import pytest
@@ -320,3 +321,84 @@ def test_an_idle_process_refuses_a_withdrawn_key(postgres_server, tmp_path, issu
         issuer.available = issuer_answers
         time.sleep(1.1)
         assert {status_of(unseen), status_of(seen)} == {401 if issuer_answers else 503}
+
+
+@pytest.mark.parametrize("taking", ["revoke", "suspend"])
+def test_joining_another_account_revives_no_issuers_token(root, issuer, taking):
+    person = Person(root, issuer)
+    old = root.with_token(bearer(issuer, person.name))
+    TAKINGS[taking][0](person)
+    person.set_status(person.name, "ACTIVE")
+    root.ok("POST", f"/accounts/{person.deputy}/identities", {"identity": person.subject, "authtype": "OIDC"})
+    as_deputy = {"X-Rucio-Account": person.deputy}
+    assert status_of(old, **as_deputy) == 401
+    assert status_of(root.with_token(bearer(issuer, person.name)), **as_deputy) == 200
+
+
+@pytest.mark.parametrize("taking", ["revoke", "delete"])
+def test_the_identity_with_an_accounts_name_is_its_own_even_if_it_is_no_member(root, issuer, taking):
+    person = Person(root, issuer)
+    person.tokens()
+    person.leave(person.name, person.name)
+    TAKINGS[taking][0](person)
+    time.sleep(TAKES)
+    assert status_of(person.as_group) == 401
+    assert person.sign_ins() == TAKINGS[taking][2] - {"own"}
+
+
+@pytest.mark.parametrize("taking", ["suspend", None])
+def test_a_revoked_token_stays_so_for_a_call_that_outlasts_it(root, issuer, taking):
+    person = Person(root, issuer)
+    person.tokens()
+    token = person.as_group.ok("POST", "/v1/tokens", {"accounts": ["root"], "lifetime": "2s"})["tokens"]["root"]
+    body = json.dumps({"status": "ACTIVE"}).encode()
+    tls = ssl.create_default_context(cafile=root.ca_file)
+    with closing(http.client.HTTPSConnection(root.url.removeprefix("https://"), context=tls)) as connection:
+        headers = {"X-Rucio-Auth-Token": token, "Content-Length": str(len(body))}
+        connection.request("PUT", f"/accounts/{person.name}", headers=headers)
+        time.sleep(0.5)
+        if taking:
+            TAKINGS[taking][0](person)
+        time.sleep(2)
+        Person(root, issuer).tokens()  # Signing in clears expired tokens away.
+        connection.send(body)
+        assert connection.getresponse().status == (401 if taking else 200)
+    assert root.ok("GET", f"/accounts/{person.name}")["status"] == ("SUSPENDED" if taking else "ACTIVE")
+
+
+def just_after(catalogue_url, taking, call):
+    """Both wait for one lock, and get it in that order. Returns the call's reply."""
+    with ThreadPoolExecutor(2) as threads, psycopg.connect(catalogue_url) as holder:
+        holder.execute("SELECT FROM access_version FOR UPDATE")
+        started = []
+        for step in (taking, call):
+            started.append(threads.submit(step))
+            wait_until(lambda: holder.execute(WAITING).fetchone()[0] == len(started))
+        holder.commit()
+        started[0].result()
+        return started[1].result()
+
+
+def test_an_issuers_token_mints_nothing_just_after_its_revocation(root, issuer, catalogue_url):
+    person = Person(root, issuer)
+    send = partial(root.with_token(bearer(issuer, person.name)), headers={"X-Rucio-Account": person.group})
+    mint = partial(send, "POST", "/v1/tokens", {"accounts": ["root"]})
+    assert mint().ok
+    assert just_after(catalogue_url, lambda: TAKINGS["revoke"][0](person), mint).status_code == 401
+
+
+def test_an_administrator_cannot_lift_a_suspension_that_she_waited_behind(root, issuer, catalogue_url):
+    person = Person(root, issuer)
+    person.tokens()
+    lift = partial(person.as_group, "PUT", f"/accounts/{person.name}", {"status": "ACTIVE"})
+    assert just_after(catalogue_url, lambda: TAKINGS["suspend"][0](person), lift).status_code == 401
+    assert root.ok("GET", f"/accounts/{person.name}")["status"] == "SUSPENDED"
+
+
+@pytest.mark.parametrize("token", ["own", "minted for"])
+def test_a_reset_is_not_overwritten_by_a_change_that_proved_the_old_password(root, issuer, catalogue_url, token):
+    person = Person(root, issuer)
+    intruder = root.with_token(person.tokens()[token][0])
+    change = partial(intruder, "PUT", "/v1/password", {"old_password": "secret", "password": "intruder's"})
+    assert just_after(catalogue_url, lambda: TAKINGS["reset the password"][0](person), change).status_code == 401
+    assert status_of(root.log_in(person.name, "new")) == 200

@@ -5,6 +5,7 @@ import struct
 from contextlib import closing
 
 import asyncpg
+import psycopg
 import pytest
 
 from kestrel.catalogue.db.database import Database
@@ -151,3 +152,17 @@ async def test_work_that_is_left_behind_opens_no_connection_after_the_close(two)
     db.close()
     with pytest.raises(ServiceUnavailable, match="stopping"):
         await db.run(paused)
+
+
+async def test_a_statement_sees_what_was_committed_before_it_whatever_the_servers_default_isolation(database_url):
+    await migrate(database_url)
+    with psycopg.connect(database_url, autocommit=True) as admin:
+        admin.execute(f"ALTER DATABASE {admin.info.dbname} SET default_transaction_isolation = 'repeatable read'")
+        db = Database(database_url)
+
+        async def work(tx):
+            admin.execute("INSERT INTO tries VALUES (gen_random_uuid(), 0)")
+            return await tx.value("SELECT count(*) FROM tries")
+
+        with closing(db):
+            assert await db.run(work) == 1

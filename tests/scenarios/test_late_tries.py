@@ -12,6 +12,8 @@ import urllib3
 
 from kestrel.runner.presence import LONGEST_ABSENCE
 
+CLUSTER = {"settings": {"upload.keep": "0s"}}
+
 
 def send(cluster, method, path, body, call, number):
     headers = {"X-Rucio-Auth-Token": cluster.client.token(), "X-Kestrel-Try": f"{call}/{number}"}
@@ -109,3 +111,62 @@ def test_an_unnumbered_write_is_dropped_after_a_long_freeze_although_its_connect
     assert status() == 503
     assert cluster.sql("SELECT FROM names WHERE name = 'frozen'") == []
     cluster.wait_until(lambda: ask() or status() == 201)
+
+
+def held_file(cluster, tmp_path, name):
+    (tmp_path / name).write_bytes(b"physics")
+    cluster.cli("upload", tmp_path / name, "--to", "GENEVA_DISK", "--dataset", f"demo:{name}.source", "--no-rule")
+    cluster.client.create_dataset(f"demo:{name}.set")
+    return f"/dids/demo/{name}.set/dids", {"dids": [{"scope": "demo", "name": name}]}
+
+
+def test_a_late_try_does_nothing_after_the_try_that_replaced_it_was_refused(cluster, tmp_path):
+    detach = "DELETE", *held_file(cluster, tmp_path, "refused"), secrets.token_hex(16)
+    assert send(cluster, *detach, 1).status == 404
+    cluster.client.attach("demo:refused.set", ["demo:refused"])
+    assert send(cluster, *detach, 0).status == 409
+    assert len(list(cluster.client.files("demo:refused.set"))) == 1
+
+
+def test_a_repeat_after_a_lost_answer_succeeds_and_undoes_nobodys_work(cluster, tmp_path):
+    members = held_file(cluster, tmp_path, "lost")
+    attach, detach = ((method, *members, secrets.token_hex(16)) for method in ("POST", "DELETE"))
+    assert [send(cluster, *attach, 0).status, send(cluster, *detach, 0).status] == [201, 200]
+    assert send(cluster, *attach, 1).status == 201
+    assert list(cluster.client.files("demo:lost.set")) == []
+    cluster.client.attach("demo:lost.set", ["demo:lost"])
+    assert send(cluster, *detach, 1).status == 200
+    assert len(list(cluster.client.files("demo:lost.set"))) == 1
+
+
+def test_a_repeat_of_a_lifetime_does_not_override_its_undo(cluster):
+    cluster.client.create_dataset("demo:dated")
+    date = "POST", "/dids/demo/dated/meta/lifetime", {"value": 3600}, secrets.token_hex(16)
+    assert send(cluster, *date, 0).status == 201
+    cluster.cli("erase", "--undo", "demo:dated")
+    assert send(cluster, *date, 1).status == 201
+    assert list(cluster.client.get("/v1/erasures", did="demo:dated")) == []
+
+
+def test_a_repeat_of_an_erasure_of_held_files_lists_them_and_does_not_override_an_undo(cluster, tmp_path):
+    for name in ("held.a", "held.b"):
+        held_file(cluster, tmp_path, name)
+    selection = {"account": "root", "pattern": "demo:held.?"}
+    cluster.wait_until(lambda: len(cluster.client.get("/v1/held/files", **selection)) == 2)
+    erase = "POST", "/v1/held/erase", selection, secrets.token_hex(16)
+
+    def listed(number):
+        return [json.loads(line)["did"] for line in send(cluster, *erase, number).data.splitlines()]
+
+    assert listed(0) == ["demo:held.a", "demo:held.b"]
+    cluster.cli("erase", "--undo", "demo:held.a")
+    assert listed(1) == ["demo:held.b"]
+    assert list(cluster.client.get("/v1/erasures", did="demo:held.a")) == []
+
+
+@pytest.mark.parametrize(("query", "body"), [("", {"dry_run": True}), ("?dry_run=false&dry_run=true", None)])
+def test_a_dry_run_that_would_be_overlooked_is_refused(cluster, query, body):
+    cluster.client.create_dataset(did := f"demo:dry{len(query)}")
+    reply = send(cluster, "POST", f"/v1/erasures/{did.replace(':', '/')}{query}", body, secrets.token_hex(16), 0)
+    assert reply.status == 400 and b"dry_run" in reply.data
+    assert list(cluster.client.get("/v1/erasures", did=did)) == []

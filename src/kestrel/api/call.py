@@ -3,14 +3,15 @@
 import re
 import time
 from collections.abc import AsyncGenerator, Callable, Collection, Hashable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Any, TypeVar
 from uuid import UUID
 
 from kestrel.api.authentication import Authenticator, SignIn
-from kestrel.api.table import Route
+from kestrel.api.table import Route, Who
 from kestrel.api.turns import Turn, Turns
 from kestrel.catalogue.db import tries
+from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.dids import Author
@@ -44,6 +45,7 @@ class Call:
     room = 0
     turn: tuple[Turns, Turn] | None = None
     overran = False
+    tried_to_write = committed = False
     slow = False  # It has had to give up a connection for others.
 
     def __init__(self, context: Context, shared: dict[Any, Any], request: Request, route: Route) -> None:
@@ -61,7 +63,7 @@ class Call:
     async def confirm_access(self) -> None:
         """Call it after any wait that the client can prolong, since its access may have been taken away meanwhile."""
         if self.signed_in and (now := time.monotonic()) - self._confirmed_at > CONFIRMED_FOR:
-            await self.shared(Authenticator).confirm(self.request, self.signed_in, self.read_at)
+            await self.shared(Authenticator).confirm(self.request, self.signed_in)
             self._confirmed_at = now
 
     async def while_allowed(self, body: AsyncGenerator[bytes]) -> AsyncGenerator[bytes]:
@@ -85,7 +87,7 @@ class Call:
             return None
         if not (match := _TRY.fullmatch(header.decode("latin-1"))):
             raise InvalidObject("X-Kestrel-Try is 32 hexadecimal digits, a slash and the number of the try.")
-        return tries.Try(UUID(match[1]), int(match[2]))
+        return tries.Try(UUID(match[1]), int(match[2]), self.route.whole)
 
     async def current_grid(self) -> Grid:
         """The grid with every change that was acknowledged before this call."""
@@ -109,19 +111,32 @@ class Call:
 
         With `try_last`, the call's other tries do not wait for the work, so it must be harmless if one commits.
         """
-        this_try = self.numbered_try
+        this_try, self.tried_to_write = self.numbered_try, True
+        assert not (self.committed and self.route.whole), "a route that writes twice must be declared `in_steps`"
         await self.confirm_access()
 
         async def unless_replaced(tx: Tx) -> T:
             if this_try and not try_last:
                 await tries.enter(tx, this_try)
             result = await work(tx)
-            if this_try and try_last:
-                await tries.enter(tx, this_try)
+            if this_try:
+                if try_last:
+                    await tries.enter(tx, this_try)
+                tries.finish(tx, [this_try])
             await require_awaited(tx, [self])
             return result
 
-        return await self.context.db.run(unless_replaced, actor=self.caller.person, long=long)
+        result = await self.context.db.run(unless_replaced, actor=self.caller.person, long=long)
+        self.committed = True
+        return result
+
+    async def shut_out_earlier_tries(self) -> None:
+        """Call it before a final answer leaves. A refusal takes the number that its transaction entered with it."""
+        if self.committed or not (self.signed_in and self.request.awaited):
+            return
+        if (this_try := self.numbered_try) and this_try.number:
+            with for_everyone(), suppress(Conflict):  # It is owed even by a call that has used up its time.
+                await self.context.db.run(lambda tx: tries.enter(tx, this_try))
 
 
 async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
@@ -130,6 +145,7 @@ async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
     Call it last, with all locks held. Whatever a client does after hanging up later then waits for this commit.
     """
     await tx.flush()
+    await _require_access(calls)
     # The end of a connection may never reach a frozen machine, or one behind a proxy. A client that is there repeats.
     if unnumbered := [call for call in calls if not call.numbered_try]:
         oldest = min(unnumbered, key=lambda call: call.read_at)
@@ -137,3 +153,16 @@ async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
             raise ServiceUnavailable("This server has been away, so the call may be stale. It is safe to try again.")
     if any(call.request.hung_up for call in calls):
         raise Conflict(HUNG_UP)
+
+
+async def _require_access(calls: Collection[Call]) -> None:
+    """A write may have waited long for its locks. One that can give access must not even be a moment late."""
+    authenticator = next(iter(calls)).shared(Authenticator)
+    doubtful = [
+        (call.request, began)
+        for call in calls
+        if (began := call.signed_in)
+        and (call.route.who is Who.ADMIN or call.route.hashes or not authenticator.vouches_for(call.request, began))
+    ]
+    if doubtful:
+        await authenticator.require_unrevoked(doubtful)

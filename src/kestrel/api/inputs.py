@@ -60,9 +60,11 @@ def arguments(route: Route, request: Request, path_values: list[str], raw: bytes
             # Refused here, since in the catalogue it would cost a connection and split a merged batch.
             if _NUL in raw and _NUL in raw.replace(b"\\\\", b""):
                 raise InvalidObject("The body holds a NUL character. Nothing was changed.")
-            found["body"] = route.decoder.decode(raw or b"{}")
+            body = route.decoder.decode(raw or b"{}")
             if len(raw) > MOST_ITEMS:
-                _count_items(found["body"], "", Counter())
+                _count_items(body, "", Counter())
+            if route.body:
+                found["body"] = body
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidObject(f"Cannot accept the {part}: {str(error)[:300]}. Nothing was changed.") from None
     except RecursionError:
@@ -115,6 +117,8 @@ def refuse_options(options: object, *names: str) -> None:
 def _query(request: Request, kind: Any) -> Any:
     lists = _list_fields(kind)
     query = parse_qs(request.query, keep_blank_values=True)
+    if twice := [key for key, given in query.items() if key not in lists and len(set(given)) > 1]:
+        raise InvalidObject(f"The query gives {twice[0][:100]!r} more than one value. Nothing was changed.")
     return msgspec.convert(
         {key: given if key in lists else given[0] for key, given in query.items()}, kind, strict=False
     )

@@ -47,9 +47,9 @@ class Issuer:
         login = await self._db.read(lambda tx: access.find_login(tx, identity, account))
         if login is None:
             raise CannotAuthenticate(f"The identity {identity!r} may not act as {account or 'any account'}.")
-        if login.revoked_at and float(claims.get("iat", 0)) <= login.revoked_at.timestamp():
+        if login.refuses(issued_at := float(claims.get("iat", 0))):
             raise CannotAuthenticate("The bearer token was revoked here. Get a new one from its issuer.")
-        return access.Session(login.caller, seconds_left), key_good_until
+        return access.Session(login.caller, seconds_left, issued_at), key_good_until
 
     def _require_meant_for_us(self, claims: dict[str, Any]) -> None:
         if ANY_AUDIENCE in claims["aud"]:

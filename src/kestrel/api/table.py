@@ -49,6 +49,7 @@ class Route:
     decoder: msgspec.json.Decoder[Any] | None  # Of the body.
     adds: Adds | None
     hashes: bool
+    whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
 
     @property
     def writes(self) -> bool:
@@ -72,6 +73,8 @@ def route(
     reply: Any = None,
     adds: Adds | None = None,
     hashes: bool = False,
+    in_steps: bool = False,
+    raw: bool = False,
 ) -> Callable[[Handler], Handler]:
     """Serves `async def handler(call, PATH_PARAMETERS..., query: Q, body: B) -> R`, all read from its annotations.
 
@@ -79,7 +82,8 @@ def route(
     JSON value a line. `reply` describes the answer of a handler that builds its own response.
 
     Two costs cannot be seen from outside, so they are declared for `admission`: the work that a call `adds`, and
-    whether it `hashes` a password.
+    whether it `hashes` a password. A handler that returns None must write only once, and as its last step, unless it
+    is declared to work `in_steps`. One with no `body` is sent none, unless it reads the `raw` bytes itself.
     """
     if method == "POST" and who is Who.OWNER and not adds:
         raise ValueError(f"POST {path} must say what work it adds, even if that is `nothing`.")
@@ -100,9 +104,12 @@ def route(
             hints.get("body"),
             reply or hints["return"],
             inspect.isasyncgenfunction(handler),
-            msgspec.json.Decoder(hints["body"]) if "body" in hints else None,
+            msgspec.json.Decoder(hints.get("body", Input | None))
+            if "body" in hints or (method != "GET" and not raw)
+            else None,
             None if adds is nothing else adds,
             hashes,
+            method != "GET" and hints["return"] is type(None) and not in_steps,
         )
         return handler
 

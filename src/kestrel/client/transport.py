@@ -1,5 +1,6 @@
 """Calls to the API: logging in, failing over, retrying, and turning refusals into exceptions."""
 
+import itertools
 import os
 import random
 import ssl
@@ -33,6 +34,14 @@ def route(*parts: object) -> str:
     if "" in parts:  # The path would be another route's.
         raise InvalidObject("A name cannot be empty.")
     return "".join(f"/{quote_plus(str(part))}" for part in parts)
+
+
+class _Call:
+    """What its tries share, even across a new login."""
+
+    def __init__(self) -> None:
+        self.id, self.numbers = os.urandom(16).hex(), itertools.count()
+        self.doubt: str | None = None
 
 
 class Transport:
@@ -122,7 +131,9 @@ class Transport:
         if self.profile.username is None or self.profile.password is None:
             raise CannotAuthenticate(f"Your login has expired or was revoked. Run: kestrel login {self.url}")
         credentials = {key: getattr(self.profile, key) for key in ("username", "password", "account")}
-        response = self._persist("POST", "/v1/login", msgspec.json.encode(credentials), {}, ANSWER_TIMEOUT, False)
+        response = self._persist(
+            "POST", "/v1/login", msgspec.json.encode(credentials), {}, ANSWER_TIMEOUT, False, _Call()
+        )
         if response.status != 200:
             raise _refusal(response)
         return str(msgspec.json.decode(response.read())["token"])
@@ -133,10 +144,10 @@ class Transport:
         if given := {key: value for key, value in (query or {}).items() if value is not None}:
             path = f"{path}?{urlencode(given, doseq=True)}"
         content = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
-        token = None
+        token, call = None, _Call()
         for _ in range(2):
             token = self.token(refused=token)
-            response = self._persist(method, path, content, {"X-Rucio-Auth-Token": token}, timeout, streaming)
+            response = self._persist(method, path, content, {"X-Rucio-Auth-Token": token}, timeout, streaming, call)
             if response.status != 401:
                 break
         if response.status >= 300:
@@ -151,6 +162,7 @@ class Transport:
         headers: dict[str, str],
         timeout: float,
         streaming: bool,
+        call: _Call,
     ) -> Reply:
         """Takes the URLs in turn until one gives an answer that is worth believing."""
         headers = headers | {"User-Agent": f"kestrel/{__version__}"}
@@ -158,9 +170,8 @@ class Transport:
             headers["X-Rucio-Account"] = quote_plus(self.profile.account)
         urls, url = list(self._servers), self.url
         started, allowed, tries = time.monotonic(), min(ABSENCE, self.patience), 0
-        call, doubt = os.urandom(16).hex(), None
         while True:
-            headers["X-Kestrel-Try"] = f"{call}/{tries}"
+            headers["X-Kestrel-Try"] = f"{call.id}/{next(call.numbers)}"
             try:
                 response = self._servers[url].send(method, path, body, headers, timeout)
                 if not streaming or response.status != 200:
@@ -168,17 +179,17 @@ class Transport:
             except BROKEN as error:
                 failure = _unreachable(url, error)
                 if not isinstance(error, Absent):
-                    allowed, doubt = self.patience, DOUBT
+                    allowed, call.doubt = self.patience, DOUBT
                 if isinstance(error, TimeoutError) and (tries + 1) % len(urls) == 0:
                     timeout *= 2
             else:
                 if response.status not in TRY_AGAIN:
                     self._prefer(url)
-                    response.doubt = doubt
+                    response.doubt = call.doubt
                     return response
-                failure, allowed = amended(_refusal(response), doubt), self.patience
+                failure, allowed = amended(_refusal(response), call.doubt), self.patience
                 if response.status != 429 and not NOTHING_DONE.search(failure.message):
-                    doubt = DOUBT
+                    call.doubt = DOUBT
             tries += 1
             url = urls[(urls.index(url) + 1) % len(urls)]
             if tries % len(urls) == 0:

@@ -53,9 +53,7 @@ API_RATE = _define("api.rate", "5000", parse_positive, "Calls a second that an a
 API_CALLS_AT_ONCE = _define(
     "api.calls_at_once", "10000", parse_positive, "Calls in progress in one API process; an account may have half."
 )
-API_PROXIES = _define(
-    "api.proxies", "127.0.0.1, ::1", parse_networks, "Addresses or networks whose X-Forwarded-For is believed."
-)
+API_PROXIES = _define("api.proxies", "", parse_networks, "Addresses or networks whose X-Forwarded-For is believed.")
 OIDC_ISSUER = _define("oidc.issuer", "", str, "The https URL of an OpenID Connect issuer whose tokens are accepted.")
 OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that OpenID Connect tokens must name.")
 OIDC_SCOPE = _define("oidc.scope", "openid profile", str, "The scopes that OpenID Connect tokens must all have.")

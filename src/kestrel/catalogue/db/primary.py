@@ -8,6 +8,7 @@ that keeps a wrong choice from giving a wrong answer.
 import asyncio
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -15,6 +16,8 @@ import asyncpg
 from asyncpg.connect_utils import SessionAttribute
 
 CONNECT_TIMEOUT = 5.0
+# Whoever takes a lock reads again, and must then see what its last holder did, whatever the server's default is.
+ISOLATION = {"default_transaction_isolation": "read committed"}
 _EVERY = 0.3
 _PATIENCE = 2.0
 _TIMELINE = "SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
@@ -32,12 +35,13 @@ def servers_in(url: str) -> list[Server]:
 
 async def connect_to_primary(url: str) -> asyncpg.Connection:
     """For a single piece of work. A frozen server among several does not hold it up."""
+    connect = partial(asyncpg.connect, url, target_session_attrs=SessionAttribute.primary, server_settings=ISOLATION)
     if len(servers_in(url)) < 2:
-        return await asyncpg.connect(url, timeout=CONNECT_TIMEOUT, target_session_attrs=SessionAttribute.primary)
+        return await connect(timeout=CONNECT_TIMEOUT)
     with closing(Lookout(url, lambda: None)) as lookout:
         async with asyncio.timeout(CONNECT_TIMEOUT):
             host, port = await lookout.primary()
-            return await asyncpg.connect(url, host=host, port=port, target_session_attrs=SessionAttribute.primary)
+            return await connect(host=host, port=port)
 
 
 class Lookout:

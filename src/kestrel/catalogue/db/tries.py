@@ -1,47 +1,77 @@
-"""Keeps a try that its client gave up on from taking effect after the try that replaced it.
+"""Keeps a call from acting twice, and a try that its client gave up on from acting after the try that replaced it.
 
 Such a try can lie for any time in a paused API process, and would then undo whatever was acknowledged meanwhile.
+So would a repeat of a call whose first answer was lost.
 """
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from datetime import timedelta
 from typing import NamedTuple
 from uuid import UUID
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.errors import Conflict
+from kestrel.model.errors import Conflict, KestrelError
 
 ENTER = """
-    INSERT INTO tries AS t (call, number) VALUES ($1, $2)
-    ON CONFLICT (call) DO UPDATE SET number = greatest(t.number, excluded.number) RETURNING number"""
+    INSERT INTO tries AS t (call, number) SELECT * FROM unnest($1::uuid[], $2::int[])
+    ON CONFLICT (call) DO UPDATE SET number = greatest(t.number, excluded.number) RETURNING call, number, done"""
+FINISH = "UPDATE tries SET done = true WHERE call = ANY($1::uuid[])"
+REACHED = "SELECT reached FROM tries WHERE call = $1"
+REACH = "UPDATE tries SET reached = $2 WHERE call = $1"
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
 FORGET = "DELETE FROM tries WHERE at < now() - $1::interval"
 KEPT_AT_LEAST = timedelta(days=7)
-REPLACED = "A later try of this call has been carried out. Nothing was changed."
+REPLACED = "A later try of this call has been answered. Nothing was changed."
 
 
 class Try(NamedTuple):
     call: UUID
     number: int
+    whole: bool = False  # One transaction does all that the call asks for, and its answer has no body.
 
 
-async def enter(tx: Tx, this: Try) -> None:
+class DoneBefore(KestrelError):
+    """It is no refusal. An earlier try has done the work, so this one has only to say so."""
+
+
+async def enter(tx: Tx, *these: Try) -> None:
     """Call it first in a transaction. Tries of one call then take turns, on its row."""
-    if await tx.value(ENTER, *this) > this.number:
-        raise Conflict(REPLACED)
+    latest = dict(sorted((this.call, this.number) for this in these))
+    rows = {call: (number, done) for call, number, done in await tx.for_all(ENTER, latest.items())}
+    for this in these:
+        number, done = rows[this.call]
+        if number > this.number:
+            raise Conflict(REPLACED)
+        if done:
+            raise DoneBefore("An earlier try of this call has been carried out.")
+
+
+def finish(tx: Tx, these: Iterable[Try]) -> None:
+    """For tries that have been entered, and whose work has succeeded."""
+    tx.defer(FINISH, ((this.call,) for this in these if this.whole))
+
+
+async def reached(tx: Tx, this: Try | None) -> int:
+    """For a call that works in pages: the last id that any of its tries has dealt with."""
+    return int(await tx.value(REACHED, this.call)) if this else 0
+
+
+async def reach(tx: Tx, this: Try | None, id_: int) -> None:
+    if this:
+        await tx.execute(REACH, this.call, id_)
 
 
 @asynccontextmanager
 async def merged(tx: Tx, these: set[Try]) -> AsyncIterator[None]:
-    """Surrounds the work of many calls. A first try replaces no other, so it writes no row.
+    """Surrounds the work of many calls. A first try replaces no other, so it needs a row only to `finish` in.
 
-    It is looked up after the work: whatever it would undo has by then committed, or waits for the work's holds.
+    Without one, it is looked up after the work: whatever it would undo has then committed, or waits for its holds.
     """
-    for repeat in sorted(this for this in these if this.number):
-        await enter(tx, repeat)
+    rowless = {this for this in these if not (this.number or this.whole)}
+    await enter(tx, *these - rowless)
     yield
-    if (firsts := [this.call for this in these if not this.number]) and await tx.value(ANY_REPEATED, firsts):
+    if rowless and await tx.value(ANY_REPEATED, [this.call for this in rowless]):
         raise Conflict(REPLACED)
 
 

@@ -27,10 +27,14 @@ class Login(NamedTuple):
     revoked_at: datetime | None  # An issuer's tokens from before then are refused.
     caller: Caller
 
+    def refuses(self, issued_at: float) -> bool:
+        return self.revoked_at is not None and issued_at <= self.revoked_at.timestamp()
+
 
 class Session(NamedTuple):
     caller: Caller
     seconds_left: float
+    issued_at: float = 0.0  # Of an issuer's token.
 
 
 async def version(tx: Tx) -> UUID:
@@ -50,9 +54,15 @@ async def find_login(tx: Tx, identity: str, account: str | None) -> Login | None
     return Login(row[0], row[1], row[2], Caller(*row[3:])) if row else None
 
 
-async def still_entitled(tx: Tx, caller: Caller, since: timedelta) -> bool:
-    """For a token that has expired: the person has the same rights, and their tokens were not revoked in that time."""
-    return bool(await tx.value(SQL.still_entitled, caller.id, caller.admin, caller.person, since))
+async def unrevoked(tx: Tx, token: str, session: Session) -> bool:
+    """Whether the token still has the rights that it was accepted with, but for having expired since."""
+    caller = session.caller
+    if is_bearer(token):
+        login = await find_login(tx, caller.person, caller.account)
+        admin = login.caller.admin if login and not login.refuses(session.issued_at) else None
+    else:
+        admin = await tx.value(SQL.unrevoked, _digest(token))
+    return admin is not None and admin >= caller.admin
 
 
 async def issue(tx: Tx, login: Login, life: timedelta) -> tuple[str, datetime]:
@@ -115,9 +125,11 @@ async def revoke_all(tx: Tx) -> None:
     await tx.execute(SQL.revoke_all)
 
 
-async def set_password(tx: Tx, identity: str, password_hash: str) -> None:
-    """Revokes the identity's tokens too, and those that it minted."""
+async def set_password(tx: Tx, identity: str, password_hash: str, replacing: str | None = None) -> None:
+    """Revokes the identity's tokens too, and those that it minted. `replacing` is the hash that the caller proved."""
     await tx.execute(SQL.begin_revoking)
+    if replacing is not None and await tx.value(SQL.password_hash, identity) != replacing:
+        raise CannotAuthenticate("The password has just been changed by someone else. Nothing was changed.")
     id_ = None if is_oidc(identity) else await tx.value(SQL.set_passwords, [identity], [password_hash])
     if id_ is None:
         raise NotFound(f"Nobody signs in with the user name {identity!r}.")

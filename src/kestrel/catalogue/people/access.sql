@@ -7,17 +7,15 @@ FROM tokens t JOIN accounts a ON a.id = t.account LEFT JOIN identities i ON i.id
 WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > now() AND a.status = 'active';
 
 -- name: login
-SELECT i.id, i.password_hash, m.revoked_at, a.id, a.name, a.admin, i.name
+SELECT i.id, i.password_hash, greatest(m.revoked_at, (SELECT max(at) FROM revoked_people WHERE identity IN (i.name, ''))),
+    a.id, a.name, a.admin, i.name
 FROM identities i JOIN usable_memberships m ON m.identity = i.id JOIN accounts a ON a.id = m.account
 WHERE i.name = $1 AND a.name = coalesce($2, a.name)
 ORDER BY m.preferred DESC, a.name = i.name DESC, a.id LIMIT 1;
 
--- name: still_entitled
-SELECT a.status = 'active' AND (a.admin OR NOT $2) AND (a.name = $3 OR EXISTS (
-    SELECT FROM identities i JOIN usable_memberships m ON m.identity = i.id WHERE i.name = $3 AND m.account = a.id))
-    AND NOT EXISTS (SELECT FROM identities i JOIN memberships m ON m.identity = i.id
-                    WHERE i.name = $3 AND m.account = a.id AND m.revoked_at > now() - $4::interval)
-FROM accounts a WHERE a.id = $1;
+-- name: unrevoked
+-- A revocation deletes the row, and mere expiry does not.
+SELECT a.admin FROM tokens t JOIN accounts a ON a.id = t.account WHERE t.digest = $1 AND a.status = 'active';
 
 -- name: begin_issuing
 -- Whoever revokes changes the version first. So either we see what they did, or they wait and see our token.
@@ -52,18 +50,20 @@ SELECT digest, account, now() + $3, $4, $5, $6 FROM unnest($1::bytea[], $2::int[
 RETURNING expires_at;
 
 -- name: forget_expired
+-- A call in progress may outlast its token, for as long as the row shows that it was not revoked.
 DELETE FROM tokens WHERE digest = ANY(ARRAY(
-    SELECT digest FROM tokens WHERE expires_at < now() ORDER BY expires_at LIMIT 100 FOR UPDATE SKIP LOCKED));
+    SELECT digest FROM tokens WHERE expires_at < now() - interval '1 day' ORDER BY expires_at LIMIT 100 FOR UPDATE SKIP LOCKED));
 
 -- name: revoke
 DELETE FROM tokens WHERE digest = $1;
 
 -- name: revoke_all
-WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp()) DELETE FROM tokens;
+WITH bearers AS (
+    INSERT INTO revoked_people VALUES ('', clock_timestamp()) ON CONFLICT (identity) DO UPDATE SET at = excluded.at)
+DELETE FROM tokens;
 
 -- name: revoke_people
-WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp() WHERE identity = ANY($1::int[]))
-DELETE FROM tokens WHERE identity = ANY($1::int[]) OR minter = ANY($1::int[]);
+SELECT revoke_people($1::int[]);
 
 -- name: revoke_account
 WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp() WHERE account = $1)
@@ -73,8 +73,7 @@ DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins
 SELECT revoke_lapsed_tokens();
 
 -- name: own_people
-SELECT i.id FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.id = m.account
-WHERE a.id = $1 AND (a.kind = 'user' OR a.name = i.name);
+SELECT DISTINCT identity FROM own_accounts WHERE account = $1;
 
 -- name: shut_out
 SELECT i.name FROM identities i JOIN shut_out_people s ON s.identity = i.id WHERE i.name = ANY($1::text[]);
@@ -92,6 +91,9 @@ INSERT INTO identities (name) SELECT unnest($1::text[]) ON CONFLICT DO NOTHING;
 
 -- name: without_password
 SELECT name FROM identities WHERE name = ANY($1::text[]) AND password_hash IS NULL;
+
+-- name: password_hash
+SELECT password_hash FROM identities WHERE name = $1;
 
 -- name: set_passwords
 UPDATE identities i SET password_hash = n.hash FROM unnest($1::text[], $2::text[]) n (name, hash)

@@ -110,9 +110,14 @@ async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
 @route("POST", "/v1/audit/{store}/approve", Who.ADMIN)
 async def approve_dark_files(call: Call, store: str, body: Approval) -> None:
     """Lets the held dark files be deleted."""
-    held = await call.write(lambda tx: dark.approve(tx, tx.grid.store_named(store).id, body.files), long=True)
-    if held not in (0, body.files):
-        raise Conflict(f"{store} now holds {held:,} dark files, not {body.files:,}. Nothing was approved.", held=held)
+
+    async def work(tx: Tx) -> None:
+        if (held := await dark.approve(tx, tx.grid.store_named(store).id, body.files)) not in (0, body.files):
+            raise Conflict(
+                f"{store} now holds {held:,} dark files, not {body.files:,}. Nothing was approved.", held=held
+            )
+
+    await call.write(work, long=True)
 
 
 @route("POST", "/v1/audit/{store}/accept", Who.ADMIN)

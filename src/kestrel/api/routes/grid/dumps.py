@@ -33,7 +33,7 @@ async def begin_dump(call: Call, body: NewDump) -> Dump:
     return await get_dump(call, id_)
 
 
-@route("PUT", "/v1/dumps/{dump}/parts/{number}", Who.ADMIN)
+@route("PUT", "/v1/dumps/{dump}/parts/{number}", Who.ADMIN, raw=True)
 async def add_dump_part(call: Call, dump: Id, number: Count) -> None:
     """The body is the next bytes of the file, up to 8 MiB. Parts count from 0."""
     data = await read_body(call.request, LARGEST_PART)

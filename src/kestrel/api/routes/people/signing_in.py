@@ -91,13 +91,13 @@ def _own_token(call: Call, refusal: str) -> str:
 @route("PUT", "/v1/password", Who.OWNER, hashes=True)
 async def change_password(call: Call, body: PasswordChange) -> None:
     """Also revokes that person's tokens."""
-    username = body.username or call.caller.person
+    username, proved = body.username or call.caller.person, None
     if username != call.caller.person:
         call.caller.require_admin()
     elif not call.caller.admin:
-        await check_password(call, username, (body.old_password or "").encode(), None)
+        proved = (await check_password(call, username, (body.old_password or "").encode(), None)).password_hash
     password_hash = await passwords.hashed(body.password)
-    await call.write(lambda tx: access.set_password(tx, username, password_hash))
+    await call.write(lambda tx: access.set_password(tx, username, password_hash, replacing=proved))
 
 
 @route("POST", "/v1/tokens", Who.ADMIN)

@@ -7,6 +7,7 @@ from uuid import UUID
 from kestrel.api.call import Call
 from kestrel.api.dry_runs import write_or_try
 from kestrel.api.table import Input, Who, nothing, route
+from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures, held
 from kestrel.catalogue.erasure.erasures import Erasure, Undone
@@ -17,6 +18,7 @@ from kestrel.catalogue.people import accounts
 from kestrel.model.names import Did, parse_did
 
 PAGE = 1000
+_PAST_ALL = 2**63 - 1
 
 
 class Erasing(Input):
@@ -91,7 +93,18 @@ async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[
 @route("POST", "/v1/held/erase", Who.OWNER, adds=nothing)
 async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
-    async for found in _changed(call, body, held.erase):
+
+    async def erase_once(tx: Tx, selection: Selection, after: int, author: Author) -> HeldPage:
+        """What an earlier try has ordered is only listed, since it may have been undone."""
+        if after < (reached := await tries.reached(tx, call.numbered_try)):
+            found, last = await held.page(tx, selection, after)
+            ordered = {id_: file for id_, file in found.items() if id_ <= reached and file.erasing}
+            return ordered, last if reached == _PAST_ALL else min(last or reached, reached)
+        found, last = await held.erase(tx, selection, after, author)
+        await tries.reach(tx, call.numbered_try, last or _PAST_ALL)
+        return found, last
+
+    async for found in _changed(call, body, erase_once):
         yield found
 
 

@@ -1,0 +1,16 @@
+# The client's repeat of `held erase` or `dataset lifetime` overrode an undo
+
+**Found by:** an independent test of earlier tests' leads, by a model
+
+**How it showed:** After a lost answer, the history showed asked, undone, asked for one command.
+
+**Cause:** A later try of a call that had committed was carried out afresh.
+
+**Fix:** A call's row in `tries` says what has committed. For every route that answers with no body, a repeat succeeds without
+doing the work. `held erase` keeps the last id that it reached, and only lists up to there. The client keeps a call's id across a
+new login. Routes that answer with a body and have no id of their own, such as `PUT /v1/rules/ID`, are still carried out again.
+
+**Cost:** A row in `tries` for each numbered attachment and creation, whose first tries wrote none.
+
+**Test:** `tests/scenarios/test_late_tries.py`, the three tests that begin `test_a_repeat_`. They failed without the fix. The
+find's script now exits with 0.
