@@ -54,7 +54,7 @@ async def test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one(r
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
     calls.clear()
     await reap(rig, doubts, file)
-    assert calls == ["COPY", "HEAD", "DELETE", "DELETE"]
+    assert calls == ["COPY", "PROPFIND", "HEAD", "DELETE", "DELETE"]
     [kept] = (await rig.file("f")).replicas
     assert kept.read_at > file.seen_at
     assert (audit.paths("A"), audit.paths("B")) == ([], [file.path(kept)])

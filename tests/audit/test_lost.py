@@ -17,7 +17,7 @@ from kestrel.daemons.auditor.comparing import OWN_PATH
 from kestrel.model.names import replica_path
 from kestrel.standin.spec import TapeSpec
 from tests.support.audit import Audit
-from tests.support.rig import did, eventually, only, running_rig
+from tests.support.rig import eventually, only, running_rig
 
 
 async def dataset_at(rig, stores, count=3):
@@ -75,7 +75,7 @@ async def test_only_a_lost_file_can_be_written_off(rig, audit):
     async with rig.running():
         await rig.until_state(rule, "STUCK")
         for _ in range(2):
-            kept, ended = await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f0"), did("f1")], rig.author))
+            kept, ended = await rig.write_off("f0", "f1")
             assert "is not lost" in kept.message and ended is None
         await rig.until_state(rule)
         await audit.until_losses("A", written_off=1)

@@ -105,7 +105,7 @@ async def test_a_witness_proves_itself_in_one_request(rig, doubts, monkeypatch):
 
     monkeypatch.setattr(session.http, "send", counted)
     await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
-    assert calls == ["GET", "GET", "DELETE"]
+    assert calls == ["PROPFIND", "GET", "PROPFIND", "GET", "DELETE"]
 
 
 @pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])

@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.lifecycle import adoption, lost_files, reports
+from kestrel.catalogue.lifecycle import adoption, reports
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules, shortfalls
 from kestrel.daemons import evaluator, reaper
@@ -32,10 +32,11 @@ async def test_an_owner_cannot_write_off_a_file_that_another_account_has_a_rule_
     if evaluated:
         await rig.evaluate()
     only(await rig.db.run(lambda tx: reports.declare_bad(tx, [reports.Report(did("f"), "A", rig.author)])))
+    rig.on_disk("f")["A"].write_bytes(b"rotten")
     with pytest.raises(AccessDenied, match="of raj"):
-        only(await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f")], rig.author)))
+        only(await rig.write_off("f"))
     assert await is_live(rig, "f")
-    only(await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f")], Author(1, admin=True))))
+    only(await rig.write_off("f", author=Author(1, admin=True)))
     assert not await is_live(rig, "f")
 
 

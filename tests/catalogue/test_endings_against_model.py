@@ -16,7 +16,7 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.erasure import erasures, held
-from kestrel.catalogue.lifecycle import collections, lost_files, replicas, uploads
+from kestrel.catalogue.lifecycle import collections, replicas, uploads
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
@@ -238,7 +238,7 @@ class History:
         lost = [name for name, thing in self.model.things.items() if thing.lost]
         name = name or (self.pick(lost) if self.chance.random() < 0.8 else self.thing("file"))
         account = self.someone(self.model.owners(name))
-        [refusal] = await self.run(lambda tx: lost_files.write_off(tx, [self.dids[name]], self.author(account)))
+        [refusal] = await self.rig.write_off(self.dids[name], author=self.author(account))
         assert (refusal is None) == self.model.may_write_off(name, account), refusal
         if refusal:
             raise refusal

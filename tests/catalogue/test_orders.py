@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.erasure import erasing, erasures, held
-from kestrel.catalogue.lifecycle import collections, lost_files, reports, uploads
+from kestrel.catalogue.lifecycle import collections, reports, uploads
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
@@ -318,8 +318,9 @@ async def test_declaring_bad_and_writing_off_does_not_do_what_an_erasure_may_not
         await rig.db.run(lambda tx: collections.create(tx, paper, DidKind.DATASET, maker, monotonic=monotonic))
         await attach_as(rig, maker, paper, did("f"))
     await rig.db.run(lambda tx: reports.declare_bad(tx, [reports.Report(did("f"), "A", rig.author)]))
+    rig.on_disk("f")["A"].write_bytes(b"rotten")
     with pytest.raises(AccessDenied, match="Only an administrator"):
-        only(await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f")], rig.author)))
+        only(await rig.write_off("f"))
     await wait_months(rig)
     assert list(rig.on_disk("f")) == ["A"]
 

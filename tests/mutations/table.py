@@ -211,9 +211,21 @@ MUTATIONS = {
         "catalogue/test_endings_and_stores.py::test_a_stuck_rule_spares_the_tape_copies_that_would_meet_it",
     ),
     "new-file-patience": skipping(
-        "verification/absences.py",
-        "not trust_in(grid.stores[replica.store]).knows_absence",
+        "verification/looks.py",
+        "not trust_in(store).knows_absence",
         "catalogue/test_endings_and_stores.py::test_an_unverified_upload_outlasts_a_data_server_that_is_away",
+    ),
+    "marker-before-check": Mutation(
+        "storage/mounts.py",
+        "if not store.marker:",
+        "if True:",
+        "audit/test_looks.py::test_a_bare_mount_point_confirms_no_upload",
+    ),
+    "write-off-unlooked": Mutation(
+        "catalogue/lifecycle/lost_files.py",
+        "remains.get(replica, Remains.UNSEEN)",
+        "remains.get(replica, Remains.NONE_SOUND)",
+        "audit/test_write_offs.py::test_a_file_that_is_unlisted_after_the_look_is_not_written_off",
     ),
     "access-after-turn": Mutation(
         "api/loans.py",

@@ -13,7 +13,7 @@ from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.lifecycle import collections, uploads
+from kestrel.catalogue.lifecycle import collections, lost_files, uploads
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
@@ -25,6 +25,7 @@ from kestrel.model.rules import Clause, RuleRequest, Terms
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
 from kestrel.verification.markers import mark_new_stores
+from kestrel.verification.remains import remains_of
 from kestrel.verification.uploads import UploadChecker
 from tests.support.standins import Issuer, Standins
 
@@ -134,6 +135,12 @@ class Rig:
 
     async def remove_rule(self, uuid):
         await self.db.run(lambda tx: rules.remove(tx, uuid, self.author))
+
+    async def write_off(self, *names, author=author):
+        """As the API does it. Returns each file's refusal, or None."""
+        wanted = [did(name) if isinstance(name, str) else name for name in names]
+        remains = await remains_of(self.context, await self.db.read(lambda tx: lost_files.look_at(tx, wanted, author)))
+        return await self.db.run(lambda tx: lost_files.write_off(tx, wanted, author, remains))
 
     async def progress(self, uuid):
         async def read(tx):

@@ -11,7 +11,10 @@ class Doubts:
         self.rig, self.db = rig, rig.db
 
     async def state_kind(self, store, kind):
-        await self.db.run(lambda tx: stores.change(tx, store, kind=kind))
+        await self.change(store, kind=kind)
+
+    async def change(self, store, **fields):
+        await self.db.run(lambda tx: stores.change(tx, store, **fields))
         await self.db.refresh_grid()
 
     async def report(self, name, store):

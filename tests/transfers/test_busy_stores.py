@@ -6,7 +6,7 @@ import jwt
 import pytest
 
 from kestrel.daemons import verifier
-from kestrel.daemons.mover import recalls
+from kestrel.daemons.mover import copier, recalls
 from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.busy import Busy
@@ -71,7 +71,7 @@ async def test_a_busy_source_is_neither_sick_nor_suspected(start):
 
 
 async def test_a_good_copy_is_kept_while_its_check_is_refused(start, calls, monkeypatch):
-    rig, checks, copy = await start(), calls(Driver, "stat"), Driver.copy
+    rig, checks, copy = await start(), calls(copier, "fault_of"), Driver.copy
 
     async def then_busy(driver, *arguments):
         await copy(driver, *arguments)

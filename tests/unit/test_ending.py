@@ -1,6 +1,6 @@
 """The one decision before every end of a file, condition by condition."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from uuid import uuid4
 
 import pytest
@@ -12,7 +12,7 @@ from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
 ME, YOU, ADMIN = 1, 2, 3
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
 ERASURES = (Cause.ERASE, Cause.LIFETIME, Cause.DELETE_AFTER, Cause.HELD)
-MINE = Subject(7, "t:f", DidKind.FILE, frozenset({Tenure(ME)}))
+MINE = Subject(7, "t:f", DidKind.FILE, frozenset({Tenure(ME)}), remains=Remains.NONE_SOUND)
 
 
 def rule(account=ME, **marks):
@@ -70,19 +70,10 @@ def test_only_an_ownership_that_is_older_than_the_order_counts(giver, since, cou
     assert ending.judge(subject, Order(Cause.ERASE, ME, giver, serial=5)).clear == counts
 
 
-@pytest.mark.parametrize(
-    ("remains", "hours", "allowed"),
-    [
-        (Remains.SOUND, 999, False),
-        (Remains.UNREAD, 0.5, False),
-        (Remains.UNREAD, 2, True),
-        (Remains.UNSEEN, 23, False),
-        (Remains.UNSEEN, 25, True),
-    ],
-)
-def test_bytes_that_may_be_good_are_not_written_off(remains, hours, allowed):
-    subject = MINE._replace(remains=remains, lost_at=NOW - timedelta(hours=hours))
-    assert ends(subject, Cause.WRITE_OFF, Giver(ADMIN, admin=True)) == allowed
+@pytest.mark.parametrize("remains", list(Remains))
+def test_bytes_that_may_be_good_are_not_written_off(remains):
+    allowed = remains is Remains.NONE_SOUND
+    assert ends(MINE._replace(remains=remains), Cause.WRITE_OFF, Giver(ADMIN, admin=True)) == allowed
 
 
 @pytest.mark.parametrize("state", list(ReplicaState))

@@ -73,11 +73,16 @@ def forgettable(file: File, store: int) -> list[Replica]:
     return [replica for replica in spare(file) if replica.store == store and replica.state in DISCARDED]
 
 
+def unfinished(file: File, store: int) -> list[Replica]:
+    """What is being written there, or waits for tape."""
+    return [r for r in file.replicas if r.store == store and r.state not in (ReplicaState.AVAILABLE, *DISCARDED)]
+
+
 def remainder(file: File, store: int, grid: Grid, moves: Collection[int]) -> Remainder:
     """`moves` are the drain's own rules."""
     kept = not file.lost and any(awaits_replacement(file, r) for r in file.replicas if r.store == store)
     if not (kept or file.at(store, ReplicaState.AVAILABLE)):
-        if any(replica.store == store and replica.state not in DISCARDED for replica in file.replicas):
+        if unfinished(file, store):
             return Remainder(Cause.WRITING)
         return Remainder(Cause.LOST if file.lost else Cause.DELETING)
     if here := [lock.rule for lock in file.locks if lock.store == store]:

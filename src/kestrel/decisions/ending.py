@@ -6,17 +6,11 @@ facts. journal/ending.md has the reasons for them.
 
 import math
 from collections.abc import Mapping
-from datetime import datetime, timedelta
 from enum import IntEnum, StrEnum, auto
 from typing import NamedTuple
 from uuid import UUID
 
-from kestrel.decisions.transitions import time_to_write
 from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
-
-# The time that the verifier gets to read the remains of a lost file, besides what their size needs.
-SECOND_LOOK = timedelta(hours=1)
-SILENCE_BELIEVED = timedelta(days=1)  # After a loss. Some stores never answer for a file that they have lost.
 
 
 class Cause(StrEnum):
@@ -82,7 +76,7 @@ class Remains(IntEnum):
 
     NONE_SOUND = auto()
     UNREAD = auto()  # A store shows bytes of the right size, which could not be read at once.
-    UNSEEN = auto()  # A store could not be asked, and nobody has said that it is dead.
+    UNSEEN = auto()  # Nobody looked, or a store left it in doubt and nobody has said that it is dead.
     SOUND = auto()
 
 
@@ -94,8 +88,7 @@ class Subject(NamedTuple):
     rules: tuple[Cover, ...] = ()
     parents: tuple[Parent, ...] = ()
     file: File | None = None  # Needed to write it off or to give it up.
-    remains: Remains = Remains.NONE_SOUND
-    lost_at: datetime | None = None
+    remains: Remains = Remains.UNSEEN
 
     def owners(self, as_of: float = math.inf) -> set[int]:
         """The accounts that own it now, by a right that they have had without a break since then."""
@@ -205,13 +198,12 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
     # Anyone who may write a file off may also declare its replicas bad, so the catalogue's word is not enough.
     if subject.remains is Remains.SOUND:
         return f"{subject.name} is not lost: a store has its bytes, and they will be listed again"
-    unread_for = file.seen_at - (subject.lost_at or file.seen_at)
-    if subject.remains is Remains.UNREAD and unread_for < SECOND_LOOK + time_to_write(file):
+    if subject.remains is Remains.UNREAD:
         return f"{subject.name} may not be lost: a store still shows it, and the verifier has yet to read it"
-    if subject.remains is Remains.UNSEEN and unread_for < SILENCE_BELIEVED + time_to_write(file):
+    if subject.remains is Remains.UNSEEN:
         return (
-            f"{subject.name} may not be lost: a store that had it does not answer, has had less than a day to come "
-            "back, and is not being drained with --dead"
+            f"{subject.name} may not be lost: a store that had it does not answer or may have a data server away, "
+            "and is not being drained with --dead"
         )
     return None
 

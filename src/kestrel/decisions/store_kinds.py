@@ -16,20 +16,30 @@ class Trust(NamedTuple):
     admits_refusals: bool
     # For how long it may honour a token that has expired.
     token_overrun: timedelta
+    # One look at the marker speaks for every connection. Otherwise there may be several doors, each with its own mount.
+    mounts_as_one: bool = True
+    # It says `TAPE` only of a file that is on tape. dCache also does of one in a pool that is closed to readers.
+    tape_means_tape: bool = True
 
 
 _NONE = timedelta()
 _FULL = Trust(knows_absence=True, asks_its_disks=True, admits_refusals=True, token_overrun=_NONE)
-_LEAST = Trust(knows_absence=False, asks_its_disks=False, admits_refusals=False, token_overrun=timedelta(minutes=10))
+_LEAST = Trust(
+    knows_absence=False,
+    asks_its_disks=False,
+    admits_refusals=False,
+    token_overrun=timedelta(minutes=10),
+    mounts_as_one=False,
+)
 TRUST: dict[StoreKind | None, Trust] = {
     None: _LEAST,
     StoreKind.OTHER: _LEAST,
     StoreKind.STANDIN: _FULL,
-    StoreKind.XROOTD: _FULL,
+    StoreKind.XROOTD: _FULL._replace(mounts_as_one=False),
     StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
-    StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10)),
+    StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10), tape_means_tape=False),
     StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),
-    StoreKind.STORM: _FULL._replace(token_overrun=timedelta(minutes=1)),
+    StoreKind.STORM: _FULL._replace(token_overrun=timedelta(minutes=1), mounts_as_one=False),
 }
 
 

@@ -2,12 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from itertools import count
 from typing import NamedTuple
 
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
-from kestrel.net.client import Body, Http, Reply
+from kestrel.net.client import LINE, Body, Http, Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent
 from kestrel.storage.busy import TOO_MANY, Busy
@@ -68,6 +70,8 @@ class _Turn:
         elif isinstance(error, HttpError):
             lane.silences += isinstance(error, Silent) and lane.answers == self.earlier_answers
             raise no_answer(self.store, self.method, self.url, error) from None
+        elif isinstance(error, StorageError):
+            lane.silences += error.kind is Failure.TIMEOUT and lane.answers == self.earlier_answers
 
 
 def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
@@ -109,8 +113,24 @@ class Session:
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
+        self._lines: dict[int, _Lane] = {}
+        self._lines_in_use: set[tuple[str, int]] = set()
         self._tokens: dict[tuple[object, ...], tuple[str, Signer | None, float]] = {}
         self._sharing: dict[tuple[str, Operation, int, str], SharedToken] = {}
+
+    @asynccontextmanager
+    async def one_connection(self, store: Store) -> AsyncIterator[None]:
+        """Requests that are made in turn inside it go over one connection, for as long as the store keeps that open."""
+        host = store.url.split("/")[2]
+        with await _lane_to(store, self._lines).turn(store, "PROPFIND", store.url):
+            line = next(number for number in count(1) if (host, number) not in self._lines_in_use)
+            self._lines_in_use.add((host, line))
+            outer = LINE.set(line)
+            try:
+                yield
+            finally:
+                self._lines_in_use.remove((host, line))
+                LINE.reset(outer)
 
     def store_wide(self, store: Store, operation: Operation) -> str:
         """An Authorization value for the whole store. Only that store sees it, so it is reused, and checked once."""

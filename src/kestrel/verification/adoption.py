@@ -70,9 +70,11 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     if not is_data_path(path):
         return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
     try:
-        fault = difference(Facts(upload.bytes, upload.adler32), await context.driver.stat(store, path, upload.bytes))
+        async with context.driver.mounts.shown(store):
+            facts = await context.driver.stat(store, path, upload.bytes)
     except StorageError as error:
         return _unchecked(upload.did, error)
+    fault = difference(Facts(upload.bytes, upload.adler32), facts)
     for other in () if fault else others:
         with suppress(StorageError):  # Another store's outage must not stop this. The reaper asks again.
             if not other[0].down and await one_copy(context.driver, other, (store, path)):

@@ -1,4 +1,7 @@
-"""Asks a store whether a replica is what the catalogue says. An unreachable store raises; it never gives a verdict."""
+"""Asks a store that shows its marker whether a replica is what the catalogue says. Any other store raises.
+
+So what passes here is good. A fault is only the store's word, and `looks` says whether to believe it.
+"""
 
 from kestrel.model.files import File, Replica
 from kestrel.runner.context import Context
@@ -9,15 +12,22 @@ MISSING = "the store does not have it"
 
 async def fault_of(context: Context, file: File, replica: Replica, *, read: bool = False) -> str | None:
     """What is wrong with the replica, or None. Stores cache checksums, so only `read` finds rot."""
-    store, path = context.db.grid.stores[replica.store], file.path(replica)
-    facts = await (context.driver.read_facts(store, path) if read else context.driver.stat(store, path, file.bytes))
-    return fault_in(file, facts)
+    driver, store, path = context.driver, context.db.grid.stores[replica.store], file.path(replica)
+    async with driver.mounts.shown(store):
+        return fault_in(file, await (driver.read_facts(store, path) if read else driver.stat(store, path, file.bytes)))
 
 
 async def facts_of(context: Context, file: File, replica: Replica, *, from_disk: bool) -> Facts | None:
     """The store's word. With `from_disk` it must also serve a byte, which a name database alone cannot do."""
     ask = context.driver.sample if from_disk else context.driver.stat
-    return await ask(context.db.grid.stores[replica.store], file.path(replica), file.bytes)
+    async with context.driver.mounts.shown(store := context.db.grid.stores[replica.store]):
+        return await ask(store, file.path(replica), file.bytes)
+
+
+async def size_of(context: Context, file: File, replica: Replica) -> int | None:
+    """Ask this first of what may still be written. XRootD sums what has come so far, and may keep that sum for ever."""
+    node = await context.driver.describe(context.db.grid.stores[replica.store], file.path(replica))
+    return node.bytes if node else None
 
 
 def fault_in(file: File, facts: Facts | None) -> str | None:

@@ -1,4 +1,4 @@
-"""A last look at what the stores have of files that are listed as lost, before they are written off."""
+"""What the stores have of files that are listed as lost. The verifier reads it, and a write-off takes a last look."""
 
 import asyncio
 from collections import defaultdict
@@ -6,40 +6,73 @@ from collections.abc import Collection
 from contextlib import suppress
 
 from kestrel.catalogue.admin import draining
+from kestrel.catalogue.copies import absences
 from kestrel.decisions.ending import Remains
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import Later
+from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
+from kestrel.storage.driver import Facts
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.absences import Absences
-from kestrel.verification.checks import facts_of, fault_of, worth_reading
+from kestrel.verification.checks import fault_in, worth_reading
+from kestrel.verification.looks import Looks
 from kestrel.verification.tape import Localities
 
 AT_ONCE = 50  # For each store.
 SILENCE = 10.0  # Seconds after which a store is taken to be away.
 
 
-async def remains_of(context: Context, lost: Collection[File]) -> dict[int, Remains]:
-    """The best that each may have."""
-    localities, absences = Localities(context), Absences(context)
-    dead = await context.db.read(draining.dead_stores)
-    seen = {(file.id, r.incarnation): Remains.UNSEEN for file in lost for r in file.replicas if r.store not in dead}
+class Sifter:
+    """Each method raises if it cannot tell."""
+
+    def __init__(self, context: Context) -> None:
+        self._context, self._looks, self._locality = context, Looks(context), Localities(context)
+        self._note_rot = batched_writes(context.db, absences.note_rot)
+        self._known_rotten = batched_reads(context.db, absences.known_rotten)
+
+    async def promising(self, file: File, replica: Replica) -> Facts | None:
+        """The store's word, unless that shows beyond doubt that it has no good bytes."""
+        try:
+            facts = await self._looks.facts(file, replica)
+        except StorageError as error:  # Some stores never answer for a file that they have lost.
+            await self._looks.unserved(file, replica, error)
+            return None
+        if self._context.db.grid.stores[replica.store].tape:
+            return None if fault_in(file, facts) or await self._locality(file, replica) is Locality.LOST else facts
+        return facts if worth_reading(file, facts) else None
+
+    async def is_sound(self, file: File, replica: Replica, facts: Facts) -> bool:
+        """Reads it. A fault is recorded, since a write-off cannot wait for the reading of a large file."""
+        described = await self._described(file, replica, facts)
+        if fault := await self._looks.reading(file, replica):
+            await self._note_rot(described)
+        return not fault
+
+    async def is_ruled_out(self, file: File, replica: Replica, facts: Facts) -> bool:
+        """By a late reading, since which its store shows no change."""
+        return await self._known_rotten(await self._described(file, replica, facts))
+
+    async def _described(self, file: File, replica: Replica, facts: Facts) -> tuple[int, int, str]:
+        node = await self._context.driver.describe(self._context.db.grid.stores[replica.store], file.path(replica))
+        return file.id, replica.incarnation, f"{facts.bytes} {facts.adler32:08x} {node and node.modified}"
+
+
+async def remains_of(context: Context, lost: Collection[File]) -> dict[Replica, Remains]:
+    """A store that is drained as dead is asked too, but its silence is believed."""
+    sifter, dead = Sifter(context), await context.db.read(draining.dead_stores)
+    seen = {r: Remains.NONE_SOUND if r.store in dead else Remains.UNSEEN for file in lost for r in file.replicas}
 
     async def look(file: File, replica: Replica) -> None:
-        key, tape = (file.id, replica.incarnation), context.db.grid.stores[replica.store].tape
-        if not (facts := await facts_of(context, file, replica, from_disk=False)):
-            await absences.require_mount(file, replica)
-            facts = await facts_of(context, file, replica, from_disk=False)
-        if not worth_reading(file, facts):
-            seen[key] = Remains.NONE_SOUND
+        if not (facts := await sifter.promising(file, replica)):
+            seen[replica] = Remains.NONE_SOUND
             return
-        seen[key] = Remains.UNREAD
-        if tape and await localities(file, replica) is Locality.LOST:
-            seen[key] = Remains.NONE_SOUND
-        elif not tape and file.bytes <= context.db.grid[READ_DIRECTLY]:
-            seen[key] = Remains.NONE_SOUND if await fault_of(context, file, replica, read=True) else Remains.SOUND
+        seen[replica] = Remains.UNREAD
+        if not context.db.grid.stores[replica.store].tape and file.bytes <= context.db.grid[READ_DIRECTLY]:
+            seen[replica] = Remains.SOUND if await sifter.is_sound(file, replica, facts) else Remains.NONE_SOUND
+        elif await sifter.is_ruled_out(file, replica, facts):
+            seen[replica] = Remains.NONE_SOUND
 
     async def work_through(queue: list[tuple[File, Replica]]) -> None:
         with suppress(TimeoutError):
@@ -53,7 +86,4 @@ async def remains_of(context: Context, lost: Collection[File]) -> dict[int, Rema
         for replica in file.replicas:
             by_store[replica.store].append((file, replica))
     await asyncio.gather(*(work_through(queue) for queue in by_store.values() for _ in range(AT_ONCE)))
-    found: dict[int, Remains] = {}
-    for (id_, _), remains in seen.items():
-        found[id_] = max(remains, found.get(id_, remains))
-    return found
+    return seen

@@ -60,6 +60,7 @@ async def report(tx: Tx, name: str) -> Report:
     obstacles = {
         Cause.LAST_COPY: errors.get(stuck_move),
         Cause.DELETING: _closed_to_deletion(tx, store) or await tx.value(SQL.failing_deletion, store.id),
+        Cause.WRITING: store.sickness if store.down else await tx.value(SQL.failing_archival, store.id),
         Cause.LOST: LOST,
     }
     groups = []

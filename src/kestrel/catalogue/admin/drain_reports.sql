@@ -15,3 +15,7 @@ WHERE r.stuck_since IS NOT NULL AND r.announced = 'STUCK' AND m.store = $1 LIMIT
 SELECT error FROM (
     SELECT error, attempts FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL LIMIT 1000) queued
 WHERE attempts > 0 LIMIT 1;
+
+-- name: failing_archival
+SELECT error FROM (SELECT error FROM tasks WHERE job = 'archive' AND store = $1 LIMIT 1000) queued
+WHERE error LIKE '% written again, since %' LIMIT 1;

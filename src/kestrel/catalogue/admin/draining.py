@@ -16,6 +16,8 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import stores
+from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import limits, pending, revision, rules
@@ -167,7 +169,12 @@ async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | No
 
 async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
     """Holds only the files that it changes, and returns them."""
-    ids = [f.id for f in found if draining.kept_unlocked(f, store) or (dead and draining.forgettable(f, store))]
+    ids = [
+        file.id
+        for file in found
+        if draining.kept_unlocked(file, store)
+        or (dead and (draining.forgettable(file, store) or draining.unfinished(file, store)))
+    ]
     async with files.hold(tx, ids) as held:
         for file in held.values():
             for replica in draining.kept_unlocked(file, store):
@@ -176,6 +183,9 @@ async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) ->
             for replica in draining.forgettable(file, store) if dead else ():
                 file.forget(replica)
                 tx.events.append(Event("replica.forgotten", file.id, store=store, detail="its store is dead"))
+    if dead:  # Otherwise only the store's answer ends a write. What is left of it is forgotten in the next pass.
+        writes = ((file.id, replica) for file in held.values() for replica in draining.unfinished(file, store))
+        await replicas.record(tx, [Observation(*write, Verdict.FAULTY, "its store is dead") for write in writes])
     return held
 
 

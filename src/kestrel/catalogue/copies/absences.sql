@@ -1,9 +1,25 @@
+-- name: forget_outdated
+DELETE FROM absences a USING unnest($1::bigint[], $2::bigint[], $3::timestamptz[]) good (file, incarnation, at)
+WHERE (a.file, a.incarnation) = (good.file, good.incarnation) AND a.file = ANY($1)
+    AND good.at BETWEEN a.seen_at AND now();
+
 -- name: note
 INSERT INTO absences AS a (file, incarnation) SELECT * FROM unnest($1::bigint[], $2::bigint[])
 ON CONFLICT (file, incarnation) DO UPDATE SET seen_at = now(),
     since = CASE WHEN now() BETWEEN a.since AND a.seen_at + (a.seen_at - a.since) / 2 + $3::interval
-        THEN a.since ELSE now() END
+        THEN a.since + greatest(now() - a.seen_at - $4::interval, '0') ELSE now() END
 RETURNING file, incarnation, seen_at - since;
+
+-- name: note_rot
+INSERT INTO absences (file, incarnation, rotten_as, read_at)
+SELECT *, now() FROM unnest($1::bigint[], $2::bigint[], $3::text[])
+ON CONFLICT (file, incarnation) DO UPDATE SET seen_at = now(), since = absences.since + (now() - absences.seen_at),
+    rotten_as = excluded.rotten_as, read_at = now();
+
+-- name: known_rotten
+SELECT file, incarnation, rotten_as
+FROM unnest($1::bigint[], $2::bigint[], $3::text[]) shown (file, incarnation, rotten_as)
+JOIN absences USING (file, incarnation, rotten_as) WHERE read_at > now() - interval '1 day';
 
 -- name: forget_old
 DELETE FROM absences WHERE (file, incarnation) IN (

@@ -17,7 +17,7 @@ from kestrel.decisions.ending import Cause, Giver, Order, Remains, Subject
 from kestrel.model.audit import tails
 from kestrel.model.errors import AccessDenied, DataIdentifierNotFound, KestrelError, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.files import DidState, File, ReplicaState
+from kestrel.model.files import DidState, File, Replica, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
@@ -89,11 +89,11 @@ async def look_at(tx: Tx, names: Sequence[Did], author: Author) -> list[File]:
 
 
 async def write_off(
-    tx: Tx, names: Sequence[Did], author: Author, remains: Mapping[int, Remains] | None = None
+    tx: Tx, names: Sequence[Did], author: Author, remains: Mapping[Replica, Remains]
 ) -> list[KestrelError | None]:
     """Invariant: ends only a file that has no available replica while it is held. A repeat succeeds.
 
-    `remains` has what the stores have just shown of these files, by id.
+    `remains` has what the stores have just shown. A replica that has changed since then counts as not looked at.
     """
     if tx.grid[DELETION_PAUSED]:
         raise UnsupportedOperation("Deletion is paused, and writing off is a way of erasing. Nothing was changed.")
@@ -102,14 +102,13 @@ async def write_off(
     outcomes: dict[Did, KestrelError | None] = dict.fromkeys(erased)
     async with files.hold(tx, (entry.id for entry in found.values())) as held:
         known = await subjects.load(tx, held)
-        lost_at = dict(map(tuple, await tx.rows(SQL.lost_at, list(held))))
         for name in set(names) - erased:
             try:
                 (entry := found[name]).check_author(author)
                 if entry.id not in held or entry.id not in known:
                     raise DataIdentifierNotFound(f"{name} is not a file.")
-                seen = (remains or {}).get(entry.id, Remains.NONE_SOUND)
-                subject = known[entry.id]._replace(file=held[entry.id], remains=seen, lost_at=lost_at.get(entry.id))
+                seen = [remains.get(replica, Remains.UNSEEN) for replica in held[entry.id].replicas]
+                subject = known[entry.id]._replace(file=held[entry.id], remains=max(seen, default=Remains.NONE_SOUND))
                 _write_off(tx, held[entry.id], subject, author)
                 outcomes[name] = None
             except KestrelError as refusal:

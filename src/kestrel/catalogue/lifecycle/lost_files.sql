@@ -7,6 +7,3 @@ WHERE state <> 'abandoned' AND state = 'erased' AND kind = 'file';
 
 -- name: neighbours
 SELECT file FROM replicas_at($1, $2, $3) WHERE state = 'available' ORDER BY random() LIMIT $4;
-
--- name: lost_at
-SELECT file, max(found_at) FROM losses WHERE file = ANY($1::bigint[]) AND outcome <= 'lost' GROUP BY file;

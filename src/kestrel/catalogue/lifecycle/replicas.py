@@ -79,7 +79,7 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         if transitions.lose_if_acknowledged(file, replica):
             return "replica.bad"
         transitions.discard(file, replica)
-        return None
+        return "upload.failed" if replica.state is ReplicaState.UPLOADING else None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
     store = tx.grid.stores[replica.store]
     transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)

@@ -21,7 +21,7 @@ from kestrel.runner.worker import BUSY_REST, outcome_of
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import SharedToken
 from kestrel.storage.third_party import token_ahead
-from kestrel.verification.checks import MISSING, fault_in, fault_of
+from kestrel.verification.checks import MISSING, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 
@@ -150,7 +150,7 @@ class Copier:
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
         try:
-            fault = fault_in(file, await driver.stat(destination, path, file.bytes))
+            fault = await fault_of(self._context, file, replica)
         except StorageError as error:
             busy = error.kind is Failure.BUSY
             self._scheduler.transferred(copy, unchecked=not complaint and (busy or error.kind in SILENT))

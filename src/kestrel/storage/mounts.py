@@ -1,0 +1,52 @@
+"""A store that has lost its mount finds none of its files, and takes new ones that vanish when the mount is back."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from contextvars import Context
+
+from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.stores import Store
+from kestrel.storage.session import Session
+
+
+class Mounts:
+    def __init__(self, session: Session, require_marker: Callable[[Store], Awaitable[None]]) -> None:
+        self._session, self._require_marker = session, require_marker
+        self._next: dict[tuple[str, str | None], asyncio.Task[None]] = {}  # Looks that have not begun.
+        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._looks: set[asyncio.Task[None]] = set()
+
+    def close(self) -> None:
+        for look in self._looks:
+            look.cancel()
+
+    @asynccontextmanager
+    async def shown(self, store: Store) -> AsyncIterator[None]:
+        """Raises unless the store shows its marker, if it has one. Ask one thing at a time inside.
+
+        The marker comes first: afterwards it would pass a mount that returned in between. Where each door has a mount
+        of its own, the marker and what follows go over one connection, and so to one door.
+        """
+        if not store.marker:
+            yield
+        elif trust_in(store).mounts_as_one:
+            await asyncio.shield(self._next.get((store.url, store.marker)) or self._queue_look(store))
+            yield
+        else:
+            async with self._session.one_connection(store):
+                await self._require_marker(store)
+                yield
+
+    def _queue_look(self, store: Store) -> asyncio.Task[None]:
+        """It serves all who ask before it begins."""
+        look = self._next[store.url, store.marker] = asyncio.create_task(self._look(store), context=Context())
+        self._looks.add(look)
+        look.add_done_callback(self._looks.discard)
+        return look
+
+    async def _look(self, store: Store) -> None:
+        async with self._turns[store.url]:
+            del self._next[store.url, store.marker]
+            await self._require_marker(store)

@@ -1,0 +1,117 @@
+"""The one judge of a store's word. A look finds a replica good, wrong or missing, or else it raises.
+
+What raises is unknown, and nothing may be listed, deleted or ended on that.
+"""
+
+import asyncio
+import random
+from datetime import timedelta
+from functools import partial
+
+from kestrel.catalogue.audit import probes
+from kestrel.catalogue.copies import absences
+from kestrel.catalogue.lifecycle import lost_files
+from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
+from kestrel.model.settings import PATIENCE
+from kestrel.model.tasks import LONGEST_RETRY, Later
+from kestrel.model.units import format_duration
+from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.context import Context
+from kestrel.storage.driver import Facts
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
+
+NEIGHBOURS = 10  # Replicas that are asked for at a store that has no marker, as one that was never writable.
+MAY_BE_AWAY = "It is not found, but a data server may be away."
+
+
+class Looks:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._neighbours: dict[int, Batcher[int, None]] = {}
+        self._note_absence = batched_writes(context.db, absences.note)
+        self._note_failure = batched_writes(context.db, probes.note_failures)
+
+    async def fault(self, file: File, replica: Replica) -> str | None:
+        """None if it is good, `MISSING` if it is gone beyond doubt, and otherwise what is wrong with it."""
+        return await self.fault_given(file, replica, await self.facts(file, replica))
+
+    async def fault_given(self, file: File, replica: Replica, facts: Facts | None) -> str | None:
+        """A disk's cached checksum convicts nothing unread. A tape system holds each recall to its checksum."""
+        fault = fault_in(file, facts)
+        if fault and worth_reading(file, facts) and not self._context.db.grid.stores[replica.store].tape:
+            return await self.reading(file, replica)
+        return fault
+
+    async def facts(self, file: File, replica: Replica, *, patient: bool = True) -> Facts | None:
+        """The store's word. None only if the replica is missing beyond doubt, or nothing rests on that attempt."""
+        if facts := await facts_of(self._context, file, replica, from_disk=False):
+            return facts
+        store = self._context.db.grid.stores[replica.store]
+        if not store.marker:
+            await self._require_neighbours(file, store.id)
+        if facts := await facts_of(self._context, file, replica, from_disk=False):  # The mount may have just returned.
+            return facts
+        replaceable = file.available and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
+        if patient and not replaceable:
+            self._require_open(file, replica)
+            if not trust_in(store).knows_absence:
+                await self._outlast(file, replica, MAY_BE_AWAY)
+        return None
+
+    async def reading(self, file: File, replica: Replica) -> str | None:
+        """What the bytes say, of a replica that its store has just shown."""
+        try:
+            fault = await fault_of(self._context, file, replica, read=True)
+        except StorageError as error:
+            return await self.unserved(file, replica, error)
+        return await self.unserved(file, replica) if fault == MISSING else fault
+
+    async def serving(self, file: File, replica: Replica) -> str | None:
+        """The same for one byte, which shows only that its disk is there."""
+        try:
+            served = await facts_of(self._context, file, replica, from_disk=True)
+        except StorageError as error:
+            return await self.unserved(file, replica, error)
+        return None if served else await self.unserved(file, replica)
+
+    async def unserved(self, file: File, replica: Replica, error: StorageError | None = None) -> str:
+        """Returns only once a store that is otherwise well has failed for this replica for `verify.patience`."""
+        if error and error.kind is Failure.BUSY:
+            raise error
+        grid, how = self._context.db.grid, error or "it is not found"
+        self._require_open(file, replica)
+        await self._context.driver.require_mount(grid.stores[replica.store])
+        await self._outlast(file, replica, f"The store lists a replica and does not serve it: {how}")
+        return f"the store did not serve it for {format_duration(grid[PATIENCE])}: {how}"
+
+    def _require_open(self, file: File, replica: Replica) -> None:
+        if not (store := self._context.db.grid.stores[replica.store]).readable(file.seen_at):
+            raise Later(f"{store.name} is not open for reading, so what it lacks now proves nothing.", delay=30)
+
+    async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
+        """For a trouble that may pass. That of a listed replica is timed with its probe, and so shows as a problem."""
+        if replica.state is ReplicaState.AVAILABLE:
+            lasted = await self._note_failure((file.id, replica.store))
+        else:
+            lasted = await self._note_absence((file.id, replica))
+        if (left := self._context.db.grid[PATIENCE] - lasted) > timedelta():
+            raise Later(trouble, delay=min(LONGEST_RETRY, left.total_seconds(), max(1, lasted.total_seconds() / 4)))
+
+    async def _require_neighbours(self, file: File, store: int) -> None:
+        if store not in self._neighbours:
+            self._neighbours[store] = Batcher(partial(self._ask_for_neighbours, store))
+        await self._neighbours[store](file.id)
+
+    async def _ask_for_neighbours(self, id_: int, askers: list[int]) -> list[Exception | None]:
+        """One look serves all who heard "not found" before it began."""
+        db, missing = self._context.db, random.choice(askers)
+        store = db.grid.stores[id_]
+        paths = await db.read(lambda tx: lost_files.neighbours(tx, store, missing, NEIGHBOURS))
+        try:
+            found = await asyncio.gather(*(self._context.driver.describe(store, path) for path in paths))
+        except StorageError as error:
+            return [error] * len(askers)
+        bare = Later(f"{store.name} shows none of its other files, so it may have lost its mount.", blamed=store.id)
+        return [None if any(found) else bare] * len(askers)

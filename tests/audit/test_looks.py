@@ -1,0 +1,189 @@
+"""What a store leaves in doubt lists, deletes and ends nothing."""
+
+import asyncio
+import os
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.lifecycle import uploads
+from kestrel.daemons import mover, reaper
+from kestrel.daemons.verifier import Verifier
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.files import ReplicaState
+from kestrel.model.tasks import Later
+from kestrel.net.client import Http
+from kestrel.standin.faults import set_fault
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import StorageError
+from tests.audit.test_trust import spoil_cached_checksum
+from tests.support.rig import eventually
+from tests.support.trust import Doubts
+
+DATA = b"physics"
+
+
+@pytest.fixture
+def doubts(rig):
+    return Doubts(rig)
+
+
+@contextmanager
+def without_marker(rig, store):
+    """To Kestrel, a bare mount point that can be written."""
+    marker = rig.sites[store].root / rig.store(store).marker
+    marker.rmdir()
+    yield
+    marker.mkdir()
+
+
+@pytest.mark.parametrize("kind", ["standin", "storm"])
+async def test_a_bare_mount_point_confirms_no_upload(rig, doubts, audit, kind):
+    await doubts.state_kind("A", kind)
+    rig.sites["A"].plant("old", DATA)
+    with without_marker(rig, "A"):
+        with pytest.raises(StorageError, match="mount"):
+            await rig.upload("f", "A")
+        with pytest.raises(StorageError, match="mount"):
+            file = await rig.file("f")
+            await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
+        with pytest.raises(UnsupportedOperation, match="mount"):
+            await audit.register("g", "A", "old", DATA)
+    assert not (await rig.file("f")).available
+
+
+async def test_a_bare_mount_point_takes_no_copy(rig):
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+
+    async def ended():
+        return {one.state for one in (await rig.file("f")).replicas[1:]} - {ReplicaState.COPYING}
+
+    with without_marker(rig, "B"):
+        async with rig.running(mover):
+            assert await eventually(ended) == {ReplicaState.LEFTOVER}
+
+
+@pytest.mark.parametrize("size", [7, 3000])
+async def test_a_bare_mount_point_bears_no_witness(rig, doubts, size):
+    await rig.set("verify.read_directly", "1kB")
+    file = await doubts.leave_spare("f", "A", keep="B", data=os.urandom(size))
+    with without_marker(rig, "B"), pytest.raises(Later):
+        await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert "A" in rig.on_disk("f")
+
+
+@pytest.fixture
+def two_doors(rig, monkeypatch):
+    """Every other connection leads to a door that has lost its mount."""
+    send_once, doors = Http._send_once, {}
+
+    async def through_a_door(http, method, url, *arguments):
+        reply = await send_once(http, "PROPFIND" if method == "DELETE" else method, url, *arguments)
+        if doors.setdefault(reply.wire, len(doors) % 2):
+            await reply.read(1 << 20)
+            reply.status = 404
+        elif method == "DELETE":
+            with reply:
+                await reply.read(1 << 20)
+            return await send_once(http, method, url, *arguments)
+        return reply
+
+    return lambda: monkeypatch.setattr(Http, "_send_once", through_a_door)
+
+
+async def test_a_door_that_has_lost_its_mount_makes_no_file_lost(rig, doubts, two_doors):
+    await doubts.state_kind("A", "storm")
+    sole = [await rig.upload(f"f{number}", "A") for number in range(40)]
+    two_doors()
+    verifier = Verifier(rig.context)
+    for _ in range(5):
+        probes = (verifier.probe(doubts.task("check", "A", file), file.id) for file in sole)
+        outcomes = await asyncio.gather(*probes, return_exceptions=True)
+        assert any(isinstance(one, StorageError) for one in outcomes)
+    assert not [file.name for file in sole if (await rig.file(file.name)).lost]
+
+
+async def test_a_door_that_has_lost_its_mount_deletes_nothing(rig, doubts, two_doors):
+    await doubts.state_kind("A", "storm")
+    paths = [rig.sites["A"].plant(f"f{number}", DATA) for number in range(200)]
+    expires = (await rig.db.read(lambda tx: tx.now())).timestamp() + 60
+    two_doors()
+
+    async def delete(path):
+        with suppress(StorageError):
+            assert not (await rig.context.driver.delete(rig.store("A"), path.name, expires) and path.exists())
+
+    await asyncio.gather(*map(delete, paths))
+    assert any(path.exists() for path in paths)
+
+
+async def test_no_checksum_is_asked_for_while_an_upload_is_short(rig, doubts, monkeypatch):
+    file, replica = await rig.start_upload("f", "A", DATA)
+    rig.sites["A"].plant(file.path(replica), DATA[:3])
+    monkeypatch.delattr(Driver, "stat")
+    with pytest.raises(Later, match="not finished"):
+        await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
+
+
+@pytest.mark.parametrize("asking", ["claimed", "unclaimed", "give_up"])
+async def test_a_stale_checksum_fails_no_upload(rig, doubts, asking):
+    await rig.set("upload.window", "0s")
+    file, replica = await rig.start_upload("f", "A", DATA)
+    spoil_cached_checksum(rig.sites["A"].plant(file.path(replica), DATA))
+    if asking == "give_up":
+        assert not await rig.checker.give_up(file, None)
+        return
+    if asking == "claimed":
+        await rig.checker.claimed(file, replica, None)
+    else:
+        await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
+    assert (await rig.file("f")).available
+
+
+async def pending_on_a_server_that_is_away(rig):
+    await Doubts(rig).state_kind("A", "other")
+    await rig.set("upload.window", "0s")
+    file, replica = await rig.start_upload("f", "A", DATA)
+    rig.sites["A"].plant(file.path(replica), DATA)
+    set_fault(rig.sites["A"].state, "server-away")
+    await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)]))
+    return file
+
+
+async def test_other_bytes_do_not_displace_a_pending_upload(rig):
+    before = await pending_on_a_server_that_is_away(rig)
+    await rig.checker.give_up(before, None)  # A call that had read the file before the answer was given.
+    with pytest.raises(Later, match="may be away"):
+        await rig.checker.give_up(await rig.file("f"), None)
+
+
+async def test_a_pending_upload_that_outlasts_the_patience_is_lost_and_found_again(rig, doubts):
+    await rig.set("verify.patience", "0s")
+    file = await pending_on_a_server_that_is_away(rig)
+    await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
+    assert (await rig.file("f")).lost
+    set_fault(rig.sites["A"].state, "ok")
+    await Verifier(rig.context).rescue(doubts.task("rescue", "A", file), file.id)
+    assert (await rig.file("f")).available
+
+
+@pytest.mark.parametrize("kind", ["other", "standin"])
+async def test_no_upload_is_given_up_in_a_downtime(rig, doubts, audit, kind):
+    await rig.set("verify.patience", "0s")
+    file = await pending_on_a_server_that_is_away(rig)
+    await doubts.state_kind("A", kind)
+    await doubts.change("A", downtimes=[(file.seen_at - timedelta(hours=1), None)])
+    with pytest.raises(Later, match="not open"):
+        await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
+    assert await audit.sql("SELECT FROM absences") == []
+
+
+async def test_hours_in_which_nobody_looked_do_not_use_up_the_patience(rig, doubts, audit):
+    file = await pending_on_a_server_that_is_away(rig)
+    for _ in range(2):
+        with pytest.raises(Later, match="may be away"):
+            await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
+        await audit.sql("UPDATE absences SET since = now() - interval '25h', seen_at = now() - interval '8h'")
