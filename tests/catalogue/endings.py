@@ -29,6 +29,7 @@ class Rule:
     locked: bool
     erases: bool
     by_upload: bool
+    order: "Order | None" = None  # Of its "delete after", as it was given.
 
 
 @dataclass
@@ -41,6 +42,8 @@ class Order:
     clear_since: int | None = None  # Since when nothing has held it up, and no file has joined it.
     ended: dict = field(default_factory=dict)
     given: int = field(default_factory=MOMENTS.__next__)
+    withdrawn: bool = False
+    displaced: "Order | None" = None  # A lifetime.
 
 
 @dataclass
@@ -91,6 +94,16 @@ class Model:
         entitled = has_had(order.giver, "admin", self.admins) or has_owned(order.giver)
         return has_had(order.giver, "active", self.active) and entitled and has_owned(order.owner)
 
+    def attach(self, child, parent, account):
+        self.things[child].parents.add(parent)
+        if self.things[child].kind != "file":
+            return
+        if parent in self.orders:
+            self.orders[parent].clear_since = None
+        own = account in self.owners(child) | self.admins and self.owners(child) & self.owners(parent)
+        if own and child in self.orders and self.orders[child].begins <= self.now:
+            self.orders[child].withdrawn = True
+
     def may_write_off(self, name, account):
         kept = any(rule.locked or rule.account != account for rule in self.covering(name))
         own = account in self.owners(name) and not kept and not self.kept_by_a_collection(name, account)
@@ -100,12 +113,21 @@ class Model:
         owner = self.things[name].maker if giver in self.admins else giver
         new = Order(cause, owner, giver, self.now + delay)
         if old := self.orders.get(name):
-            new.ended, new.clear_since = old.ended, old.clear_since if old.owner == owner else None
+            new.ended, new.clear_since = (
+                old.ended,
+                old.clear_since if old.owner == owner and not old.withdrawn else None,
+            )
         self.orders[name] = new
 
-    def order_unless_begun(self, name, cause, owner, giver):
+    def order_unless_begun(self, name, order):
         if name not in self.orders or self.orders[name].begins > self.now:
-            self.orders[name] = Order(cause, owner, giver, self.now)
+            self.orders[name] = replace(order, begins=self.now, ended={}, displaced=self.orders.get(name))
+
+    def take_back(self, name):
+        lifetime = self.orders[name].displaced
+        self.call_off(name)
+        if lifetime and self.has_right(lifetime, name):
+            self.orders[name] = lifetime
 
     def call_off(self, name):
         for uuid, rule in self.orders.pop(name).ended.items() if name in self.orders else ():
@@ -128,16 +150,19 @@ class Model:
 
     def expire(self):
         """All that the expirer does before anything is final."""
+        expired = []
         for uuid, rule in list(self.rules.items()):
             if rule.left is not None and rule.left <= 0 and not rule.locked:
                 del self.rules[uuid]
-                if rule.erases and rule.account in self.owners(rule.on):
-                    self.order_unless_begun(rule.on, "delete after", rule.account, rule.account)
+                if rule.erases and self.has_right(rule.order, rule.on):
+                    expired.append(rule)
+        for rule in sorted(expired, key=lambda rule: -rule.order.given):
+            self.order_unless_begun(rule.on, rule.order)
         for name, order in list(self.orders.items()):
             kept = order.cause == WITH_DATASET and (self.things[name].parents or self.covering(name))
-            if kept or not self.has_right(order, name):
-                self.call_off(name)
-            elif not order.begun and order.begins <= self.now:
+            if kept or order.withdrawn or not self.has_right(order, name):
+                self.take_back(name)
+            if (order := self.orders.get(name)) and not order.begun and order.begins <= self.now:
                 self.begin(name)
         self.watch_windows()
 
@@ -166,8 +191,11 @@ class Model:
                         self.orders[parent] for parent, right in zip(thing.parents, rights, strict=True) if right
                     ]
                     order = next(order for order in allowed if order.owner == put_off[name])
-                    own = {"cause": WITH_DATASET, "clear_since": thing.released, "ended": {}, "given": next(MOMENTS)}
-                    self.orders[name] = replace(order, **own)
+                    own = {
+                        "cause": WITH_DATASET,
+                        "clear_since": thing.released,
+                    }
+                    self.order_unless_begun(name, replace(order, **own))
                 elif not (late and name in self.orders and self.orders[name].begun):
                     assert not (rights and all(rights)), f"{name} outlived its datasets"
         self.forget(gone)
@@ -184,7 +212,7 @@ class Model:
         self.active.discard(leaver)
         self.admins.discard(leaver)
         for name in [name for name, order in self.orders.items() if order.owner == leaver]:
-            self.call_off(name)
+            self.take_back(name)
         for scope in [scope for scope, owner in self.scopes.items() if owner == leaver]:
             self.give_scope(scope, heir)
         for thing in self.things.values():

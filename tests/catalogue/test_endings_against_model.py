@@ -26,7 +26,7 @@ from kestrel.launcher import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
-from tests.catalogue.endings import WINDOW, WITH_DATASET, Model, Rule, Thing
+from tests.catalogue.endings import WINDOW, WITH_DATASET, Model, Order, Rule, Thing
 from tests.support.restoring import restored_beside
 from tests.support.rig import only
 from tests.support.rule_steps import expire, new_account, pass_time, retire, revising, settle
@@ -116,12 +116,10 @@ class History:
         parent = self.thing("dataset" if self.model.things[child].kind == "file" else "container")
         if parent in self.model.things[child].parents:
             return
-        author = self.author(self.someone(self.model.owners(parent)))
+        author = self.author(account := self.someone(self.model.owners(parent)))
         request = collections.Attachment(self.dids[parent], [self.dids[child]], author)
         only(await self.run(lambda tx: collections.attach(tx, [request])))
-        self.model.things[child].parents.add(parent)
-        if parent in self.model.orders and self.model.things[child].kind == "file":
-            self.model.orders[parent].clear_since = None
+        self.model.attach(child, parent, account)
 
     async def detach(self, child=None):
         child = child or self.thing("file", "dataset")
@@ -156,6 +154,7 @@ class History:
         )  # fmt: skip
         self.uuids.append(only(await self.run(lambda tx: rules.add(tx, [request]))).uuid)
         rule.erases &= account in self.model.owners(name)
+        rule.order = Order("delete after", account, account, self.model.now)
         self.model.rules[self.uuids[-1]] = rule
 
     def rule(self):
@@ -211,14 +210,16 @@ class History:
         found, _ = await self.run(lambda tx: held.erase(tx, held.Selection(self.ids[owner]), 0, self.author(giver)))
         for name in (file.did.partition(":")[2] for file in found.values()):
             assert self.model.things[name].maker == owner and not self.model.covering(name)
-            self.model.order_unless_begun(name, "held", owner, giver)
+            if name in self.model.orders and self.model.orders[name].withdrawn:
+                self.model.take_back(name)
+            self.model.order_unless_begun(name, Order("held", owner, giver, self.model.now))
 
     async def undo_held(self):
         owner = self.someone()
         await self.run(lambda tx: held.undo(tx, held.Selection(self.ids[owner]), 0, self.author(owner)))
         for name, order in list(self.model.orders.items()):
             if (order.cause, order.owner) == ("held", owner):
-                self.model.call_off(name)
+                self.model.take_back(name)
 
     async def lose(self):
         name = self.thing("file")

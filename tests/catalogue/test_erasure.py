@@ -103,11 +103,11 @@ async def test_erasure_waits_for_locked_rules_and_those_above_and_says_so(rig):
     assert asked.waits_for == [f"locked rule {locked.hex} of ada on t:set", f"rule {above.hex} of ada on t:top"]
     await sql(rig, "UPDATE rules SET locked = false")
     await rig.remove_rule(locked)
-    await sql(rig, "UPDATE erasures SET due = now()")
+    await sql(rig, "UPDATE erasures SET due = watched_now()")
     await expire(rig)
     assert "set" in await live(rig)
     await rig.remove_rule(above)
-    await sql(rig, "UPDATE erasures SET due = now()")
+    await sql(rig, "UPDATE erasures SET due = watched_now()")
     await expire(rig)
     await rig.evaluate()
     assert await live(rig) == {"top"}
@@ -153,7 +153,7 @@ async def test_delete_after_ends_the_uploads_rule_and_waits_for_the_owners_other
     await expire(rig)
     assert await live_rules(rig) == {deliberate} and await live(rig) == {"set", "f"}
     await rig.remove_rule(deliberate)
-    await sql(rig, "UPDATE erasures SET due = now()")
+    await sql(rig, "UPDATE erasures SET due = watched_now()")
     await expire(rig)
     assert await live(rig) == set()
 

@@ -1,74 +1,26 @@
 """An order to erase has force only while whoever gave it has the right, and every other end of a file asks as much."""
 
-import zlib
-from datetime import timedelta
-
 import pytest
 
 from kestrel.catalogue.erasure import erasing, erasures, held
 from kestrel.catalogue.lifecycle import collections, reports, uploads
-from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import rules
-from kestrel.daemons import reaper
 from kestrel.launcher import backup
 from kestrel.model.errors import AccessDenied, UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from kestrel.model.rules import Grouping
+from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way, upload_as, wait_months
 from tests.support.restoring import restored_beside
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, expire, new_account, pass_time, retire, revising, sql
 
-DAY = 24 * 60
-
 
 @pytest.fixture(autouse=True)
 async def bob(rig):
-    """Another account, with a scope of that name. The undo window is the default, three days."""
-    await rig.set("upload.keep", "0s")
-    author = Author(await new_account(rig, "bob", {"*": None}))
-    await rig.db.run(lambda tx: scopes.add(tx, "bob", "bob"))
-    return author
-
-
-async def wait_months(rig):
-    for _ in range(4):
-        await pass_time(rig, 40 * DAY)
-        await expire(rig)
-        await rig.evaluate()
-    async with rig.running(reaper):
-        await rig.until_idle()
-
-
-async def give_lifetime(rig, name, author):
-    async def work(tx):
-        await erasures.set_lifetime(tx, (await dids.find(tx, [did(name)]))[did(name)], timedelta(days=30), author)
-
-    await rig.db.run(work)
-
-
-async def erase(rig, name, author):
-    return await rig.db.run(lambda tx: erasures.erase(tx, did(name), author))
-
-
-async def under_way(rig):
-    async def read(tx):
-        return await erasures.describe(tx, await erasures.page(tx, did=None, account=None, after=0, size=100))
-
-    return await rig.db.read(read)
-
-
-async def upload_as(rig, author, name):
-    upload = uploads.Upload(name, 7, zlib.adler32(b"results"), "A", author)
-    file, replica = only(await rig.db.run(lambda tx: uploads.start(tx, [upload])))
-    rig.sites["A"].plant(file.path(replica), b"results")
-    await rig.checker.claimed(file, replica, None)
-
-
-async def attach_as(rig, author, parent, child):
-    only(await rig.db.run(lambda tx: collections.attach(tx, [collections.Attachment(parent, [child], author)])))
+    return await second_account(rig)
 
 
 async def test_a_leavers_lifetime_does_not_end_the_heirs_own_rule(rig, bob):

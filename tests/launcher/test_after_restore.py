@@ -77,12 +77,12 @@ def test_files_that_were_saved_from_an_erasure_outlive_a_restore(cluster, tmp_pa
     for did in ("demo:new", "demo:ruled"):
         cluster.client.add_rule(did, where="A")
     if finished:
-        cluster.sql("UPDATE erasures SET due = now()")
+        cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
         cluster.cli("settings", "set", "erasure.window=0s")
         cluster.wait_until(lambda: not on_disk(cluster, "unwanted"))
 
     [note] = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
-    cluster.sql("UPDATE erasures SET due = now()")
+    cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
     cluster.cli("settings", "set", "erasure.window=0s")
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM erasures") and not on_disk(cluster, "unwanted"))
@@ -265,7 +265,7 @@ def test_a_recovered_file_that_its_own_rule_had_saved_outlives_its_dataset(clust
     cluster.cli("restore", tmp_path / "backup", "--yes")
     notes = cluster.json("recover")["notes"]
     cluster.cli("settings", "set", "erasure.window=0s")
-    cluster.sql("UPDATE erasures SET due = now()")
+    cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM erasures") and not on_disk(cluster, "unwanted"))
 

@@ -1,6 +1,8 @@
 """Orders to erase that the last release took."""
 
-from tests.support.released import ReleasedCluster
+import pytest
+
+from tests.support.released import GRID, RELEASES, ReleasedCluster
 
 
 def test_an_inherited_order_lapses_and_a_restarted_window_stays_whole(tmp_path):
@@ -18,4 +20,28 @@ def test_an_inherited_order_lapses_and_a_restarted_window_stays_whole(tmp_path):
         assert [(one["did"], one["due"]) for one in cluster.json("erase", "--list")] == [
             ("demo:set", before["demo:set"])
         ]
+        cluster.check()
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_an_administrators_old_orders_lapse_with_that_account_and_the_owners_do_not(tmp_path, release):
+    grid = f'{GRID}[accounts.adam]\npassword = "adam\'s password"\nadmin = true\n'
+    with ReleasedCluster(tmp_path / "cluster", grid=grid, commit=release) as cluster:
+        for giver in ("ada", "adam"):
+            with cluster.client_as("ada", "ada's password") as ada:
+                for name in ("erased", "dated"):
+                    ada.post(f"/dids/ada/{name}.{giver}", {"type": "DATASET"})
+            with cluster.client_as(giver, f"{giver}'s password") as client:
+                client.post(f"/v1/erasures/ada/erased.{giver}")
+                client.add_rule(f"ada:dated.{giver}", sentence="one copy at A, delete after 9 days", account="ada")
+        cluster.upgrade()
+
+        def threatened():
+            erasing = {rule.did for rule in cluster.client.rules(account="ada") if rule.erases}
+            return erasing | {one["did"] for one in cluster.json("erase", "--list", "--account", "ada")}
+
+        cluster.wait_until(lambda: not cluster.sql("SELECT FROM order_reviews WHERE due <= now()"))
+        assert len(threatened()) == 4
+        cluster.cli("account", "suspend", "adam")
+        cluster.wait_until(lambda: threatened() == {"ada:erased.ada", "ada:dated.ada"})
         cluster.check()

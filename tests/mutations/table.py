@@ -48,6 +48,29 @@ MUTATIONS = {
         "file.id in released",
         "catalogue/test_orders.py::test_a_file_that_is_released_late_in_its_datasets_window_gets_its_own",
     ),
+    "wanted-again": skipping(
+        ENDING,
+        "order.serial in subject.withdrawn",
+        "catalogue/test_standing_orders.py::test_a_file_that_is_confirmed_again_outlives_an_earlier_order",
+    ),
+    "order-keeps-its-age": Mutation(
+        "catalogue/erasure/recording.sql",
+        "coalesce(serial, nextval('orders_and_rights'))",
+        "nextval('orders_and_rights')",
+        "catalogue/test_standing_orders.py::test_delete_after_takes_no_file_that_was_inherited_since",
+    ),
+    "unwatched-time": Mutation(
+        "catalogue/migrations/0090_watched_time.sql",
+        "abs(gap) > 60",
+        "false",
+        "catalogue/test_windows.py::test_unwatched_time_does_not_count_for_a_file_that_was_released_late",
+    ),
+    "tape-for-undo": Mutation(
+        "decisions/sparing.py",
+        "if not store.tape or store.draining:\n        return None",
+        "if True:\n        return None",
+        "catalogue/test_tape_for_undo.py::test_delete_after_keeps_its_tape_copies_while_it_waits",
+    ),
     "kept-by-rule": Mutation(ENDING, "return not rule.draining", "return False", KEEPS),
     "right-given-back": Mutation(
         "catalogue/erasure/orders.sql",

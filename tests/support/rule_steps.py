@@ -68,11 +68,15 @@ async def pass_time(rig, minutes):
         "rules": ["expires_at"],
         "erasures": ["due", "asked_at", "window_from"],
         "window_restarts": ["at"],
+        "rights_given": ["at"],
+        "clock": ["restarted"],
         "order_reviews": ["due"],
         "event_batches": ["at"],
     }.items():
         earlier = ", ".join(f"{column} = {column} - $1::interval" for column in columns)
         await sql(rig, f"UPDATE {table} SET {earlier}", timedelta(minutes=minutes))
+    due = "jsonb_build_object('due', (displaced ->> 'due')::timestamptz - $1::interval)"
+    await sql(rig, f"UPDATE erasures SET displaced = displaced || {due}", timedelta(minutes=minutes))
 
 
 async def retire(rig, leaver, heir):

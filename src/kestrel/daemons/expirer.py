@@ -21,17 +21,11 @@ from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 
-BATCH = 500
-
-
-async def expire_rules(tx: Tx) -> bool:
-    return await rules.expire(tx, BATCH) == BATCH
-
-
 STEPS = (
-    expire_rules,
+    erasing.expire_rules,
     revision.end_clauses,
     erasing.review_orders,
+    erasing.review_withdrawn,
     erasing.begin_due,
     erasing.look_at_waiting,
     erasing.make_final,
@@ -69,7 +63,7 @@ async def main(context: Context) -> None:
     poll = partial(context.repeat, dozes=True)
 
     def repeated(step: Work[bool]) -> Coroutine[Any, Any, None]:
-        wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is expire_rules else None
+        wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is erasing.expire_rules else None
         run = partial(context.db.run, partial(unless_paused, step))
         return poll(run, every=0.5, woken_by=wake)
 

@@ -9,9 +9,10 @@ from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETE_TOKEN_LIFE
-from kestrel.model.tasks import Later
+from kestrel.model.tasks import LONGEST_RETRY, Kept, Later
 
 WITNESS_VALIDITY = timedelta(seconds=30)
+FOR_UNDO = "An undo may want it."
 
 
 class Intent(NamedTuple):
@@ -33,6 +34,7 @@ class Wants(NamedTuple):
     pending: bool = False  # Work that could lock it.
     sources: frozenset[str | None] = frozenset()  # The source expressions of its unfinished copies.
     unplaced: tuple[Sequence[Clause], ...] = ()  # The clauses of each of its stuck rules.
+    for_undo: Mapping[int, datetime] = {}  # By store, until when an undo may want the copy there.
 
 
 def doom(
@@ -53,6 +55,10 @@ def doom(
                 outcome = outcome._replace(scratch=scratch) if isinstance(outcome, Warrant) else outcome
         outcomes.append(outcome)
     return outcomes
+
+
+def kept_for_undo(until: datetime, now: datetime) -> Kept:
+    return Kept(FOR_UNDO, delay=min((until - now).total_seconds(), LONGEST_RETRY))
 
 
 def _end_reading(grid: Grid, file: File, witness: Replica, scratch: Replica, vouched: bool) -> Replica | None:
@@ -79,12 +85,15 @@ def _decide(
     if replica.keep_until and replica.keep_until > file.seen_at:
         return None
     if replica.state is ReplicaState.AVAILABLE:
+        if until := wants.for_undo.get(replica.store):
+            file.change(replica, keep_until=None)  # Its time as an upload is over, and its owner no longer pays.
+            return kept_for_undo(until, file.seen_at)
         if wants.pending:
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later("An unfinished copy needs it as its source.")
         if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
-            return Later("A stuck rule will want it.", delay=60)
+            return Kept("A stuck rule will want it.", delay=60)
     if needs_witness(file):
         vouched = intent.witnesses and all(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses

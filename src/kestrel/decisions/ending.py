@@ -5,11 +5,12 @@ facts. journal/ending.md has the reasons for them.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from enum import IntEnum, StrEnum, auto
 from typing import NamedTuple
 from uuid import UUID
 
+from kestrel.decisions.sparing import spare
 from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
 
 
@@ -89,6 +90,7 @@ class Subject(NamedTuple):
     parents: tuple[Parent, ...] = ()
     file: File | None = None  # Needed to write it off or to give it up.
     remains: Remains = Remains.UNSEEN
+    withdrawn: frozenset[int] = frozenset()  # The serials of orders after which it was uploaded or attached again.
 
     def owners(self, as_of: float = math.inf) -> set[int]:
         """The accounts that own it now, by a right that they have had without a break since then."""
@@ -124,12 +126,14 @@ def end(file: File, subject: Subject, order: Order) -> bool:
     """Unregisters the held file if it may end. Its replicas then need no witness to be deleted."""
     if file.state not in LIVE or not judge(subject._replace(file=file), order).clear:
         return False
-    file.state = DidState.ERASED if file.state is DidState.REGISTERED else DidState.ABANDONED
+    queued = spare(file)  # Their deletion may have been put off. A new date queues it again.
+    file.state = DidState.ABANDONED if order.cause is Cause.NEVER_ARRIVED else DidState.ERASED
     file.datasets = frozenset()
     file.locks = frozenset()
     for replica in file.replicas:
         if replica.state in (ReplicaState.AVAILABLE, ReplicaState.ARCHIVING):
-            file.change(replica, state=ReplicaState.LEFTOVER, keep_until=None, cached_at=None)
+            due = file.seen_at if replica in queued else None
+            file.change(replica, state=ReplicaState.LEFTOVER, keep_until=due, cached_at=None)
     return True
 
 
@@ -172,6 +176,20 @@ def is_doomed(file: Subject, clear: Mapping[int, Order], emptying: Order | None 
     return bool(orders) and all(judge(file._replace(parents=()), for_members(order)).clear for order in orders)
 
 
+def will_take(file: Subject, orders: Mapping[int, Collection[Order]]) -> list[Parent]:
+    """The datasets with which the file is to go, sooner or later. `orders` has all that have force, by dataset.
+
+    Rules are no comfort here, since they may end.
+    """
+    if not all(orders.get(parent.id) for parent in file.parents):
+        return []
+    return [
+        parent
+        for parent in file.parents
+        if not all(judge(file, for_members(order)).void for order in orders[parent.id])
+    ]
+
+
 def _lost_right(subject: Subject, order: Order) -> str | None:
     """Anyone may put anyone's file in a dataset, so the right is tested for each file too."""
     giver, owners = order.giver, subject.owners(order.serial)
@@ -181,6 +199,8 @@ def _lost_right(subject: Subject, order: Order) -> str | None:
         return f"the account {giver.name} has not been the owner of {subject.name}, or an administrator, since it asked"
     if order.account not in owners:
         return f"{subject.name} has had another owner since it was asked for"
+    if order.serial in subject.withdrawn:
+        return f"{subject.name} has been uploaded again, or attached to a dataset of its owner, since it was asked for"
     return None
 
 

@@ -22,7 +22,7 @@ class Threat(NamedTuple):
     rule: UUID | None = None
     locked: bool = False  # Its rule does not expire meanwhile.
     final: bool = False
-    serial: int | None = None  # A rule gives its order only when it expires.
+    serial: int | None = None
 
     @property
     def order(self) -> Order:

@@ -29,7 +29,7 @@ class EndedRule(msgspec.Struct):
 
 
 class Undoable(NamedTuple):
-    """An erasure whose time has come, and that is not final."""
+    """An erasure whose time has come. One that is final may yet give a file in its dataset a window of its own."""
 
     stage: Stage
     due: datetime

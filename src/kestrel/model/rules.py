@@ -117,6 +117,7 @@ class RuleRequest:
     clause_lifetimes: ClauseLifetimes = None
     sentence: str | None = None  # If one was given. Its "until" gives another lifetime each time that it is read.
     stores: tuple[int, ...] | None = None  # For a rule that comes back: those that it had for all its files.
+    giver: int | None = None  # The account that asks, which may be an administrator's. By default the rule's own.
 
 
 @dataclass(frozen=True, slots=True)

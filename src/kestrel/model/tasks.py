@@ -60,5 +60,9 @@ class Later(Exception):
         self.reason, self.delay, self.blamed = reason, delay, blamed
 
 
+class Kept(Later):
+    """Nothing is failing: the work is not wanted yet. Its task forgets the failures that it has had."""
+
+
 class Obstructed(Later):
     """Trying again will not help until something changes, so its rule is stuck at once."""

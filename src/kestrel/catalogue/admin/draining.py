@@ -22,6 +22,7 @@ from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import limits, pending, revision, rules
 from kestrel.decisions import draining
+from kestrel.decisions.dooming import FOR_UNDO
 from kestrel.decisions.draining import Cause, Remainder
 from kestrel.model.errors import (
     DuplicateRule,
@@ -107,6 +108,8 @@ async def _step(tx: Tx, store: int) -> Step | None:
         if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
         return Step(drain, [], await _pinned_rules(tx, store) if drain.move_rules else {})
+    if not row["after_file"]:
+        await tx.execute(SQL.hasten_deletions, store, FOR_UNDO)  # A drain waits for no undo.
     await tx.execute(SQL.advance, store, ids[-1])
     found = await files.look(tx, ids)
     found |= await _let_go(tx, store, found.values(), dead=row["dead"])

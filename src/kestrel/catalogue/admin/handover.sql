@@ -21,6 +21,9 @@ WHERE account = $1 RETURNING name;
 -- name: collections
 WITH given AS (UPDATE dids SET owner = $2, inherited = (SELECT nextval('orders_and_rights'))
     WHERE kind <> 'file' AND owner = $1 AND owner > 0 RETURNING 1),
+gained AS (
+    INSERT INTO rights_given (account, kind) SELECT $2, 'collections' WHERE EXISTS (TABLE given)
+    ON CONFLICT (account, kind) DO UPDATE SET serial = excluded.serial),
 kept AS (INSERT INTO keeper_doubts (file) SELECT id FROM dids WHERE keeper = $1)
 SELECT count(*) FROM given;
 

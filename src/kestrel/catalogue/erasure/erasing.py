@@ -3,13 +3,13 @@
 Lock order: the erasure's row, rules or collections, files.
 """
 
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.erasure import erasures, orders, subjects
-from kestrel.catalogue.policy import pending, windows
+from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, subjects
+from kestrel.catalogue.policy import pending, rules, windows
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Order, Subject
 from kestrel.model.events import Event
@@ -20,7 +20,13 @@ SQL = statements_beside(__file__)
 
 BATCH = 500
 FILES_AT_ONCE = 1000
-UNWATCHED = timedelta(minutes=1)
+SLACK = timedelta(minutes=1)
+
+
+async def expire_rules(tx: Tx) -> bool:
+    if expired := await rules.expire(tx, BATCH):
+        await delete_after.take_over(tx, expired)
+    return len(expired) == BATCH
 
 
 async def review_orders(tx: Tx) -> bool:
@@ -30,8 +36,18 @@ async def review_orders(tx: Tx) -> bool:
     ids = await tx.column(SQL.orders_of, review["account"], review["after_did"], BATCH)
     if len(ids) == BATCH:
         await tx.execute(SQL.go_on_reviewing, review["account"], ids[-1])
-    await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take, ids)))
+    taken = await tx.column(SQL.take, ids)
+    await delete_after.review(tx, ids)
+    await erasures.lapse(tx, await orders.cases(tx, taken))
     return True
+
+
+async def review_withdrawn(tx: Tx) -> bool:
+    """Lets the orders on files that are wanted again lapse now. They have had no force since they were noted."""
+    if notes := await tx.rows(SQL.withdrawn, BATCH):
+        await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take, [did for did, _ in notes])))
+        await tx.for_all(SQL.forget_withdrawn, map(tuple, notes))
+    return len(notes) == BATCH
 
 
 async def begin_due(tx: Tx) -> bool:
@@ -52,14 +68,9 @@ async def look_at_waiting(tx: Tx) -> bool:
 
 
 async def watch_clock(tx: Tx) -> None:
-    """A long gap between two readings is a jump of the clock, or an outage. Nobody could undo anything in it."""
-    window = tx.grid[ERASURE_WINDOW]
-    if not (gap := await tx.value(SQL.watch_clock)):
-        return
-    if gap > UNWATCHED:
-        await tx.execute(SQL.restart_windows, await tx.column(SQL.open_windows), window)
-        await tx.execute(SQL.extend_windows, gap, window)
-    await tx.execute(SQL.forget_restarts, window + UNWATCHED)
+    """A long gap between two readings is a jump of the clock, or an outage. The windows' clock leaves it out."""
+    if await tx.value(SQL.watch_clock):
+        await tx.execute(SQL.forget_restarts, tx.grid[ERASURE_WINDOW] + SLACK)
 
 
 async def make_final(tx: Tx) -> bool:
@@ -93,8 +104,10 @@ async def make_final(tx: Tx) -> bool:
     await tx.execute(SQL.finish, list(clear - collections.keys()))
     if erased := list(clear & collections.keys()):
         # Rules that have ended may not have released what is beneath, and can no longer reach it.
-        orphans = await tx.column(SQL.erase_collections, erased)
-        await pending.add_walks(tx, (pending.Walk(child, releasing=True) for child in orphans))
+        orphans = await tx.rows(SQL.erase_collections, erased)
+        await pending.add_walks(tx, (pending.Walk(child, releasing=True) for child, _ in orphans))
+        # From now on these hold up no erasure of what is in them.
+        windows.note_release(tx, erased + [child for child, was_monotonic in orphans if was_monotonic])
     return len(due) == BATCH
 
 
@@ -113,6 +126,7 @@ async def empty_datasets(tx: Tx) -> bool:
     async with files.hold(tx, ids) as held:
         members = await subjects.load(tx, held)
         released = {row[0]: row[1] for row in await tx.rows(SQL.lately_released, ids, window)}
+        released |= await _in_others_erased(tx, held, members, dataset)
         late = []
         for file in held.values():
             if dataset not in file.datasets:  # It may have ended while we waited for it.
@@ -125,14 +139,31 @@ async def empty_datasets(tx: Tx) -> bool:
                 late.append(file.id)
             elif verdict.clear:
                 _end(tx, file, member, order, person)
-            elif file.datasets and verdict.void:
+            elif verdict.void:
                 windows.note_release(tx, [file.id])  # This window was no warning to its owner.
-    if late:
-        for id_, until in await tx.rows(SQL.own_windows, dataset, late, [released[id_] for id_ in late], window):
-            tx.events.append(Event("erasure.due", id_, detail=f"can be undone until {until:%F %T} UTC"))
+    own_windows = (recording.Record(id_, order, person, window_from=released[id_]) for id_ in late)
+    for id_, until in (await recording.unless_begun(tx, own_windows)).items():
+        tx.events.append(Event("erasure.due", id_, detail=f"can be undone until {until:%F %T} UTC"))
     await pending.add_files(tx, {dataset: [file.id for file in held.values() if file.locks]}, releasing=True)
     await tx.execute(SQL.yield_turn, dataset)
     return True
+
+
+async def _in_others_erased(tx: Tx, held: files.Held, members: dict[int, Subject], dataset: int) -> dict[int, datetime]:
+    """The files that an erased dataset has yet to let go of, and cannot take. They count as released now."""
+    erased = {
+        id_: held[id_].datasets - {dataset, *(parent.id for parent in member.parents)}
+        for id_, member in members.items()
+        if id_ in held
+    }
+    if not (given := await orders.of(tx, set[int]().union(*erased.values()))):
+        return {}
+    now = await tx.value(SQL.watched_now)
+    return {
+        id_: now
+        for id_, others in erased.items()
+        if any(ending.judge(members[id_], ending.for_members(given[other])).void for other in others & given.keys())
+    }
 
 
 def _end(tx: Tx, file: File, subject: Subject | None, order: Order, person: str | None) -> None:

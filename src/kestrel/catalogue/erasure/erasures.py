@@ -48,6 +48,7 @@ class Undone(msgspec.Struct):
     cancelled: bool  # False if there was nothing to undo.
     restored_rules: list[str] = []
     refused_rules: list[str] = []  # Each with the reason.
+    threats: list[str] = []  # What will erase it all the same, each with the way to cancel that.
 
 
 class Foresight(NamedTuple):
@@ -125,7 +126,7 @@ async def lapse(tx: Tx, taken: Mapping[int, Case]) -> int:
     void = {id_: why for id_, case in taken.items() if (why := case.verdict.void)}
     tx.events += [Event("erasure.lapsed", id_, detail=why) for id_, why in void.items() if taken[id_].subject]
     if void:
-        await _call_off(tx, void, None)
+        await take_back(tx, void, None)
     return len(void)
 
 
@@ -153,17 +154,24 @@ async def undo(tx: Tx, did: Did, author: Author) -> Undone:
     if did not in found and await tx.value(SQL.was_erased, *did):
         raise UnsupportedOperation(f"The erasure of {did} is final, and cannot be undone.")
     undone = await _undo(tx, found[did], author)
-    if not undone.cancelled and (rule := await tx.value(SQL.erasing_rule, found[did].id)):
-        raise UnsupportedOperation(
-            f"Rule {rule.hex} will erase {did} when it expires. "
-            f"To cancel that: kestrel rule update {rule.hex} --lifetime forever"
-        )
+    erasing, datasets = await orders.threats(tx, found[did].id)
+    undone.threats = [
+        f"Rule {rule.hex} will erase {did} when it expires. "
+        f"To cancel that: kestrel rule update {rule.hex} --lifetime forever"
+        for rule in erasing
+    ] + [
+        f"{did} goes with {dataset.name}, which is to be erased. "
+        f"To keep it, attach it to another dataset, or: kestrel erase {dataset.name} --undo"
+        for dataset in datasets
+    ]
+    if erasing and not undone.cancelled:  # Only then, since a refusal would roll the undo back.
+        raise UnsupportedOperation(" ".join(undone.threats))
     return undone
 
 
 async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     entry.check_author(author)
-    undone = await _call_off(tx, [entry.id], author.person)
+    undone = await _restate(tx, await tx.rows(SQL.cancel, [entry.id]), author.person)
     if entry.did not in await dids.find(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
     if undone.cancelled:
@@ -171,9 +179,16 @@ async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     return undone
 
 
-async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
-    """Forgets these erasures, and states again the rules that they ended."""
+async def take_back(tx: Tx, ids: Collection[int], person: str | None) -> None:
+    """Calls off these orders and no others, so a lifetime whose place one took is in force again."""
     rows = await tx.rows(SQL.cancel, list(ids))
+    await _restate(tx, rows, person)
+    if displaced := [row["displaced"] for row in rows if row["displaced"]]:
+        await lapse(tx, await orders.cases(tx, await tx.column(SQL.put_back, displaced)))
+
+
+async def _restate(tx: Tx, rows: Sequence[asyncpg.Record], person: str | None) -> Undone:
+    """States again the rules that these cancelled erasures ended."""
     wanted = [
         (
             id_,
@@ -190,7 +205,7 @@ async def _call_off(tx: Tx, ids: Collection[int], person: str | None) -> Undone:
                 stores=one.stores,
             ),
         )
-        for id_, ended, now, name in rows
+        for id_, ended, now, name, _ in rows
         for one in msgspec.convert(ended, list[EndedRule])
         if name and (not one.expires_at or one.expires_at > now)
     ]
@@ -212,7 +227,7 @@ async def call_off_for_leaver(tx: Tx, account: int, most: int) -> int:
     """Calls off some of the erasures in the account's name, and returns how many. An heir inherits no order."""
     ids = await tx.column(SQL.take_of_account, account, most)
     tx.events += [Event("erasure.lapsed", id_, detail="its owner was retired") for id_ in ids]
-    await _call_off(tx, ids, None)
+    await take_back(tx, ids, None)
     return len(ids)
 
 
@@ -222,8 +237,11 @@ async def expiry_of(tx: Tx, ids: Collection[int]) -> dict[int, datetime]:
 
 
 async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size: int) -> list[asyncpg.Record]:
-    """Rows for `describe`, in order of `id`."""
-    ids = [did] if did else await tx.column(SQL.of_account if account else SQL.of_all, account, after, size)
+    """Rows for `describe`, in order of `id`. For a file, they include those of the datasets with which it goes."""
+    if did:
+        ids = [did, *(dataset.id for dataset in (await orders.threats(tx, did)).datasets)]
+    else:
+        ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, size)
     return await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
 
 

@@ -1,12 +1,14 @@
 -- name: schedule
 -- Asking again does not restart a window, unless it may take other files: in another owner's name, or by newer rights.
+-- Nor does the window of an order that was withdrawn go on.
 INSERT INTO erasures AS e (did, account, giver, person, cause, stage, due)
 VALUES ($1, $2, $3, $4, $5, 'scheduled', now() + $6)
-ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5,
+ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5, serial = excluded.serial, displaced = NULL,
     (stage, due) = (
         SELECT CASE WHEN goes_on THEN e.stage ELSE excluded.stage END, CASE WHEN goes_on THEN e.due ELSE excluded.due END
         FROM (SELECT e.stage = 'window' AND e.account = $2 AND NOT EXISTS (
-            SELECT FROM rights_given WHERE account IN (e.account, e.giver) AND serial > e.serial) AS goes_on) same)
+            SELECT FROM rights_given WHERE account IN (e.account, e.giver) AND serial > e.serial)
+            AND NOT EXISTS (SELECT FROM withdrawn_orders WHERE did = e.did AND serial = e.serial) AS goes_on) same)
 WHERE e.stage <> 'final' RETURNING now() + $6;
 
 -- name: begin
@@ -19,15 +21,19 @@ UPDATE erasures SET stage = 'waiting', due = now() + least(interval '0.5 s' + (n
 WHERE did = ANY($1::bigint[]);
 
 -- name: open_window
-UPDATE erasures SET stage = 'window', window_from = now(), due = now() + $2
-WHERE did = ANY($1::bigint[]) AND stage <> 'window' RETURNING did, due;
+UPDATE erasures SET stage = 'window', window_from = (SELECT watched_now()), due = (SELECT watched_now()) + $2
+WHERE did = ANY($1::bigint[]) AND stage <> 'window' RETURNING did, now() + $2;
 
 -- name: note_request
 INSERT INTO erasure_requests VALUES ($1) ON CONFLICT DO NOTHING RETURNING true;
 
 -- name: cancel
 DELETE FROM erasures e WHERE did = ANY($1::bigint[]) AND stage <> 'final'
-RETURNING did, ended, now(), (SELECT ARRAY[scope, name] FROM names WHERE id = e.did);
+RETURNING did, ended, now(), (SELECT ARRAY[scope, name] FROM names WHERE id = e.did), displaced::text;
+
+-- name: put_back
+INSERT INTO erasures SELECT (jsonb_populate_record(NULL::erasures, displaced::jsonb)).* FROM unnest($1::text[]) displaced
+RETURNING did;
 
 -- name: free_rule_ids
 -- An ended rule's row lingers until its locks have gone.
@@ -36,9 +42,6 @@ UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended
 
 -- name: was_erased
 SELECT state = 'erased' FROM dids WHERE (scope, name) = ($1, $2) AND state <> 'abandoned';
-
--- name: erasing_rule
-SELECT uuid FROM rules WHERE did = $1 AND NOT ended AND erases LIMIT 1;
 
 -- name: expiry
 SELECT did, CASE stage WHEN 'scheduled' THEN due ELSE asked_at END FROM erasures WHERE did = ANY($1::bigint[]);
@@ -51,7 +54,8 @@ SELECT did FROM erasures WHERE $1::int IS NULL AND did > $2 ORDER BY did LIMIT $
 
 -- name: of_dids
 SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause, e.stage, e.ended,
-    greatest(e.due, CASE e.stage WHEN 'window' THEN window_restart(e.did) + $2::interval END) AS due
+    CASE e.stage WHEN 'window' THEN greatest(e.due, window_restart(e.did, e.account) + $2::interval) + (SELECT unwatched())
+        ELSE e.due END AS due
 FROM erasures e JOIN dids d ON d.id = e.did JOIN accounts a ON a.id = e.account
 WHERE e.did = ANY($1::bigint[]) ORDER BY d.id;
 

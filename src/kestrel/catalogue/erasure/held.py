@@ -8,9 +8,9 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import subjects
+from kestrel.catalogue.erasure import erasures, orders, recording, subjects
 from kestrel.catalogue.names.dids import Author
-from kestrel.decisions.ending import Cause
+from kestrel.decisions.ending import Cause, Giver, Order
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
@@ -62,6 +62,8 @@ async def page(tx: Tx, selection: Selection, after: int) -> HeldPage:
         for id_, did, store, *rest in await tx.rows(SQL.held, ids, selection.account, selection.store)
         if fnmatchcase(did, selection.pattern)
     }
+    for id_ in await orders.doomed(tx, [id_ for id_, file in found.items() if file.datasets and not file.erasing]):
+        found[id_].erasing = True
     return found, ids[-1] if len(ids) == PAGE else None
 
 
@@ -72,8 +74,15 @@ async def erase(tx: Tx, selection: Selection, after: int, author: Author) -> Hel
         # Under a rule, it has no lock yet or the rule is stuck.
         if selection.account not in subject.owners() or any(not rule.draining for rule in subject.rules):
             del found[id_]
-    stores = [tx.grid.store_named(file.store).id for file in found.values()]
-    asked = await tx.column(SQL.erase, list(found), stores, selection.account, author.account, author.person)
+    await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take_withdrawn, list(found))))
+    order = Order(Cause.HELD, selection.account, Giver(author.account))
+    asked = await recording.unless_begun(
+        tx,
+        (
+            recording.Record(id_, order, author.person, tx.grid.store_named(file.store).id)
+            for id_, file in found.items()
+        ),
+    )
     tx.events += [Event("erasure.asked", id_, detail="as a held copy", actor=author.person) for id_ in asked]
     return {id_: msgspec.structs.replace(file, erasing=True) for id_, file in found.items()}, last
 
@@ -86,6 +95,7 @@ async def undo(tx: Tx, selection: Selection, after: int, author: Author) -> Held
         for id_, cause, did, store, size, made, datasets in rows
         if cause == Cause.HELD and selection.store in (None, store) and did and fnmatchcase(did, selection.pattern)
     }
-    undone = await tx.column(SQL.undo, list(found))
+    undone = await tx.column(SQL.take_held, list(found))
+    await erasures.take_back(tx, undone, author.person)
     tx.events += [Event("erasure.undone", id_, actor=author.person) for id_ in undone]
     return {id_: found[id_] for id_ in undone}, rows[-1][0] if len(rows) == PAGE else None

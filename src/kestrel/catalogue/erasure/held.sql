@@ -14,20 +14,19 @@ SELECT f.id, f.scope || ':' || f.name, billed.store, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
     EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= now()))
 FROM dids f,
-    LATERAL (SELECT store, count(*) OVER () AS copies FROM replicas WHERE file = f.id AND state = 'available'
+    LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
              ORDER BY keep_until IS NULL, store LIMIT 1) billed
 WHERE f.id = ANY($1::bigint[]) AND coalesce(f.keeper, f.owner) = $2
-    AND ($3::int IS NULL OR (billed.store = $3 AND billed.copies = 1))
+    AND ($3::int IS NULL OR (billed.store = $3 AND NOT EXISTS (
+        SELECT FROM replicas WHERE file = f.id AND store <> $3 AND state IN ('available', 'archiving', 'uploading'))))
     AND NOT EXISTS (SELECT FROM locks WHERE file = f.id AND store > 0) ORDER BY f.id;
 
--- name: erase
-INSERT INTO erasures AS e (did, held_at, account, giver, person, cause, stage, due)
-SELECT did, store, $3, $4, $5, 'held', 'scheduled', now() FROM unnest($1::bigint[], $2::int[]) new (did, store)
-ON CONFLICT (did) DO UPDATE SET held_at = excluded.held_at, account = $3, giver = $4, person = $5, cause = 'held', due = now()
-WHERE e.stage = 'scheduled' AND e.due > now() RETURNING did;
+-- name: take_held
+SELECT did FROM erasures WHERE did = ANY($1::bigint[]) AND cause = 'held' ORDER BY did FOR UPDATE;
 
--- name: undo
-DELETE FROM erasures WHERE did = ANY($1::bigint[]) AND cause = 'held' RETURNING did;
+-- name: take_withdrawn
+SELECT did FROM erasures WHERE did = ANY(ARRAY(SELECT did FROM withdrawn_orders WHERE did = ANY($1::bigint[])))
+ORDER BY did FOR UPDATE;
 
 -- name: ordered
 SELECT e.did, e.cause, f.scope || ':' || f.name, e.held_at, f.bytes, f.created_at,

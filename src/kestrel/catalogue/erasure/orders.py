@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from datetime import datetime
 from typing import NamedTuple
+from uuid import UUID
 
 import msgspec
 
@@ -11,9 +12,9 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import subjects
 from kestrel.decisions import ending, sparing
-from kestrel.decisions.ending import Cause, Giver, Order, Subject, Verdict
+from kestrel.decisions.ending import Cause, Giver, Order, Parent, Subject, Verdict
 from kestrel.model.erasure import EndedRule, Undoable
-from kestrel.model.files import File
+from kestrel.model.files import DidKind, File
 
 SQL = statements_beside(__file__)
 
@@ -29,14 +30,48 @@ class Case(NamedTuple):
 
 async def of(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     """For those of these DIDs that have one."""
-    rows = await tx.for_all(SQL.orders, ((id_,) for id_ in ids))
-    return {did: Order(Cause(cause), account, Giver(*giver), serial) for did, cause, account, serial, *giver in rows}
+    return await _read(tx, ids, ())
+
+
+async def of_rules(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
+    """For those of these rules that say "delete after"."""
+    return await _read(tx, (), ids)
+
+
+async def _read(tx: Tx, dids: Collection[int], rules: Collection[int]) -> dict[int, Order]:
+    rows = await tx.rows(SQL.orders, list(dids), list(rules)) if dids or rules else ()
+    return {key: Order(Cause(cause), account, Giver(*giver), serial) for key, cause, account, serial, *giver in rows}
 
 
 async def cases(tx: Tx, ids: Collection[int]) -> dict[int, Case]:
     orders = await of(tx, ids)
     found = await subjects.load(tx, orders)
     return {id_: Case(found.get(id_), order) for id_, order in orders.items()}
+
+
+class Threats(NamedTuple):
+    """What will erase a DID sooner or later, besides an erasure of its own."""
+
+    rules: list[UUID]  # Its own that say "delete after".
+    datasets: list[Parent]  # With which it goes, if it is a file.
+
+
+async def threats(tx: Tx, did: int) -> Threats:
+    if not (subject := (await subjects.load(tx, [did])).get(did)):
+        return Threats([], [])
+    datasets = [parent.id for parent in subject.parents if parent.kind is DidKind.DATASET]
+    found = await subjects.load(tx, datasets) | {did: subject}
+    erasing = await tx.rows(SQL.erasing_rules, list(found))
+    by_rule = await of_rules(tx, [id_ for id_, _, _ in erasing])
+    given = [(id_, order, None) for id_, order in (await of(tx, datasets)).items()]
+    given += [(on, by_rule[id_], uuid) for id_, on, uuid in erasing if id_ in by_rule]
+    in_force: dict[int, list[Order]] = defaultdict(list)
+    rules: list[UUID] = []
+    for on, order, uuid in given:
+        if not Case(found.get(on), order).verdict.void:
+            in_force[on].append(order)
+            rules += [uuid] if uuid and on == did else []
+    return Threats(rules, ending.will_take(subject, in_force) if datasets else [])
 
 
 async def doomed(tx: Tx, file_ids: Collection[int]) -> set[int]:
@@ -52,17 +87,16 @@ async def doomed(tx: Tx, file_ids: Collection[int]) -> set[int]:
     return {id_ for id_, file in threatened.items() if ending.is_doomed(file, clear, emptying.get(id_))}
 
 
-async def kept_for_undo(tx: Tx, replicas: Iterable[tuple[File, int]]) -> dict[tuple[int, int], datetime]:
+async def kept_for_undo(tx: Tx, replicas: Iterable[tuple[File, int]]) -> dict[int, dict[int, datetime]]:
     """Until when these spare replicas must stay, by file and store. Only those on tape cost a statement."""
     stores = tx.grid.stores
     asked = [(file, stores[store]) for file, store in replicas if stores[store].tape and file.available]
     erasures: dict[int, list[Undoable]] = defaultdict(list)
     for row in await tx.for_all(SQL.begun_above, {(file.id,) for file, _ in asked}):
-        if row["stage"] != "final":
-            ended = msgspec.convert(row["ended"], list[EndedRule])
-            erasures[row["file"]].append(Undoable(row["stage"], row["due"], ended))
-    return {
-        (file.id, store.id): until
-        for file, store in asked
-        if (until := sparing.kept_for_undo(store, erasures[file.id], tx.grid, file.seen_at))
-    }
+        ended = msgspec.convert(row["ended"], list[EndedRule])
+        erasures[row["file"]].append(Undoable(row["stage"], row["due"], ended))
+    kept: dict[int, dict[int, datetime]] = {}
+    for file, store in asked:
+        if until := sparing.kept_for_undo(store, erasures[file.id], tx.grid, file.seen_at):
+            kept.setdefault(file.id, {})[store.id] = until
+    return kept

@@ -1,14 +1,20 @@
 -- name: orders
--- A right that was given, or given back, after the order does not count.
-SELECT e.did, e.cause, e.account, e.serial,
-    g.id, g.name, g.admin AND 'admin' <> ALL(since), g.status = 'active' AND 'active' <> ALL(since)
-FROM erasures e JOIN accounts g ON g.id = e.giver,
-    LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later
-WHERE e.did = ANY($1::bigint[]);
+-- Those of the erasures of the DIDs $1, or of the rules $2. A right that was given, or given back, later does not count.
+SELECT e.key, e.cause, e.account, e.serial, e.giver, coalesce(g.name, e.person, ''),
+    g.admin IS TRUE AND 'admin' <> ALL(since), g.status IS NOT DISTINCT FROM 'active' AND 'active' <> ALL(since)
+FROM (SELECT did AS key, cause, account, serial, giver, person FROM erasures WHERE did = ANY($1::bigint[])
+      UNION ALL SELECT id, 'delete after', account, order_serial, order_giver, order_person FROM rules
+      WHERE id = ANY($2::bigint[]) AND erases) e
+    LEFT JOIN accounts g ON g.id = e.giver,
+    LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later;
+
+-- name: erasing_rules
+SELECT id, did, uuid FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND erases ORDER BY id;
 
 -- name: begun_above
 -- The erasures of each file and of the collections above it, unless their time has not come.
-SELECT asked.file, e.did, e.stage::text, e.due, e.ended
+SELECT asked.file, e.did, e.stage::text, e.ended,
+    CASE e.stage WHEN 'window' THEN e.due + (SELECT unwatched()) ELSE e.due END AS due
 FROM unnest($1::bigint[]) asked (file),
     LATERAL (SELECT DISTINCT ancestor FROM above(asked.file || ARRAY(SELECT dataset FROM contents c WHERE c.file = asked.file))) up,
     LATERAL (SELECT * FROM erasures WHERE did = up.ancestor OFFSET 0) e

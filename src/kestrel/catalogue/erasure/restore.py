@@ -26,7 +26,11 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
     """Stops all expiry, erasure and deletion, at least until no DELETE that this catalogue does not know can land.
 
     Such a DELETE would take a copy that is listed as available here, perhaps just after it served as a witness.
+    Nor does it know which undo windows have started anew since, or which lifetimes were cancelled, so all windows start
+    anew, and no lifetime comes back from behind another order.
     """
+    await tx.execute("UPDATE clock SET restarted = watched_now()")
+    await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
     await _pause_for(tx, max(old_token_life, tx.grid[DELETE_TOKEN_LIFE]) + longest_overrun(tx.grid.stores.values()))
 
 

@@ -35,6 +35,7 @@ async def load(tx: Tx, ids: Collection[int]) -> dict[int, Subject]:
             frozenset(Tenure(*owner) for owner in owners),
             tuple(sorted({rule for did in (id_, *above) for rule in covers[did]})),
             tuple(parents[parent] for parent in above if parent in parents),
+            withdrawn=frozenset(withdrawn),
         )
-        for id_, name, kind, owners, above in rows
+        for id_, name, kind, owners, above, withdrawn in rows
     }

@@ -122,6 +122,7 @@ async def attach(tx: Tx, requests: list[Attachment]) -> list[KestrelError | None
                     raise owing[parent.owner]
                 else:
                     added[parent.id] += _add_files(held, parent, members, request)
+                    windows.note_wanted(tx, _own(members, request.author) - set(of_others))
                     keepers.queue(tx, (id_ for id_ in of_others if held[id_].datasets == {parent.id}))
                 outcomes.append(None)
             except KestrelError as refusal:
@@ -137,6 +138,10 @@ def _of_others(request: Attachment, parents: Entries, children: Entries) -> list
     own = {parent.owner, parent.scope_owner}
     found = (children[name] for name in request.children if name in children)
     return [child.id for child in found if child.owner not in own and child.scope_owner not in own]
+
+
+def _own(members: list[Entry], author: Author) -> set[int]:
+    return {one.id for one in members if author.admin or author.account in (one.owner, one.scope_owner)}
 
 
 async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None:

@@ -5,8 +5,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.policy import pending
 from kestrel.decisions.dooming import Intent, Wants, Warrant, doom
-from kestrel.decisions.sparing import spare, stuck_rules, waiting_rules
-from kestrel.model.files import ReplicaState
+from kestrel.decisions.sparing import stuck_rules, waiting_rules
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
@@ -24,22 +23,16 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
         rules = await tx.for_all(RULES, [(rule,) for rule in set().union(*waiting.values(), *stuck.values())])
         sources = {id_: source for id_, source, _ in rules}
         clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored in rules}
-        await _keep_for_undo(tx, held, intents)
+        kept = await orders.kept_for_undo(
+            tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held)
+        )
         wants = {
             id_: Wants(
                 id_ in awaited,
                 frozenset(map(sources.get, waiting[id_])),
                 tuple(clauses.get(rule, ()) for rule in stuck[id_]),
+                kept.get(id_, {}),
             )
             for id_ in waiting
         }
         return doom(tx.grid, held, intents, wants)
-
-
-async def _keep_for_undo(tx: Tx, held: files.Held, intents: list[Intent]) -> None:
-    """The mark goes by itself when the file gains a lock there, or ends."""
-    asked = {(intent.file.id, intent.replica.store) for intent in intents if intent.file.id in held}
-    for (id_, store), until in (await orders.kept_for_undo(tx, ((held[id_], store) for id_, store in asked))).items():
-        for replica in spare(held[id_]):
-            if replica.store == store and replica.state is ReplicaState.AVAILABLE:
-                held[id_].change(replica, keep_until=max(until, replica.keep_until or until))

@@ -199,6 +199,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             request.erases and request.account in (target.owner, target.scope_owner),
             request.by_upload,
             rule_ids.digest(request),
+            *((request.giver or request.account, request.actor) if request.erases else (None, None)),
         )
         for request, target, plan in accepted
     ]
@@ -259,7 +260,7 @@ async def set_lifetime(
     if lifetime == timedelta(0):  # Rucio's scripts remove rules this way, and a removal cancels the erasure.
         erases = bool(erases)
         tx.wakes.add(EXPIRY_QUEUE)
-    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases)
+    expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases, author.account, author.person)
     detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
 
@@ -278,13 +279,11 @@ async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = Non
     await end(tx, [rule.id], "rule.removed", author.person)
 
 
-async def expire(tx: Tx, limit: int) -> int:
+async def expire(tx: Tx, limit: int) -> list[int]:
+    """Ends the rules whose time has come, and returns them. The caller must see to those that say "delete after"."""
     due = await tx.column(SQL.due, limit)
     await end(tx, due, "rule.expired")
-    if due:
-        for did, uuid in await tx.rows(SQL.erase_after, due):
-            tx.events.append(Event("erasure.asked", did, uuid, detail="its rule said to delete it by now"))
-    return len(due)
+    return due
 
 
 async def end_on(tx: Tx, did_ids: Collection[int], event: str) -> None:

@@ -15,14 +15,15 @@ ORDER BY n;
 WITH stated AS (
     INSERT INTO stated_rules SELECT * FROM unnest($1::uuid[], $2::bigint[], $18::bigint[]) ON CONFLICT DO NOTHING RETURNING uuid)
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-                   comment, stores, subscription, expires_at, erases, by_upload)
+                   comment, stores, subscription, expires_at, erases, by_upload, order_giver, order_person, order_serial)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
-    comment, stores::int[], subscription, now() + lifetime, erases, by_upload
+    comment, stores::int[], subscription, now() + lifetime, erases, by_upload, giver, person,
+    CASE WHEN erases THEN nextval('orders_and_rights') END
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
             $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[],
-            $16::boolean[], $17::boolean[])
+            $16::boolean[], $17::boolean[], $19::int[], $20::text[])
     new (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
-         comment, stores, subscription, lifetime, erases, by_upload)
+         comment, stores, subscription, lifetime, erases, by_upload, giver, person)
 WHERE uuid = ANY(ARRAY(SELECT uuid FROM stated))
 ON CONFLICT DO NOTHING RETURNING id, uuid;
 
@@ -49,8 +50,11 @@ SELECT * FROM rules WHERE uuid = $1 AND ended IS NOT TRUE FOR NO KEY UPDATE;
 UPDATE rules SET purge = $2 WHERE id = $1;
 
 -- name: set_lifetime
+-- Only saying "delete after" gives an order. Moving the date does not renew it.
 UPDATE rules SET expires_at = now() + $2::interval, updated_at = now(),
-    erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases)
+    erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases),
+    order_giver = CASE WHEN $3 THEN $4 ELSE order_giver END, order_person = CASE WHEN $3 THEN $5 ELSE order_person END,
+    order_serial = CASE WHEN $3 THEN nextval('orders_and_rights') ELSE order_serial END
 WHERE id = $1 RETURNING expires_at;
 
 -- name: set_clause_ends
@@ -61,19 +65,6 @@ WHERE id = $1;
 -- name: due
 SELECT id FROM rules WHERE expires_at <= now() AND NOT locked AND NOT ended
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
-
--- name: erase_after
--- A "delete after" erases only if its account still owns the DID.
-WITH asked AS (
-    SELECT DISTINCT ON (did) did, account, uuid FROM rules
-    WHERE id = ANY($1::bigint[]) AND erases AND account IN (SELECT owners(did))),
-scheduled AS (
-    INSERT INTO erasures AS e (did, account, giver, cause, stage, due)
-    SELECT did, account, account, 'delete after', 'scheduled', now() FROM asked
-    ON CONFLICT (did) DO UPDATE SET cause = excluded.cause, account = excluded.account, giver = excluded.giver,
-        person = NULL, due = now()
-    WHERE e.stage = 'scheduled' AND e.due > now())
-SELECT did, uuid FROM asked;
 
 -- name: on_dids
 SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;

@@ -16,3 +16,8 @@ def note_release(tx: Tx, ids: Collection[int]) -> None:
 def note_growth(tx: Tx, datasets: Collection[int]) -> None:
     """Files that join a dataset in its undo window get a whole window too."""
     tx.defer(SQL.note_growth, ((id_,) for id_ in datasets))
+
+
+def note_wanted(tx: Tx, files: Collection[int]) -> None:
+    """These held files have been confirmed anew, so an erasure of one that has begun loses its force."""
+    tx.defer(SQL.withdraw_orders, ((id_,) for id_ in files))

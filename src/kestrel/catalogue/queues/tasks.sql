@@ -35,8 +35,8 @@ UPDATE tasks t SET holder = NULL, files = new.files::bigint[], due = now() + mak
     bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
         ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids d WHERE d.id = ANY(new.files::bigint[])) END,
     attempts = attempts + failures,
-    error = CASE WHEN failures > 0 OR attempts = 0 THEN new.error ELSE t.error END,
-    blamed = CASE WHEN failures > 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END
+    error = CASE WHEN failures <> 0 OR attempts = 0 THEN new.error ELSE t.error END,
+    blamed = CASE WHEN failures <> 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::int[], $6::text[], $7::int[])
     new (worker, id, files, delay, failures, error, blamed)
 WHERE t.id = new.id AND coalesce(t.holder, 0) = new.worker

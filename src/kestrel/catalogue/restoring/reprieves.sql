@@ -5,7 +5,7 @@ SELECT did FROM erasures UNION SELECT did FROM rules WHERE erases AND NOT ended 
 SELECT did, cause, account, CASE stage WHEN 'scheduled' THEN due END, NULL::uuid, false, stage = 'final', serial
 FROM erasures WHERE did = ANY($1::bigint[])
 UNION ALL
-SELECT did, 'delete after', account, coalesce(expires_at, 'infinity'), uuid, locked, false, NULL
+SELECT did, 'delete after', account, coalesce(expires_at, 'infinity'), uuid, locked, false, order_serial
 FROM rules WHERE did = ANY($1) AND erases AND NOT ended;
 
 -- name: disarm

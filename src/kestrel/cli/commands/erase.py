@@ -77,9 +77,13 @@ def _describe(erasure: dict[str, Any]) -> None:
 
 def _undo(did: Did) -> None:
     undone = connect().delete(route("v1", "erasures", *did))
-    lines = [f"{did} will not be erased." if undone["cancelled"] else f"{did} was not being erased."]
+    if threats := undone["threats"]:
+        lines = [f"The erasure of {did} is undone, but it is not safe yet."] if undone["cancelled"] else []
+        lines += threats
+    else:
+        lines = [f"{did} will not be erased." if undone["cancelled"] else f"{did} was not being erased."]
     output.show(undone, "\n".join(lines + [f"Rule {rule} is back." for rule in undone["restored_rules"]]))
     for refusal in undone["refused_rules"]:
         output.warn(f"Could not state again the rule for {refusal}")
-    if undone["refused_rules"]:
+    if threats or undone["refused_rules"]:
         click.get_current_context().exit(Exit.FAILED)

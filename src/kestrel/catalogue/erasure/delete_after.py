@@ -1,0 +1,53 @@
+"""The order of a rule that says "delete after". It lies on the rule until that expires, and lapses like any other."""
+
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+
+import asyncpg
+import msgspec
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import orders, recording, subjects
+from kestrel.catalogue.policy import rules
+from kestrel.decisions.ending import Order
+from kestrel.model.erasure import EndedRule
+from kestrel.model.events import Event
+
+SQL = statements_beside(__file__)
+
+
+async def review(tx: Tx, dids: Collection[int]) -> None:
+    await _in_force(tx, await tx.rows(SQL.take_on, list(dids)))
+
+
+async def take_over(tx: Tx, expired: Collection[int]) -> None:
+    """Makes erasures of the orders of rules that have just expired.
+
+    The rules count among those that the erasure ended, so that it keeps their tape copies. An undo skips them.
+    """
+    records = {}
+    ended: dict[int, list[EndedRule]] = defaultdict(list)
+    for row, order in await _in_force(tx, await tx.rows(SQL.among, list(expired))):
+        did, person = row["did"], row["order_person"]
+        records[did] = recording.Record(did, order, person)
+        ended[did].append(EndedRule.of(rules.from_row(row)))
+        tx.events.append(
+            Event("erasure.asked", did, row["uuid"], detail="its rule said to delete it by now", actor=person)
+        )
+    await recording.unless_begun(tx, records.values())
+    await tx.for_all(SQL.add_ended, ((did, msgspec.json.encode(kept).decode()) for did, kept in ended.items()))
+
+
+async def _in_force(tx: Tx, taken: Sequence[asyncpg.Record]) -> list[tuple[asyncpg.Record, Order]]:
+    """The other rules stop erasing."""
+    given = await orders.of_rules(tx, [row["id"] for row in taken])
+    found = await subjects.load(tx, {row["did"] for row in taken})
+    standing = []
+    for row in taken:
+        if why := orders.Case(found.get(row["did"]), given[row["id"]]).verdict.void:
+            tx.defer(SQL.disarm, [(row["id"],)])
+            tx.events.append(Event("erasure.lapsed", row["did"], row["uuid"], detail=why))
+        else:
+            standing.append((row, given[row["id"]]))
+    return standing
