@@ -1,7 +1,8 @@
 # Reading the last other copy before a good one goes
 
 **Status:** in use. The reaper reads a lone large witness itself, by one copy within its store. That copy can be spared with
-`deletion.earlier_reading`, which is off.
+`deletion.earlier_reading`, which is off. Since 0.3 two large witnesses are no longer enough, and a reading counts for minutes only:
+see `bugs/known-KL1-rotten-large-witnesses.md` and `bugs/known-KL1-stale-reading.md`.
 
 ## The problem
 Stores answer a checksum query from a cache, so a file that rots with its size and mtime intact still

@@ -36,10 +36,10 @@ def test_two_dumps_repair_the_lost_and_remove_the_dark_though_the_auditor_is_kil
     cluster.store_files("LYON_DISK")[0].unlink()
     (stray := cluster.store_root("LYON_DISK") / "stray").write_text("junk")
     assert submit(cluster, tmp_path, "LYON_DISK", "--wait")["missing"] == 1
-    submit(cluster, tmp_path, "LYON_DISK")
+    cluster.wait_until(lambda: audit_of(cluster, "LYON_DISK")["losses"] == {"repaired": 1})
+    submit(cluster, tmp_path, "LYON_DISK")  # It shows the new copy, so it cannot be the first list again.
     cluster.kill("auditor")
     cluster.wait_until(lambda: audit_of(cluster, "LYON_DISK")["dark"] == {"deleted": 1})
-    cluster.wait_until(lambda: audit_of(cluster, "LYON_DISK")["losses"] == {"repaired": 1})
     assert not stray.exists() and len(cluster.store_files("LYON_DISK")) == 3
     shown = cluster.cli("audit", "show", "LYON_DISK").stdout
     assert "demo:run0" in shown and "lacks it" in shown and "stray" in shown

@@ -2,14 +2,18 @@
 
 import asyncio
 import os
+from dataclasses import replace
+from datetime import timedelta
 
 import pytest
 
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
+from kestrel.storage.errors import StorageError
 from kestrel.verification import scratch
 from tests.support.rig import eventually
 from tests.support.trust import Doubts
@@ -70,12 +74,13 @@ async def test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier(rig, do
     assert len(await audit.sql("SELECT FROM tasks WHERE job = 'probe'")) == 1
 
 
-async def test_a_reading_is_not_repeated_when_its_deletion_is_put_off(rig, doubts, audit):
+async def test_no_reading_is_made_for_a_deletion_that_is_put_off(rig, doubts, audit):
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
     await rig.add_rule("f", "C")
     await audit.sql("UPDATE stores SET can_delete = false WHERE name = 'A'")
     with pytest.raises(Later, match="not open for deletion"):
         await reap(rig, doubts, file)
+    assert copies_made(rig, "B") == 0
     await audit.sql("UPDATE stores SET can_delete = true WHERE name = 'A'")
     await rig.evaluate()
     async with rig.running(reaper):
@@ -146,4 +151,32 @@ async def test_a_reading_does_not_excuse_a_checksum_that_went_wrong_after_it(rig
     for _ in range(2):
         with pytest.raises(Later, match="witness at B failed"):
             await one.reap(doubts.task("reap", "A", file), file.id)
+    assert rig.on_disk("f")["A"].read_bytes() == LARGE
+
+
+async def test_two_that_rotted_behind_their_checksums_are_no_witnesses(rig, doubts):
+    await doubts.leave_spare("f", "A", keep="BC", data=LARGE)
+    for store in "BC":
+        rot(rig.on_disk("f")[store])
+    async with rig.running(reaper):
+        assert "must be read" in await doubts.obstacle("reap", "f")
+    assert rig.on_disk("f")["A"].read_bytes() == LARGE
+
+
+@pytest.mark.parametrize("state", ["available", "deleting", "bad"])
+async def test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago(rig, doubts, audit, state):
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    if state == "deleting":
+        set_fault(rig.sites["A"].state, "down")
+        with pytest.raises(StorageError):
+            await reap(rig, doubts, file)
+        set_fault(rig.sites["A"].state, "ok")
+        await eventually(lambda: audit.sql("SELECT FROM replicas HAVING count(*) = 2"))  # The scratch copy has gone.
+    elif state == "bad":
+        await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("A").id)], "a slip", None))
+    await audit.sql("UPDATE replicas SET read_at = now() - interval '1h'")
+    rot(rig.on_disk("f")["B"])
+    task = replace(doubts.task("reap", "A", file), since=file.seen_at - timedelta(hours=2))
+    with pytest.raises(Later, match="must be read"):
+        await reaper.Reaper(rig.context).reap(task, file.id)
     assert rig.on_disk("f")["A"].read_bytes() == LARGE

@@ -14,6 +14,7 @@ from kestrel.model.files import ReplicaState
 from kestrel.standin.disk import cache_adler32
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
+from tests.support.rig import eventually
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -81,21 +82,24 @@ async def test_a_deletion_that_finds_nothing_twice_is_recorded(rig, doubts):
 
 
 @pytest.mark.parametrize("kind", ["dcache", "standin"])
-async def test_two_copies_on_dead_disks_are_no_witnesses(rig, doubts, kind):
+async def test_two_copies_on_dead_disks_are_no_witnesses(rig, doubts, audit, kind):
     await doubts.leave_spare("f", "A", keep="BC", data=LARGE)
     for store in "BC":
         await doubts.state_kind(store, kind)
         fault(rig, store, "dead-disks")
     async with rig.running(reaper):
-        assert "cannot be checked" in await doubts.obstacle("reap", "f")
+        assert "could not be copied" in await doubts.obstacle("reap", "f")
+        await eventually(lambda: audit.sql("SELECT FROM tasks WHERE job = 'reap' AND error LIKE '%cannot be checked%'"))
         assert set(rig.on_disk("f")) == set("ABC")
         for store in "BC":
             fault(rig, store, "ok")
-        await rig.until_on_disk("f", "BC")
+        async with rig.running(verifier):
+            await rig.until_on_disk("f", "BC")
 
 
-async def test_a_witness_proves_itself_in_one_request(rig, doubts, monkeypatch):
+async def test_a_witness_that_was_just_read_proves_itself_in_one_request(rig, doubts, audit, monkeypatch):
     file = await doubts.leave_spare("f", "A", keep="BC", data=LARGE)
+    await audit.sql("UPDATE replicas SET read_at = now()")
     session, calls = rig.context.driver.session, []
     send = session.http.send
 
@@ -105,7 +109,7 @@ async def test_a_witness_proves_itself_in_one_request(rig, doubts, monkeypatch):
 
     monkeypatch.setattr(session.http, "send", counted)
     await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
-    assert calls == ["PROPFIND", "GET", "PROPFIND", "GET", "DELETE"]
+    assert calls == ["PROPFIND", "GET", "DELETE"]
 
 
 @pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])

@@ -135,8 +135,8 @@ MUTATIONS = {
         "audit/test_lone_witness.py::test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier",
     ),
     "witness-read-since-queued": skipping(
-        "daemons/reaper.py",
-        "doomed.state is ReplicaState.AVAILABLE",
+        "decisions/sparing.py",
+        "doomed.verified_at or file.was_adopted(doomed)",
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
     ),
     "reading-after-dispute": Mutation(
@@ -243,6 +243,30 @@ MUTATIONS = {
         "if not store.marker:",
         "if True:",
         "audit/test_looks.py::test_a_bare_mount_point_confirms_no_upload",
+    ),
+    "dark-twin": Mutation(
+        "catalogue/audit/dark_verdicts.py",
+        "if not listed or (len(listed)",
+        "if True or (len(listed)",
+        "audit/test_dark_evidence.py::test_a_replica_that_shows_through_a_linked_folder_stays",
+    ),
+    "leftover-twin": Mutation(
+        "verification/markers.py",
+        "if linked and not await",
+        "if False and not await",
+        "audit/test_dark_evidence.py::test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness",
+    ),
+    "one-list-twice": Mutation(
+        "catalogue/audit/dark.sql",
+        "too_many OR one_list",
+        "too_many",
+        "audit/test_dark_evidence.py::test_one_list_under_a_later_time_deletes_nothing_unasked",
+    ),
+    "reading-of-minutes": Mutation(
+        "decisions/sparing.py",
+        "max(queued_at, file.seen_at - LATELY)",
+        "queued_at",
+        "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
     ),
     "write-off-unlooked": Mutation(
         "catalogue/lifecycle/lost_files.py",

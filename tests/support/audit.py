@@ -32,8 +32,8 @@ class Audit:
     def listing(self, store):
         return "".join(f"{path}\n" for path in self.paths(store)).encode()
 
-    async def submit(self, store, data=None, hours_ago=2, name="dump", prefix=None):
-        """Returns the dump once it has been inspected."""
+    async def submit(self, store, data=None, hours_ago=2, name="dump", prefix=None, *, quiet=False):
+        """Returns the dump once it has been inspected. Unless `quiet`, it counts as showing a replica of just now."""
         stream = io.BytesIO(self.listing(store) if data is None else data)
         taken_at = None if hours_ago is None else self._start - timedelta(hours=hours_ago)
 
@@ -42,6 +42,8 @@ class Audit:
             parts = list(iter(lambda: stream.read(100_000), b""))
             for number, part in enumerate(parts):
                 await dumps.add_part(tx, id_, number, part)
+            if not quiet:
+                await tx.execute("UPDATE dumps SET shows_until = now() WHERE id = $1", id_)
             return (await dumps.finish(tx, id_, len(parts))).id
 
         id_ = await self.db.run(send)

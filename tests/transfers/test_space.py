@@ -57,3 +57,18 @@ async def test_failure_5_a_cache_evicts_the_least_used_and_no_more_than_it_must(
     deleted = [event.path for event in rig.events("B", "delete")]
     assert len(deleted) == 15
     assert all("stale" in path for path in deleted)
+
+
+async def test_a_cache_evicts_nothing_while_deletion_is_paused(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=100)
+    await rig.fill("old", "A", 1)
+    await rig.add_rule("old", "A")
+    async with rig.running(evaluator, mover):
+        await rig.until_state(rule := await rig.add_rule("old", "B"))
+        await rig.remove_rule(rule)
+        await rig.until("SELECT count(*) FROM replicas WHERE cached_at IS NOT NULL")
+    for paused, evicted in (("true", 0), ("false", 1)):
+        await rig.set("deletion.paused", paused)
+        await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, 100))
+        assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.evicted'") == evicted

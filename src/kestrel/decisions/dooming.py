@@ -15,6 +15,10 @@ WITNESS_VALIDITY = timedelta(seconds=30)
 FOR_UNDO = "An undo may want it."
 
 
+class Unvouched(Later):
+    """Only a witness is lacking."""
+
+
 class Intent(NamedTuple):
     file: File  # As it was seen before the witnesses were checked.
     replica: Replica
@@ -100,7 +104,7 @@ def _decide(
         )
         stale = file.seen_at - intent.file.seen_at > WITNESS_VALIDITY
         if not vouched or stale or (file.id, replica.incarnation) in witnessing:
-            return Later("Its witness must be checked again.", delay=0.2)
+            return Unvouched("Its witness must be checked again.", delay=0.2)
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
     doomed = file.change(replica, state=ReplicaState.DELETING)
     return Warrant(doomed, file.seen_at + grid[DELETE_TOKEN_LIFE])

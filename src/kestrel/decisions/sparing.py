@@ -8,10 +8,11 @@ from kestrel.model.erasure import Undoable
 from kestrel.model.files import DISCARDED, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
-from kestrel.model.settings import ERASURE_WINDOW
+from kestrel.model.settings import EARLIER_READING, ERASURE_WINDOW, WITNESS_FRESHNESS
 from kestrel.model.stores import Store
 
 SOON = timedelta(seconds=5)  # By then the expirer should have taken an erasure's next step.
+LATELY = timedelta(minutes=3)  # Time enough for the reaper to come back after the verifier's reading.
 
 
 def spare(file: File) -> list[Replica]:
@@ -111,6 +112,22 @@ def is_needed_source(file: File, replica: Replica, source_expression: str | None
 
 def needs_witness(file: File) -> bool:
     return file.state is DidState.REGISTERED
+
+
+def may_be_linked(file: File, replica: Replica, path: str) -> bool:
+    """Whether deleting this other path at its store could take the replica's bytes. WebDAV does not show links.
+
+    A linked folder keeps the file's name. A path of the site's may itself be a link, to any other.
+    """
+    return file.was_adopted(replica) or file.path(replica).rpartition("/")[2] == path.rpartition("/")[2]
+
+
+def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: datetime, grid: Grid) -> bool:
+    """Whether the witness's last reading will do. A copy that was ever good goes only on one of the last minutes."""
+    since = file.seen_at - grid[WITNESS_FRESHNESS]
+    if doomed.verified_at or file.was_adopted(doomed):
+        since = max(since, max(queued_at, file.seen_at - LATELY) - grid[EARLIER_READING])
+    return witness.read_at is not None and since <= witness.read_at <= file.seen_at
 
 
 def witnesses(file: File, doomed: Replica, grid: Grid) -> list[Replica]:

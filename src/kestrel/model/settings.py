@@ -94,7 +94,10 @@ DELETE_TOKEN_LIFE = _define(
     "deletion.token_life", "60s", parse_duration, "How long a decided deletion may take to land."
 )
 WITNESS_FRESHNESS = _define(
-    "deletion.witness_freshness", "1d", parse_duration, "How lately a lone disk witness must have been written or read."
+    "deletion.witness_freshness",
+    "1d",
+    parse_duration,
+    "How lately a disk witness must have been written or read, to delete a failed write.",
 )
 # Above zero, a large file whose last other copy was written or read that lately needs no copy within the store: 2 calls
 # in place of 4, and no bytes. It is off because rot in that time then costs the file. Turn it on where stores check
@@ -103,7 +106,7 @@ EARLIER_READING = _define(
     "deletion.earlier_reading",
     "0s",
     parse_duration,
-    "How long before a good copy became spare its lone witness may have been written or read.",
+    "How long before a good copy became spare its witness may have been written or read.",
 )
 READ_DIRECTLY = _define(
     "verify.read_directly", "1MiB", parse_size, "Files up to this size are read by Kestrel; larger ones by their store."

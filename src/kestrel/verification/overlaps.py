@@ -1,9 +1,9 @@
 """Finds one storage under two names, by the marker folders that show through both."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from itertools import combinations
 from urllib.parse import urlsplit
@@ -13,6 +13,8 @@ from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
+
+log = logging.getLogger(__name__)
 
 EVERY = 3600.0  # Seconds. A host name can come to lead elsewhere with no change to the grid.
 RETRY = 60.0
@@ -43,6 +45,12 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
                     return await shows()
             answer = None
     return answer
+
+
+async def known_apart(driver: Driver, store: Store, doomed: str, kept: str) -> bool:
+    """Whether two paths at one store are surely not one file, which would have one size and date under both."""
+    before, other, after = [await driver.describe(store, path) for path in (doomed, kept, doomed)]
+    return before == after and other is not None and before != other
 
 
 class Survey:
@@ -82,14 +90,16 @@ class Survey:
         """Those at its root, and in as many of the folders as it has. None if it does not answer."""
         shown, unread = set(), [""]
         async with self._turns:
-            with suppress(StorageError):
+            try:
                 while unread:
                     folder = unread.pop()
                     names = {entry.name for entry in await self._context.driver.list_folder(store, folder) or ()}
                     shown |= names & markers
                     unread += folders.intersection(f"{folder}{name}/" for name in names)
-                return shown
-        return None
+            except StorageError as error:
+                log.warning("%s cannot be compared with the other stores: %s", store.name, error)
+                return None
+        return shown
 
 
 def _likely_folders(in_use: Sequence[Store]) -> set[str]:

@@ -15,6 +15,7 @@ SQL = statements_beside(__file__)
 
 FEW = 20  # So many dark files are never too many, however small the store.
 PAGE = 250
+ONE_LIST = "the later dump shows no new replica, and so may be the earlier list again"
 
 
 class DarkFile(NamedTuple):
@@ -24,6 +25,8 @@ class DarkFile(NamedTuple):
     first_dump: int
     second_dump: int | None
     approved_at: datetime | None
+    unseen: bool  # The newest dump lacks it.
+    bytes: int | None  # None until the store has shown it.
 
     @property
     def evidence(self) -> str:
@@ -45,12 +48,12 @@ async def sight(tx: Tx, dump: Dump, paths: list[str], *, newest: bool) -> None:
     """
     if newest:
         await tx.execute(SQL.sight, dump.store, paths, dump.id, dump.latest)
-    await tx.execute(SQL.confirm, dump.store, paths, dump.id, dump.earliest, dump.latest, tx.grid[AUDIT_GRACE])
+    await tx.execute(SQL.confirm, dump.store, paths, dump.id, tx.grid[AUDIT_GRACE])
 
 
-async def forget_unseen(tx: Tx, dump: Dump) -> None:
-    """What the newest dump does not show must be seen twice afresh."""
-    await tx.execute(SQL.forget_unseen, dump.store, dump.id)
+async def reset_unseen(tx: Tx, dump: Dump) -> None:
+    """What the newest dump does not show must be seen twice afresh. It counts until its store says that it is gone."""
+    await tx.execute(SQL.reset_unseen, dump.store, dump.id)
 
 
 async def forget_registered(tx: Tx, store: int, paths: list[str]) -> None:
@@ -107,10 +110,10 @@ async def change(tx: Tx, store: int, changes: list[Change]) -> None:
 
 
 async def review(tx: Tx, store: int) -> None:
-    """Condemns the confirmed files, or holds them for an operator if the store has more dark files than is sane."""
+    """Condemns the confirmed files, or holds them for an operator if they are too many or may rest on one list."""
     share = tx.grid[AUDIT_DARK_SHARE]
-    note = f"over {share * 100:g}% of the store is dark"
-    if held := await tx.value(SQL.review, store, share, FEW, note):
+    too_many = f"over {share * 100:g}% of the store is dark"
+    for note, held in await tx.rows(SQL.review, store, share, FEW, too_many, ONE_LIST):
         tx.events.append(Event("dark.held", store=store, detail=f"{held:,} files wait for an operator: {note}."))
 
 

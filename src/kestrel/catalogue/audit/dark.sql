@@ -2,22 +2,30 @@
 -- A file that was dealt with after this dump was taken is no news.
 INSERT INTO dark_files AS d (store, key, path, first_dump, last_dump)
 SELECT $1::int, md5(path)::uuid, path, $3::bigint, $3 FROM unnest($2::text[]) path
-ON CONFLICT (store, key) DO UPDATE SET last_dump = $3,
-    first_dump = CASE WHEN d.state < 'deleted' THEN d.first_dump ELSE $3 END,
+ON CONFLICT (store, key) DO UPDATE SET last_dump = $3, unseen = false, one_list = d.one_list AND d.state < 'deleted',
+    first_dump = CASE WHEN d.state < 'deleted' AND NOT d.unseen THEN d.first_dump ELSE $3 END,
     second_dump = CASE WHEN d.state < 'deleted' THEN d.second_dump END,
     approved_at = CASE WHEN d.state < 'deleted' THEN d.approved_at END,
     state = CASE WHEN d.state < 'deleted' THEN d.state ELSE 'sighted' END
 WHERE d.state < 'deleted' OR d.changed_at < $4;
 
 -- name: confirm
-UPDATE dark_files d SET second_dump = $3, state = CASE d.state WHEN 'suspected' THEN 'confirmed' ELSE d.state END
-WHERE d.store = $1 AND d.key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid))
-    AND d.second_dump IS NULL AND d.state::text <> 'adopted'
-    AND (SELECT greatest($4 - first.latest, first.earliest - $5) >= greatest($6::interval, '1 microsecond')
-         FROM dumps first WHERE first.id = d.first_dump);
+-- Whoever sends a dump says when it was taken. Only a replica that was written after one of the two, and that the other
+-- shows, proves that they are two lists.
+WITH firsts AS MATERIALIZED (
+    SELECT first.id, NOT coalesce(this.shows_until > greatest(first.latest, first.shows_until)
+        OR first.shows_until > greatest(this.latest, this.shows_until), false) AS one_list
+    FROM dumps first, dumps this WHERE first.store = $1 AND this.id = $3
+        AND greatest(this.earliest - first.latest, first.earliest - this.latest) >= greatest($4::interval, '1 microsecond'))
+UPDATE dark_files d SET second_dump = $3, one_list = (SELECT one_list FROM firsts WHERE id = d.first_dump),
+    state = CASE WHEN d.state IN ('suspected', 'held') THEN 'confirmed' ELSE d.state END
+WHERE d.store = $1 AND d.key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid)) AND NOT d.unseen AND d.state::text <> 'adopted'
+    AND (SELECT d.second_dump IS NULL OR (d.one_list AND NOT one_list AND d.state < 'condemned')
+         FROM firsts WHERE id = d.first_dump);
 
--- name: forget_unseen
-DELETE FROM dark_files WHERE store = $1 AND state < 'deleting' AND last_dump <> $2;
+-- name: reset_unseen
+UPDATE dark_files SET state = 'sighted', unseen = true, second_dump = NULL, approved_at = NULL, note = NULL
+WHERE store = $1 AND state < 'deleting' AND last_dump <> $2;
 
 -- name: forget_registered
 -- A row that is locked is being looked at by an auditor, which will find the path claimed.
@@ -57,19 +65,20 @@ WHERE EXISTS (SELECT FROM dark_files WHERE store = s.id AND state = ANY(CASE WHE
 SELECT id FROM unnest($1::int[]) s (id) WHERE NOT EXISTS (SELECT FROM probes WHERE store = s.id AND dump IS NOT NULL);
 
 -- name: page
-SELECT key, path, first_dump, second_dump, approved_at FROM dark_files WHERE store = $1 AND state = $2 AND key > $3
-ORDER BY key LIMIT $4;
+SELECT key, path, first_dump, second_dump, approved_at, unseen, bytes FROM dark_files
+WHERE store = $1 AND state = $2 AND key > $3 ORDER BY key LIMIT $4;
 
 -- name: hold
-SELECT key, path, state, first_dump, second_dump, approved_at FROM dark_files WHERE store = $1 AND key = ANY($2::uuid[])
-ORDER BY key FOR UPDATE;
+SELECT key, path, state, first_dump, second_dump, approved_at, unseen, bytes FROM dark_files
+WHERE store = $1 AND key = ANY($2::uuid[]) ORDER BY key FOR UPDATE;
 
 -- name: forget
 DELETE FROM dark_files d USING unnest($1::int[], $2::uuid[]) old (store, key)
 WHERE (d.store, d.key) = (old.store, old.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
 -- name: change
-UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = now()
+UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = now(),
+    second_dump = CASE WHEN new.state <> 'suspected' THEN d.second_dump END
 FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[]) new (store, key, state, bytes, note)
 WHERE (d.store, d.key) = (new.store, new.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
@@ -81,13 +90,13 @@ WITH survey AS (
             SELECT sum(files) FROM counters WHERE kind = 'stored' AND subject = $1::int AND part = 0)) AS too_many
     FROM dark_files WHERE store = $1 AND state < 'deleted'),
 reviewed AS (
-    UPDATE dark_files SET state = CASE WHEN too_many THEN 'held' ELSE 'condemned' END::dark_state,
-        note = CASE WHEN too_many THEN $4::text END, changed_at = now()
+    UPDATE dark_files SET state = CASE WHEN too_many OR one_list THEN 'held' ELSE 'condemned' END::dark_state,
+        note = CASE WHEN too_many THEN $4::text WHEN one_list THEN $5::text END, changed_at = now()
     FROM survey WHERE store = $1 AND state = 'confirmed' AND unprobed <= $3
         AND NOT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judging')
         AND NOT EXISTS (SELECT FROM probes WHERE store = $1 AND dump IS NOT NULL)
-    RETURNING too_many)
-SELECT count(*) FROM reviewed WHERE too_many;
+    RETURNING note)
+SELECT note, count(*) FROM reviewed WHERE note IS NOT NULL GROUP BY note;
 
 -- name: approve
 WITH held AS (SELECT count(*) AS files FROM dark_files WHERE store = $1 AND state = 'held'),

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from datetime import datetime, timedelta
 from typing import NamedTuple
+from urllib.parse import unquote
 
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit.dark import Change, DarkFile
@@ -12,17 +13,21 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions import transitions
+from kestrel.decisions.sparing import may_be_linked
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState
 from kestrel.model.events import Event
-from kestrel.model.files import File, ReplicaState
+from kestrel.model.files import DISCARDED, DidState, File, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.names import incarnation_of
+from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of
 from kestrel.model.settings import AUDIT_GRACE, DELETE_TOKEN_LIFE, DELETION_PAUSED
+from kestrel.model.stores import Store
 from kestrel.model.tasks import Job, Queue
 
 SQL = statements_beside(__file__)
 
 _MTIME_STEP = timedelta(seconds=1)  # Stores round a file's time down to it.
+MOST_TWINS = 10  # With so many, not all are known, and the file stays.
 
 
 class Sighting(NamedTuple):
@@ -33,6 +38,7 @@ class Sighting(NamedTuple):
     modified: datetime | None = None
     adler32: int | None = None  # Asked for only if it could be a registered file, as the store may have to read it.
     error: str | None = None
+    apart_from: frozenset[str] = frozenset()  # Paths that the store has shown to be other files than this one.
 
 
 class Original(NamedTuple):
@@ -59,6 +65,31 @@ async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original
     return {path: Original(*rest) for path, *rest in await tx.for_all(SQL.originals, rows)}
 
 
+async def twins(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, set[str]]:
+    """By path that is due for deletion: those of listed replicas for which it may be only another name.
+
+    A link may lead from one to the other, or a server decode it twice. The first copy of a new file counts at any
+    store, since `originals` does not find it, and so the markers would not be asked.
+    """
+    due = [one for one in sightings if one.bytes is not None and one.file.state is not DarkState.SIGHTED]
+    rows = [(store, one.file.path, one.bytes, one.adler32, MOST_TWINS) for one in due]
+    alike: dict[str, list[int]] = dict(map(tuple, await tx.for_all(SQL.same_content, rows)))
+    named = {path: suffix[0] for path in alike if (suffix := incarnation_of(path))}
+    known = await files.look(tx, {*named.values(), *(id_ for ids in alike.values() for id_ in ids)})
+    decoded = await paths.in_use(tx, store, {unquote(path) for path in alike} - alike.keys())
+    found = {path: {unquote(path)} & decoded for path in alike}
+    for path, ids in alike.items():
+        for file in (known[id_] for id_ in (*ids, named.get(path)) if id_ is not None and id_ in known):
+            found[path].update(
+                file.path(replica)
+                for replica in file.replicas
+                if (replica.store == store or file.state is DidState.PROVISIONAL)
+                and replica.state not in DISCARDED
+                and may_be_linked(file, replica, path)
+            )
+    return {path: others for path, others in found.items() if others}
+
+
 async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     """Invariant: hands to deletion only a condemned path that no replica has and that can never be registered.
 
@@ -70,13 +101,16 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     sightings = [one for one in sightings if one.file in unchanged]
     in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])
     found = await originals(tx, (one for one in sightings if one.bytes is not None))
+    listed = await twins(tx, store, sightings)
     unsure = await dark.unsure_before(tx, store)
     changes: list[Change] = []
     claiming: list[Sighting] = []
     for one in sightings:
         if one.file.path in in_use:
             changes.append(Change(one.file, None))
-        elif change := _short_of_a_claim(one, found.get(one.file.path), tx.grid, store, now, unsure):
+        elif (change := _short_of_a_claim(one, found.get(one.file.path), tx.grid, store, now, unsure)) or (
+            change := _if_twinned(one, listed.get(one.file.path, set()))
+        ):
             changes.append(change)
         else:
             claiming.append(one)
@@ -93,12 +127,11 @@ def _short_of_a_claim(
     if one.error:
         return Change(file, file.state, note=one.error)
     if one.bytes is None:
-        return Change(file, DarkState.DELETED if file.state is DarkState.DELETING else None)
+        return _not_found(file, grid.stores[store])
     if original and one.adler32 is None:
         return Change(file, file.state)  # The original has only just appeared. The next pass asks for the checksum.
     if file.state is DarkState.SIGHTED:
-        # On the content alone, a file that is about to be registered under its own name could be taken.
-        if original and original.lost and original.name[:200].rpartition("/")[2] in file.path:
+        if original and original.lost and _is_surely(original, one, grid, store, unsure):
             return None
         return Change(file, DarkState.CONFIRMED if file.second_dump else DarkState.SUSPECTED, one.bytes)
     if grid[DELETION_PAUSED] or not grid.stores[store].open_for_deletion(now):
@@ -109,6 +142,41 @@ def _short_of_a_claim(
     if _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP):
         return Change(file, DarkState.HELD, note="it may have been there before the store was added")
     return None
+
+
+def _not_found(file: DarkFile, store: Store) -> Change:
+    """Where a data server may be away, it stays in the count until a dump lacks it too.
+
+    One that Kestrel wrote and that was never seen has been deleted since the dump, as most have.
+    """
+    if file.state is DarkState.DELETING:
+        return Change(file, DarkState.DELETED)
+    if trust_in(store).knows_absence or file.unseen or (file.bytes is None and incarnation_of(file.path)):
+        return Change(file, None)
+    return Change(file, DarkState.SUSPECTED, note="it is not found, but a data server may be away")
+
+
+def _is_surely(original: Original, one: Sighting, grid: Grid, store: int, unsure: datetime | None) -> bool:
+    """On the content alone, a file that is about to be registered or recovered under its own name could be taken."""
+    if suffix := incarnation_of(one.file.path):
+        return suffix[0] == original.id and _has_name(original, one.file.path, "~")
+    older = _predates(one, unsure, grid[AUDIT_GRACE]) or _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP)
+    return not older and _has_name(original, one.file.path, "/")
+
+
+def _has_name(original: Original, path: str, slash: str) -> bool:
+    name = original.name[:200].replace("/", slash).rpartition("/")[2]
+    return INCARNATION_SUFFIX.sub("", path).rpartition("/")[2] == name
+
+
+def _if_twinned(one: Sighting, listed: set[str]) -> Change | None:
+    """Not even an operator's approval takes a path that the store cannot tell from a listed one."""
+    if not listed or (len(listed) < MOST_TWINS and listed <= one.apart_from):
+        return None
+    if one.adler32 is None:
+        return Change(one.file, one.file.state)  # The next pass asks for the checksum.
+    note = f"{one.file.path} may be another name of the replica {min(listed - one.apart_from or listed)}"
+    return Change(one.file, DarkState.HELD, one.bytes, note)
 
 
 def _predates(one: Sighting, moment: datetime | None, margin: timedelta) -> bool:

@@ -8,7 +8,7 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.decisions.dump_times import Span
+from kestrel.decisions.dump_times import Span, require_plausible
 from kestrel.model.audit import Dump, DumpState
 from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
@@ -19,6 +19,7 @@ SQL = statements_beside(__file__)
 QUEUE = "dumps"
 CLOCK_SKEW = timedelta(minutes=5)
 ABANDONED_AFTER = timedelta(days=1)
+MOST_FAILURES = 5
 
 
 class Tally(NamedTuple):
@@ -35,6 +36,8 @@ def from_row(row: asyncpg.Record) -> Dump:
 async def begin(tx: Tx, store: int, name: str, taken_at: datetime | None = None, prefix: str | None = None) -> int:
     if taken_at and taken_at > await tx.now() + CLOCK_SKEW:
         raise InvalidObject(f"A dump cannot have been taken at {taken_at.isoformat()}, which is in the future.")
+    if taken_at:
+        require_plausible(taken_at)
     await tx.execute(SQL.forget_abandoned, ABANDONED_AFTER)
     return int(await tx.value(SQL.begin, store, name, tx.actor, taken_at, prefix))
 
@@ -88,6 +91,17 @@ async def refuse(tx: Tx, dump: Dump, reason: str) -> None:
     if await tx.value(SQL.refuse, dump.id, reason.replace("\0", "")):
         await tx.execute(SQL.drop_parts, dump.id)
         tx.events.append(Event("dump.refused", store=dump.store, detail=f"Dump {dump.id}: {reason}"))
+
+
+async def note_failure(tx: Tx, dump: Dump, error: str, *, its_own: bool) -> None:
+    """One that keeps failing, and not for an outage, is refused, or it would hold up its store's others for ever."""
+    if (await tx.value(SQL.note_failure, dump.id, error.replace("\0", ""), its_own) or 0) >= MOST_FAILURES:
+        await refuse(tx, dump, f"It failed {MOST_FAILURES} times: {error}".replace("\0", ""))
+
+
+async def note_newest(tx: Tx, dump: Dump, digest: str, shown: datetime | None) -> None:
+    """Records the newest replica that it shows. An earlier dump's very bytes show nothing newer than they did."""
+    await tx.execute(SQL.note_newest, dump.id, dump.store, digest, shown)
 
 
 async def stores_to_judge(tx: Tx) -> list[int]:

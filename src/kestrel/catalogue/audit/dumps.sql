@@ -32,10 +32,20 @@ SELECT DISTINCT store FROM dumps WHERE state = 'received';
 SELECT * FROM dumps WHERE state = 'received' AND store = $1 ORDER BY id LIMIT 1;
 
 -- name: accept
-UPDATE dumps SET state = 'waiting', earliest = $2, latest = $3, prefix = $4 WHERE id = $1 AND state = 'received';
+UPDATE dumps SET state = 'waiting', earliest = $2, latest = $3, prefix = $4, failure = NULL
+WHERE id = $1 AND state = 'received';
 
 -- name: refuse
 UPDATE dumps SET state = 'refused', note = $2 WHERE id = $1 AND state < 'judged' RETURNING id;
+
+-- name: note_failure
+UPDATE dumps SET failure = $2, failures = failures + $3::bool::int WHERE id = $1 AND state < 'judged' RETURNING failures;
+
+-- name: note_newest
+UPDATE dumps SET shows_until = greatest(shows_until, CASE WHEN twins.dumps > 0 THEN twins.shown ELSE $4 END)
+FROM (SELECT count(*) AS dumps, min(shows_until) AS shown FROM dumps
+      WHERE store = $2 AND state = 'judged' AND digest = $3) twins
+WHERE id = $1;
 
 -- name: stores_to_judge
 SELECT store FROM dumps WHERE state IN ('waiting', 'judging')
@@ -53,7 +63,8 @@ RETURNING *;
 SELECT * FROM dumps WHERE state = 'waiting' AND store = $1 AND NOT searched ORDER BY latest LIMIT 1;
 
 -- name: note_search
-UPDATE dumps SET searched = true, files = $2, missing = $3, differing = $4, note = $5 WHERE id = $1 AND state = 'waiting';
+UPDATE dumps SET searched = true, files = $2, missing = $3, differing = $4, note = $5, failure = NULL
+WHERE id = $1 AND state = 'waiting';
 
 -- name: has_newer
 SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judged' AND latest > $2);

@@ -22,6 +22,7 @@ COLUMNS = {
     "name": "VARCHAR",
     "incarnation": "BIGINT",
     "path": "VARCHAR",  # Only if Kestrel did not choose it.
+    "written": "DOUBLE",  # When it was verified, if Kestrel wrote it.
 }
 
 

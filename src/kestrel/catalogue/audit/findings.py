@@ -62,7 +62,9 @@ def _failing(store: Store, count: int, patience: timedelta) -> str:
     )
 
 
-def _for_an_operator(audit: StoreAudit, probing: str | None, collecting: str | None, holding: str | None) -> list[str]:
+def _for_an_operator(
+    audit: StoreAudit, probing: str | None, collecting: str | None, holding: str | None, stalled: str | None
+) -> list[str]:
     name, dump, waiting = audit.store, audit.last_dump, []
     if lost := audit.losses.get(LossOutcome.LOST):
         waiting.append(f"{NO_COPY_LEFT}: {lost:,}. See: kestrel audit lost --store {name}")
@@ -73,6 +75,8 @@ def _for_an_operator(audit: StoreAudit, probing: str | None, collecting: str | N
         waiting.append(f"Replicas cannot be probed: {probing}{advice}")
     if dump and dump.state is DumpState.REFUSED:
         waiting.append(f"Dump {dump.id} was refused: {dump.note}")
+    if stalled:
+        waiting.append(stalled)
     if collecting:
         waiting.append(f"No dump was collected: {collecting}")
     return waiting

@@ -12,6 +12,7 @@ from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.decisions.sparing import spare
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
@@ -55,6 +56,8 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
     short = wanted - free - going
     if short <= 0:
         return True
+    if tx.grid[DELETION_PAUSED]:
+        return False
     oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE, short)
     async with files.hold(tx, oldest) as held:
         for file in (held[id_] for id_ in oldest if id_ in held):

@@ -1,7 +1,7 @@
 """Asks a store about its dark files, and deletes those that are condemned."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterable
 from functools import partial
 from uuid import UUID
 
@@ -16,6 +16,7 @@ from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification.overlaps import known_apart
 
 
 async def clean(context: Context, store: Store) -> None:
@@ -48,14 +49,17 @@ class Cleaner:
     async def _deal_with(self, page: list[DarkFile]) -> None:
         sightings = await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in page))
         if unfound := [one.file for one in sightings if one.bytes is None and not one.error]:
-            # They are asked for again, since the mount may have come back just before the look at it.
             await self._driver.require_mount(self._store)
             sightings = [one for one in sightings if one.bytes is not None or one.error]
-            sightings += await asyncio.gather(*(self._noting_failure(file, self._look_at(file)) for file in unfound))
+            sightings += await asyncio.gather(*(self._noting_failure(file, self._look_again(file)) for file in unfound))
         present = [one for one in sightings if one.bytes is not None]
-        alike = await self._db.read(lambda tx: dark_verdicts.originals(tx, present))
+        alike = {*await self._db.read(lambda tx: dark_verdicts.originals(tx, present)), *await self._twins(present)}
         summed = await asyncio.gather(
             *(self._noting_failure(one.file, self._sum(one)) for one in present if one.file.path in alike)
+        )
+        twins = await self._twins([one for one in summed if one.file.approved_at])
+        summed = await asyncio.gather(
+            *(self._noting_failure(one.file, self._tell_apart(one, twins.get(one.file.path, ()))) for one in summed)
         )
         sightings = [*summed, *(one for one in sightings if one.file.path not in alike)]
         warrant = await self._db.run(partial(self._decide, sightings))
@@ -73,8 +77,21 @@ class Cleaner:
         node = await self._driver.describe(self._store, file.path)
         return Sighting(file, node.bytes, node.modified) if node else Sighting(file)
 
+    async def _look_again(self, file: DarkFile) -> Sighting:
+        """The mount may have come back only just now."""
+        async with self._driver.mounts.shown(self._store):
+            return await self._look_at(file)
+
+    async def _twins(self, sightings: list[Sighting]) -> dict[str, set[str]]:
+        return await self._db.read(lambda tx: dark_verdicts.twins(tx, self._store.id, sightings)) if sightings else {}
+
+    async def _tell_apart(self, sighting: Sighting, twins: Iterable[str]) -> Sighting:
+        apart = [twin for twin in twins if await known_apart(self._driver, self._store, sighting.file.path, twin)]
+        return sighting._replace(apart_from=frozenset(apart))
+
     async def _sum(self, sighting: Sighting) -> Sighting:
-        facts = await self._driver.stat(self._store, sighting.file.path, sighting.bytes or 0)
+        async with self._driver.mounts.shown(self._store):
+            facts = await self._driver.stat(self._store, sighting.file.path, sighting.bytes or 0)
         return sighting._replace(bytes=facts.bytes, adler32=facts.adler32) if facts else Sighting(sighting.file)
 
     async def _delete(self, file: DarkFile, expires: float) -> Sighting:

@@ -7,6 +7,7 @@ from kestrel.catalogue.audit import dumps
 from kestrel.decisions.dump_times import time_in_name
 from kestrel.model.audit import DUMPS_FOLDER
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
 
@@ -30,7 +31,8 @@ async def collect(context: Context, store: Store) -> None:
 async def _fetch(context: Context, store: Store) -> None:
     db = context.db
     entries = await context.driver.list_folder(store, DUMPS_FOLDER) or ()
-    dated = [(span, entry.name) for entry in entries if entry.bytes is not None and (span := time_in_name(entry.name))]
+    names, now = (entry.name for entry in entries if entry.bytes is not None), clock.now()
+    dated = [(span, name) for name in names if (span := time_in_name(name, now))]
     path = f"{DUMPS_FOLDER}/{max(dated)[1]}" if dated else UNDATED
     known = await db.read(lambda tx: dumps.was_collected(tx, store.id, path))
     if dated and known:

@@ -8,6 +8,7 @@ import os
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 from threading import Condition
@@ -120,7 +121,7 @@ class Comparison:
 
     def add_replicas(self, csv: Path) -> None:
         query = f"""
-            SELECT hash(coalesce(path, {OWN_PATH})) AS key, file, bytes, adler32, expected
+            SELECT hash(coalesce(path, {OWN_PATH})) AS key, file, bytes, adler32, expected, written
             FROM read_csv($csv, columns = $columns, header = false, auto_detect = false, escape = '"')"""
         self._keep("replicas", query, {"csv": str(csv), "columns": COLUMNS})
         csv.unlink()
@@ -150,6 +151,11 @@ class Comparison:
         return self._pages(
             f"SELECT DISTINCT file FROM odd WHERE (other_size AND {size}) OR (other_checksum AND {checksum})"
         )
+
+    def newest_shown(self) -> datetime | None:
+        """When the newest replica was verified that the dump lists and that Kestrel wrote."""
+        [(seconds,)] = self._db.execute("SELECT max(written) FROM dump JOIN replicas USING (key)").fetchall()
+        return None if seconds is None else datetime.fromtimestamp(seconds, UTC)
 
     def unlisted(self) -> Iterator[list[str]]:
         return self._pages("SELECT DISTINCT path FROM dump WHERE key IN (SELECT key FROM odd WHERE file IS NULL)")

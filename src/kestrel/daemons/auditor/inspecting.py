@@ -12,12 +12,14 @@ from kestrel.catalogue.copies import paths
 from kestrel.daemons.auditor.comparing import Comparison
 from kestrel.daemons.auditor.fetching import fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
+from kestrel.daemons.auditor.refusing import refusing_if_unfit
 from kestrel.daemons.auditor.scratch import scratch_folder
 from kestrel.decisions.dump_times import taken_between
 from kestrel.model.audit import Dump, is_data_path, tails
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
+from kestrel.storage.errors import Failure, StorageError
 
 START = 4 << 20  # More than any block of bzip2 or xz needs.
 LOOKED_UP, PROBED = 300, 20  # Paths.
@@ -25,15 +27,13 @@ LOOKED_UP, PROBED = 300, 20  # Paths.
 
 async def inspect(context: Context, store: Store) -> None:
     while dump := await context.db.read(lambda tx: dumps.next_to_inspect(tx, store.id)):
-        try:
+        async with refusing_if_unfit(context.db, dump):
             with scratch_folder() as folder:
                 await fetch_dump(context.db, dump, folder / "dump", enough=START)
                 head, first_paths = await asyncio.to_thread(_read_start, folder)
             taken = taken_between(dump.earliest, head, dump.name, dump.received_at)
             prefix = await _prefix_of(context, store, dump, first_paths)
             await context.db.run(partial(dumps.accept, dump=dump, taken=taken, prefix=prefix))
-        except InvalidObject as error:
-            await context.db.run(partial(dumps.refuse, dump=dump, reason=error.message))
 
 
 def _read_start(folder: Path) -> tuple[str, list[str]]:
@@ -61,8 +61,8 @@ async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str
     fitting = [prefix for prefix, path in readings if path in listed]
     if not fitting:
         readings = _readings(_spread(sample, PROBED))
-        found = await asyncio.gather(*(context.driver.describe(store, path) for _, path in readings))
-        fitting = [prefix for (prefix, _), node in zip(readings, found, strict=True) if node and node.bytes is not None]
+        found = await asyncio.gather(*(_is_file(context, store, path) for _, path in readings))
+        fitting = [prefix for (prefix, _), fits in zip(readings, found, strict=True) if fits]
     if fitting:
         return Counter(fitting).most_common(1)[0][0]
     if own and any(line.startswith(own) for line in lines):
@@ -71,6 +71,19 @@ async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str
         f"The dump's first paths are not files of {store.name}, such as {sample[-1][:300]!r}. "
         "If it is that store's, say what stands before its root, as in --prefix /pnfs/site/data."
     )
+
+
+async def _is_file(context: Context, store: Store, path: str) -> bool:
+    """A store that is otherwise well refuses a path only if it can have no such file."""
+    try:
+        async with context.driver.mounts.shown(store):
+            node = await context.driver.describe(store, path)
+    except StorageError as error:
+        if error.kind not in (Failure.OTHER, Failure.DENIED):
+            raise
+        await context.driver.require_mount(store)
+        return False
+    return node is not None and node.bytes is not None
 
 
 def _spread(lines: list[str], most: int) -> list[str]:

@@ -20,6 +20,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.daemons.auditor.comparing import Comparison, Counts
 from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
+from kestrel.daemons.auditor.refusing import refusing_if_unfit
 from kestrel.daemons.auditor.scratch import scratch_folder
 from kestrel.model.audit import Dump, DumpState, is_data_path
 from kestrel.model.errors import InvalidObject, NotFound
@@ -42,11 +43,9 @@ async def judge(context: Context, store: Store) -> None:
 
     if not (dump := await context.db.run(choose)):
         return
-    try:
+    async with refusing_if_unfit(context.db, dump):
         with scratch_folder() as folder, closing(Comparison(folder)) as comparison:
             await Judgement(context, store, dump, comparison).make(folder)
-    except* InvalidObject as errors:
-        await context.db.run(partial(dumps.refuse, dump=dump, reason=str(errors.exceptions[0])))
 
 
 class Judgement:
@@ -111,6 +110,8 @@ class Judgement:
 
     async def _sight_unlisted(self, tally: Tally, digest: str) -> None:
         dump = self._dump
+        shown = await asyncio.to_thread(self._comparison.newest_shown)
+        await self._db.run(lambda tx: dumps.note_newest(tx, dump, digest, shown))
         twin = await self._db.read(lambda tx: dumps.twin_of(tx, dump, digest))
         # A quiet store really does give the same list twice. This one has gained replicas that the list does not show.
         if twin and tally.missing > (twin.missing or 0):
@@ -120,7 +121,7 @@ class Judgement:
         pages = (list(filter(is_data_path, page)) for page in self._comparison.unlisted())
         await self._record(pages, lambda tx, paths: dark.sight(tx, dump, paths, newest=newest))
         if newest:
-            await self._db.run(partial(self._while_judging, partial(dark.forget_unseen, dump=dump)), long=True)
+            await self._db.run(partial(self._while_judging, partial(dark.reset_unseen, dump=dump)), long=True)
 
     async def _record(self, pages: Iterator[list[T]], save: Callable[[Tx, list[T]], Awaitable[None]]) -> int:
         count = 0

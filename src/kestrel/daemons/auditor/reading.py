@@ -132,6 +132,8 @@ def _from_xml(blocks: Iterator[bytes]) -> Iterator[bytes]:
             lines.clear()
     except expat.ExpatError as error:
         raise InvalidObject(f"The dump's XML is cut short or damaged: {error}.") from None
+    except (ValueError, LookupError) as error:
+        raise InvalidObject(f"The dump's XML cannot be decoded: {error}. Save it as UTF-8.") from None
 
 
 def _columns(layout: Layout) -> list[str]:

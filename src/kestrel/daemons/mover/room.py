@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 
 from kestrel.catalogue.copies import space
+from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later, Obstructed
 from kestrel.model.transfers import Ticket
 from kestrel.model.units import format_size
@@ -27,6 +28,8 @@ class Room:
             if store.id not in self._hopeless:
                 return Later(f"{store.name} is making room.", delay=WAIT, blamed=store.id)
         reason = f"{store.name} is full: it has no room for {format_size(size)} more."
+        if store.cache and self._db.grid[DELETION_PAUSED]:
+            reason += " It evicts nothing while deletion is paused."
         return Obstructed(reason, delay=min(LONGEST_WAIT, 1 + ticket.attempts / 3), blamed=store.id)
 
     async def make(self) -> None:

@@ -114,10 +114,15 @@ async def describe_dark_files(call: Call, store: str) -> AsyncIterator[list[Unli
 
 async def _still_there(call: Call, store: Store, paths: list[str]) -> list[Unlisted]:
     """A file is left out only if it is not found before and after the store shows its mount."""
+
+    async def again(path: str) -> Unlisted | None:
+        async with call.context.driver.mounts.shown(store):
+            return await _unlisted(call, store, path)
+
     found = await asyncio.gather(*(_unlisted(call, store, path) for path in paths))
     if missing := [path for path, one in zip(paths, found, strict=True) if not one]:
         await call.context.driver.require_mount(store)
-        found += await asyncio.gather(*(_unlisted(call, store, path) for path in missing))
+        found += await asyncio.gather(*map(again, missing))
     return [one for one in found if one]
 
 
