@@ -90,7 +90,7 @@ def test_a_large_body_takes_the_room_of_many_calls(root, catalogue_url, chunked)
         status = root("GET", "/rses").status_code
     assert held.result().ok
     root.ok("PUT", "/v1/settings", {"api.calls_at_once": "10000"})
-    assert status == (503 if chunked else 429)
+    assert status == 429
 
 
 def test_a_full_server_refuses_at_once(root, catalogue_url):

@@ -1,8 +1,10 @@
 """The client against small servers that misbehave on cue."""
 
 import json
+import os
 import socket
 import threading
+import time
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -33,6 +35,7 @@ class Scripted(BaseHTTPRequestHandler):
     def do_POST(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.seen.append((self.path, body))
+        self.server.peers[self.path] = self.client_address
         if self.path == "/v1/login":
             self.answer(200, {"token": f"token-{len(self.server.seen)}"})
         elif not self.server.script:
@@ -57,6 +60,7 @@ class Scripted(BaseHTTPRequestHandler):
 @pytest.fixture
 def server():
     with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as running:
+        running.peers = {}
         running.script, running.seen, running.url = [], [], f"http://127.0.0.1:{running.server_port}"
         threading.Thread(target=running.serve_forever, args=(0.01,), daemon=True).start()
         yield running
@@ -199,3 +203,25 @@ def test_giving_up_does_not_say_that_nothing_was_changed_if_an_answer_was_lost(s
     two_urls = Profile((server.url, f"{server.url}/"), token="t")
     with pytest.raises(ServiceUnavailable, match="An earlier try may have taken effect; try again shortly"):
         Client(two_urls, patience=0).post("/x")
+
+
+def test_a_process_does_not_use_a_connection_that_it_has_inherited(server):
+    with Client(Profile((server.url,), token="t")) as client:
+        client.get("/first")
+        if not (child := os.fork()):
+            with suppress(BaseException):
+                client.get("/child")
+            os._exit(0)
+        os.waitpid(child, 0)
+        client.get("/parent")
+    assert server.peers["/first"] == server.peers["/parent"] != server.peers["/child"]
+
+
+def test_a_listing_does_not_wait_for_its_head_as_long_as_for_its_body(server, monkeypatch):
+    monkeypatch.setattr(transport, "ANSWER_TIMEOUT", 0.3)
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        urls = (f"http://127.0.0.1:{hung.getsockname()[1]}", server.url)
+        began = time.monotonic()
+        with Client(Profile(urls, token="t")) as client:
+            assert list(client.stream("GET", "/listing")) == ["t"]
+    assert time.monotonic() - began < 20

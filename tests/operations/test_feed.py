@@ -154,3 +154,17 @@ async def test_only_old_and_settled_findings_are_forgotten(rig):
     await rig.db.run(work)
     await history.forget_findings(rig.db, DAY)
     assert await rig.db.run(left, long=True) == ["deleted5 days", "held100 days", "lost100 days", "repaired5 days"]
+
+
+@pytest.mark.parametrize("first", ["now", "start"])
+def test_a_follower_that_is_started_again_goes_on_from_its_file(cluster, tmp_path, first):
+    def created():
+        options = "--after", first, "--cursor-file", tmp_path / "cursor", "--kind", "dataset.created,container.created"
+        return [event["did"] for event in cluster.json("events", *options)]
+
+    cluster.client.create_dataset(f"demo:before-{first}")
+    cluster.wait_until(lambda: f"demo:before-{first}" in str(cluster.json("events")))
+    created()
+    cluster.client.create_dataset(f"demo:between-{first}")
+    cluster.wait_until(lambda: f"demo:between-{first}" in str(cluster.json("events")))
+    assert created() == [f"demo:between-{first}"]

@@ -1,6 +1,7 @@
 """Turns a request into a handler's typed arguments, and refuses what is past a limit before any work is done."""
 
 from collections import Counter
+from collections.abc import Callable
 from functools import cache
 from typing import Any
 from urllib.parse import parse_qs
@@ -17,6 +18,7 @@ LARGEST_BODY = 16_000_000
 LARGEST_PUBLIC_BODY = 100_000
 MOST_ITEMS = 25_000  # Files, DIDs, rules or keys in one call, however they are nested.
 MOST_VALUES = 500_000  # In a body. Decoded, each takes up to twenty times its text.
+LONGEST_SHARED = 2000  # Characters. Expressions have a limit of their own.
 _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
@@ -63,6 +65,8 @@ def arguments(route: Route, request: Request, path_values: list[str], raw: bytes
             body = route.decoder.decode(raw or b"{}")
             if len(raw) > MOST_ITEMS:
                 _count_items(body, "", Counter())
+            if len(raw) > LONGEST_SHARED and isinstance(body, msgspec.Struct):
+                _check_shared_texts(body)
             if route.body:
                 found["body"] = body
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -70,6 +74,14 @@ def arguments(route: Route, request: Request, path_values: list[str], raw: bytes
     except RecursionError:
         raise InvalidObject("The body is nested too deeply. Nothing was changed.") from None
     return found
+
+
+def _check_shared_texts(body: msgspec.Struct) -> None:
+    """A text that stands beside a list is worked on, and may be quoted, once for each item."""
+    values = msgspec.structs.asdict(body)
+    for name, text in values.items() if any(isinstance(one, list) for one in values.values()) else ():
+        if isinstance(text, str) and len(text) > LONGEST_SHARED and "expression" not in name:
+            raise InvalidObject(f"`{name}` may have {LONGEST_SHARED:,} characters. Nothing was changed.")
 
 
 def _count_items(value: object, field: str, counts: Counter[str]) -> None:
@@ -129,13 +141,18 @@ def _list_fields(kind: Any) -> frozenset[str]:
     return frozenset(one.encode_name for one in _fields(kind) if isinstance(one.type, msgspec.inspect.ListType))
 
 
-async def read_body(request: Request, limit: int) -> bytes:
+async def read_body(request: Request, limit: int, growing: Callable[[int, int], None] = lambda *_: None) -> bytes:
+    """`growing` is told the size before and after each piece."""
     if request.headers.get(b"content-encoding", b"identity").lower() != b"identity":
         raise UnsupportedMediaType("Kestrel does not take a compressed body. Nothing was changed.")
     if (request.length or 0) <= limit:
         try:
-            if len(body := await request.read(limit)) <= limit:
-                return body
+            body = bytearray()
+            while len(body) <= limit and (piece := await request.chunk()):
+                growing(len(body), len(body) + len(piece))
+                body += piece
+            if len(body) <= limit:
+                return bytes(body)
         except Silent as error:
             raise InvalidObject(f"The rest of the body did not come: {error}. Nothing was changed.") from None
     raise RequestTooLarge(f"A request may have {format_size(limit)}. Send it in parts.", limit=limit)

@@ -1,6 +1,7 @@
 """Kept-alive connections to the API. They use the standard library, whose import every command can afford."""
 
 import http.client
+import os
 import ssl
 from collections import deque
 from collections.abc import Iterator, Mapping
@@ -33,12 +34,17 @@ class Reply:
 
     def __init__(self, connection: http.client.HTTPConnection, idle: deque[http.client.HTTPConnection]) -> None:
         self._connection, self._idle = connection, idle
+        self._socket = connection.sock
         self._response = connection.getresponse()
         self._content: bytes | None = None
         self.doubt: str | None = None  # About the earlier tries of its call.
         self.status, self.reason = self._response.status, self._response.reason
         self.headers = self._response.headers
         self.content_type = self.headers.get_content_type()
+
+    def allow(self, silence: float) -> None:
+        """So many seconds of it, from now on."""
+        self._socket.settimeout(silence)
 
     def read(self) -> bytes:
         if self._content is None:
@@ -68,7 +74,7 @@ class Reply:
 
 
 class Server:
-    """One URL of the API. Threads may share it."""
+    """One URL of the API. Threads may share it, and processes inherit it."""
 
     def __init__(self, url: str, tls: ssl.SSLContext) -> None:
         with suppress(ValueError):
@@ -77,11 +83,14 @@ class Server:
                 self._host, self._port, self._prefix = parts.hostname, parts.port, parts.path.rstrip("/")
                 self._tls = tls if parts.scheme == "https" else None
                 self._idle: deque[http.client.HTTPConnection] = deque()
+                self._process = os.getpid()
                 return
         raise InvalidObject(f"{url!r} is not a URL: write it as https://HOST:PORT.")
 
     def send(self, method: str, path: str, body: bytes | None, headers: Mapping[str, str], timeout: float) -> Reply:
         """Raises one of BROKEN if the server is silent for `timeout` seconds."""
+        if self._process != os.getpid():  # Its parent and its siblings have the same connections, and would read them.
+            self._idle, self._process = deque(), os.getpid()
         try:
             connection = self._idle.pop()
         except IndexError:

@@ -61,10 +61,12 @@ def read_manifest(file: Path, scope: str | None, prefixes: Iterable[str] = ()) -
         with file.open(encoding="utf-8-sig", newline="") as text:
             lines = enumerate(text, start=1)
             delimiter, columns = _heading(lines)
+            needed = len(REQUIRED) + ("did" in columns)
             for number, line in lines:
                 try:
                     cells = _cells(line, delimiter)
-                    if any(cells) and not line.startswith("#"):
+                    # A comment is too short to be a row. A row may well start with #N/A or #4712.
+                    if sum(map(bool, cells)) >= (needed if line.startswith("#") else 1):
                         yield _entry(columns, cells, scope, prefixes)
                 except (InvalidObject, csv.Error) as error:
                     raise InvalidObject(f"Line {number} of {file.name}: {error}") from None

@@ -108,8 +108,9 @@ class Transport:
         timeout: float = PATIENCE,
     ) -> Iterator[Any]:
         """The values of a long listing as they arrive. One that breaks off raises, and is never silently short."""
-        response = self._authorised(method, path, body, query, timeout, streaming=True)
+        response = self._authorised(method, path, body, query, min(timeout, ANSWER_TIMEOUT), streaming=True)
         try:
+            response.allow(timeout)
             for lines in response.whole_lines():
                 yield from _DECODER.decode_lines(lines)
         except BROKEN as error:

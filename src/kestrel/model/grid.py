@@ -1,12 +1,13 @@
 """One version of the stores and settings, as every process caches it."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache, partial
 from typing import Any, NamedTuple, TypeVar, cast
 
 from kestrel.model.errors import RSENotFound
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.settings import SETTINGS, Setting
-from kestrel.model.spelling import suggestion
+from kestrel.model.spelling import LONGEST, suggestion
 from kestrel.model.stores import Store
 
 T = TypeVar("T")
@@ -34,11 +35,13 @@ class Grid:
         self.settings = {key: setting.default for key, setting in SETTINGS.items()} | dict(settings or {})
         self._values: dict[str, Any] = {key: setting.parse(self.settings[key]) for key, setting in SETTINGS.items()}
         self._named = {store.name: store for store in self.stores.values()}
+        self._hint = lru_cache(16)(partial(suggestion, known=self._named))
 
     def __getitem__(self, setting: Setting[T]) -> T:
         return cast(T, self._values[setting.key])
 
-    def store_named(self, name: str) -> Store:
+    def store_named(self, name: str, *, hint: bool = True) -> Store:
+        """A hint takes milliseconds, so ask for none in a long list of names."""
         if name not in self._named:
-            raise RSENotFound(f"There is no store {name!r}.{suggestion(name, self._named)}")
+            raise RSENotFound(f"There is no store {name[:LONGEST]!r}.{self._hint(name[: LONGEST + 1]) if hint else ''}")
         return self._named[name]

@@ -27,6 +27,11 @@ BUILT_IN = (
     "is_open",
     "monotonic",
 )
+# Rucio gives every DID these by itself. Here they are free keys, so a search that expects them would find nothing.
+KEPT_BY_RUCIO = frozenset((
+    "access_cnt", "accessed_at", "availability", "closed_at", "complete", "constituent", "deleted_at", "hidden",
+    "is_archive", "is_new", "obsolete", "suppressed", "transient", "updated_at",
+))  # fmt: skip
 _RESERVED = (*BUILT_IN, *_SYNONYMS, "scope", "expired_at", "purge_replicas")
 
 
@@ -70,6 +75,8 @@ def condition(key: str, value: object) -> Condition:
         raise InvalidObject(f"The filter on {name} may have {LARGEST_VALUE:,} characters, as a value may.")
     if name in _RESERVED and name not in BUILT_IN:
         raise UnsupportedOperation(f"Kestrel does not support searching by {name!r}.")
+    if name == "name":  # No name has a per cent sign, which Rucio takes for a wildcard too.
+        text = text.replace("%", "*")
     return Condition(name, _RELATIONS[suffix], text, type(value) in (int, float))
 
 

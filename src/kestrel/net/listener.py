@@ -6,8 +6,11 @@ given up or are about to, and whose next tries keep it full: the server would be
 
 import asyncio
 import errno
+import fcntl
 import socket
 import ssl
+import sys
+import termios
 import time
 from collections import deque
 from collections.abc import Callable
@@ -23,6 +26,11 @@ _ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
 
 def is_established(connection: socket.socket) -> bool:
     return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == _ESTABLISHED
+
+
+def unconfirmed(connection: socket.socket) -> int:
+    """The bytes that the kernel has taken, and the peer has not acknowledged."""
+    return int.from_bytes(fcntl.ioctl(connection.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 class Listener:

@@ -10,7 +10,7 @@ from kestrel.net.heap import note_closed_connection
 
 LONGEST_HEAD = 1 << 17
 _PAUSED = 1.0  # Seconds by which a timer is late.
-_MOST_BUFFERED = 1 << 20
+MOST_BUFFERED = 1 << 20
 
 
 class HttpError(Exception):
@@ -202,7 +202,7 @@ class Wire(asyncio.Protocol):
         message, self._head_bytes = self.message, 0
         message.pieces.append(piece)
         message.buffered += len(piece)
-        if self._reading and message.buffered > _MOST_BUFFERED:
+        if self._reading and message.buffered > MOST_BUFFERED:
             self._reading = False
             self.transport.pause_reading()
 

@@ -237,12 +237,21 @@ async def expiry_of(tx: Tx, ids: Collection[int]) -> dict[int, datetime]:
 
 
 async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size: int) -> list[asyncpg.Record]:
-    """Rows for `describe`, in order of `id`. For a file, they include those of the datasets with which it goes."""
+    """Rows for `describe`, in order of `id`. For a file, they include those of the datasets with which it goes.
+
+    Only the last page is short, although some end while it is read.
+    """
     if did:
         ids = [did, *(dataset.id for dataset in (await orders.threats(tx, did)).datasets)]
-    else:
-        ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, size)
-    return await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
+        return await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
+    rows: list[asyncpg.Record] = []
+    while wanted := size - len(rows):
+        ids = await tx.column(SQL.of_account if account else SQL.of_all, account, after, wanted)
+        rows += await tx.rows(SQL.of_dids, ids, tx.grid[ERASURE_WINDOW])
+        if len(ids) < wanted:
+            break
+        after = max(ids)
+    return rows
 
 
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Erasure]:

@@ -31,6 +31,7 @@ SQL = statements_beside(__file__)
 
 REMEMBERED = timedelta(days=30)
 LONGEST_HIDING = timedelta(days=30)
+MOST_RECORDED = 100  # Reports of one replica that enter its history while it is under suspicion.
 MOST_SUSPICIONS = 100_000  # In one listing.
 
 
@@ -53,7 +54,7 @@ def _locate(
         if owners_only and report.did in entries:
             entries[report.did].check_author(report.author)
         try:
-            entry, store = entries[report.did], tx.grid.store_named(report.store)
+            entry, store = entries[report.did], tx.grid.store_named(report.store, hint=report.store == reports[0].store)
             if entry.kind is not DidKind.FILE or entry.id not in found:
                 raise DataIdentifierNotFound(f"{report.did} is not a file.")
             there = found[entry.id].at(store.id, ReplicaState.AVAILABLE)
@@ -84,18 +85,21 @@ async def suspect(tx: Tx, reports: list[Report]) -> list[KestrelError | None]:
     rows = await tx.rows(SQL.hold_allowances, list({report.author.account for report in reports}))
     allowances = {account: Allowance(*times) for account, *times in rows}
     looks: dict[Look, set[tuple[int, int]]] = defaultdict(set)
+    events = []
     for report, outcome in zip(reports, outcomes, strict=True):
         if isinstance(outcome, tuple):
             file, store = outcome[0], outcome[1].store
             copied = file.bytes if file.bytes > tx.grid[READ_DIRECTLY] and not tx.grid.stores[store].tape else 0
             look = allowances[report.author.account].spend(file.seen_at, copied, tx.grid[REPORTED_BYTES])
             looks[look].add((file.id, store))
-            tx.events.append(Event("replica.suspected", file.id, None, store, report.reason, report.author.person))
+            events.append(Event("replica.suspected", file.id, None, store, report.reason, report.author.person))
     tx.defer(SQL.save_allowances, [(account, one.urgent_at, one.reading_at) for account, one in allowances.items()])
     for look in sorted(looks, key=lambda look: (look.job is Job.CHECK, look.urgency)):
         await probes.ask(tx, looks[look], *look, afresh=look.job is Job.PROBE)
     pairs = set().union(*looks.values())
-    await tx.for_all(SQL.suspect, pairs)
+    counts = {(file, store): count for file, store, count in await tx.for_all(SQL.suspect, pairs)}
+    once = {(event.did, event.store, event.actor): event for event in events}
+    tx.events += [event for event in once.values() if counts[event.did, event.store] <= MOST_RECORDED]
     await tx.execute(SQL.forget_suspicions, REMEMBERED, 2 * len(pairs))
     return _refusals(outcomes)
 

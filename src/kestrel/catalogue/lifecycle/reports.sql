@@ -1,6 +1,6 @@
 -- name: suspect
 INSERT INTO suspicions AS s (file, store) SELECT DISTINCT * FROM unnest($1::bigint[], $2::int[]) ORDER BY 1, 2
-ON CONFLICT (file, store) DO UPDATE SET reports = s.reports + 1, last_at = now();
+ON CONFLICT (file, store) DO UPDATE SET reports = s.reports + 1, last_at = now() RETURNING file, store, reports;
 
 -- name: hold_allowances
 INSERT INTO reporters AS r (account) SELECT unnest($1::int[]) ORDER BY 1

@@ -18,7 +18,10 @@ from kestrel.model.settings import AUDIT_GRACE
 SQL = statements_beside(__file__)
 
 PAGE = 1000
+EVENTS_A_PAGE = 10_000
 FORGOTTEN_AT_ONCE = 20_000
+
+Place = tuple[int, int]  # A file, and the last of its events that has been read.
 
 
 class Happening(msgspec.Struct):
@@ -61,20 +64,22 @@ async def pages(db: Database, did: Did, *, with_files: bool) -> AsyncIterator[li
         while found := await db.read(partial(_page, statement=statement, did=member, after=after)):
             yield found
             after = found[-1].id
-        after_file: int | None = 0 if with_files and kind != DidKind.FILE else None
-        while after_file is not None:
-            found, after_file = await db.read(partial(_page_of_files, dataset=member, after=after_file))
-            if found:
-                yield found
+        place: Place | None = (0, 0) if with_files and kind != DidKind.FILE else None
+        while place is not None:
+            found, place = await db.read(partial(_page_of_files, dataset=member, after=place))
+            yield found  # Even if it is empty, so that the reader can be told to wait.
 
 
 async def _page(tx: Tx, statement: str, did: int, after: int) -> list[Happening]:
     return await describe(tx, await tx.rows(statement, did, after, PAGE))
 
 
-async def _page_of_files(tx: Tx, dataset: int, after: int) -> tuple[list[Happening], int | None]:
-    ids = await tx.column(SQL.files, dataset, after, PAGE)
-    return await describe(tx, await tx.rows(SQL.of_files, ids)), ids[-1] if len(ids) == PAGE else None
+async def _page_of_files(tx: Tx, dataset: int, after: Place) -> tuple[list[Happening], Place | None]:
+    ids = await tx.column(SQL.files, dataset, after[0] - 1, PAGE)
+    rows = await tx.rows(SQL.of_files, ids, *after, EVENTS_A_PAGE)
+    if len(rows) == EVENTS_A_PAGE:
+        return await describe(tx, rows), (rows[-1]["did"], rows[-1]["id"])
+    return await describe(tx, rows), (ids[-1] + 1, 0) if len(ids) == PAGE else None
 
 
 async def forget_findings(db: Database, age: timedelta) -> bool:

@@ -25,7 +25,7 @@ SELECT did FROM beneath($1) ORDER BY did <> $1, did;
 SELECT file FROM contents WHERE (dataset, file) > ($1, $2) AND dataset <= $1 ORDER BY dataset, file LIMIT $3;
 
 -- name: of_files
-SELECT e.* FROM unnest($1::bigint[]) file, events_of(file) e ORDER BY did, id;
+SELECT e.* FROM unnest($1::bigint[]) file, events_of(file) e WHERE (did, id) > ($2, $3) ORDER BY did, id LIMIT $4;
 
 -- name: forget_losses
 DELETE FROM losses WHERE id = ANY(ARRAY(

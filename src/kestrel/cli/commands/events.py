@@ -21,11 +21,13 @@ POLL = 0.5
 @click.option(
     "--cursor-file",
     type=click.Path(dir_okay=False, path_type=Path),
-    help="Go on from the cursor in this file, if it exists, and keep it up to date.",
+    help="Go on from the cursor in this file, if it exists, and keep it up to date. It wins over start and now.",
 )
 def events(after: str | None, kinds: tuple[str, ...], follow: bool, cursor_file: Path | None) -> None:
     """Read the event feed, in which no event is ever skipped."""
-    if not after and cursor_file and cursor_file.exists():
+    if cursor_file and cursor_file.exists():
+        if after not in (None, "start", "now"):
+            raise click.UsageError(f"{cursor_file} has a cursor, and --after gives another. Leave one out.")
         after = cursor_file.read_text(encoding="utf-8-sig", errors="replace").strip()
     reader = _Reader(("now" if follow else "start") if after is None else after, kinds, cursor_file)
     if follow:
@@ -38,7 +40,7 @@ def events(after: str | None, kinds: tuple[str, ...], follow: bool, cursor_file:
 class _Reader:
     def __init__(self, cursor: str, kinds: tuple[str, ...], file: Path | None) -> None:
         self.cursor, self.more = cursor, True
-        self._kinds, self._file, self._saved = list(kinds), file, ""
+        self._kinds, self._file, self._saved = [one for kind in kinds for one in kind.split(",")], file, ""
 
     def page(self) -> list[dict[str, Any]]:
         page = connect().get("/v1/events", after=self.cursor, kind=self._kinds)
@@ -52,7 +54,7 @@ class _Reader:
     def save(self) -> None:
         """Call it once the events are printed. After a crash some may then come again, and none is lost."""
         sys.stdout.flush()
-        if self._file and self.cursor != self._saved:
+        if self._file and self.cursor not in (self._saved, "now"):
             write_private(self._file, f"{self.cursor}\n")
             self._saved = self.cursor
 

@@ -73,7 +73,7 @@ export async function first(most, path, query = {}) {
   while (lines.length <= most) {
     const { done, value } = await reader.read();
     if (done) break;
-    lines = [...lines.slice(0, -1), ...(lines.at(-1) + value).split("\n")];
+    lines = [...lines.slice(0, -1), ...(lines.at(-1) + value).split("\n")].filter((line, n, all) => line || n === all.length - 1);
   }
   reader.cancel();
   return lines.slice(0, -1).slice(0, most).map((line) => JSON.parse(line));

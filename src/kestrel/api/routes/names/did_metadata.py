@@ -17,8 +17,9 @@ from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.names import dids, listings, metadata
 from kestrel.catalogue.names.dids import Author
 from kestrel.model.errors import DataIdentifierNotFound, InvalidObject
+from kestrel.model.metadata import as_text
 from kestrel.model.names import Did
-from kestrel.model.units import lifetime_of
+from kestrel.model.units import lifetime_of, parse_flag
 
 PAGE = 100  # One DID may have a great deal of metadata.
 
@@ -112,13 +113,18 @@ async def show_metadata_of_many(call: Call, body: ManyNames) -> AsyncIterator[li
         yield [values | {"scope": one.scope, "name": one.name} for one, values in zip(page, shown, strict=True)]
 
 
+def _is_set(flag: object) -> bool:
+    """Command lines send text."""
+    return flag not in (None, 0, "0") and (flag in (1, "1") or parse_flag(as_text(flag)))
+
+
 async def change_metadata(tx: Tx, did: Did, values: Metadata, author: Author) -> None:
     """Two of Rucio's keys are orders: `lifetime` schedules an erasure, and `is_new` wakes the subscriptions."""
     own = {key: values[key] for key in values.keys() - {"lifetime", "is_new"}}
     metadata.check_count(sum(value is not None for value in own.values()))
     entry = (await dids.find(tx, [did]))[did]
     await metadata.put(tx, entry, own, author)
-    if values.get("is_new"):
+    if _is_set(values.get("is_new")):
         await metadata.offer_anew(tx, entry, author)
     if "lifetime" in values:
         try:

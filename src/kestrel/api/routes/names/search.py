@@ -7,9 +7,9 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.names import search
-from kestrel.model.errors import InvalidObject
-from kestrel.model.metadata import Condition, condition
+from kestrel.catalogue.names import metadata, search
+from kestrel.model.errors import InvalidObject, UnsupportedOperation
+from kestrel.model.metadata import KEPT_BY_RUCIO, Condition, condition
 
 
 class SearchQuery(Input):
@@ -26,6 +26,9 @@ async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterat
     An unknown scope has no matches: Rucio's client searches for each name of a download, and stops at any error.
     """
     wanted = search.Search(scope, query.type, _alternatives(query.filters), query.recursive)
+    columns = {one.key for conditions in wanted.alternatives for one in conditions} & KEPT_BY_RUCIO
+    if unknown := columns and columns - set(await call.read(lambda tx: metadata.keys_in_use(tx, columns))):
+        raise UnsupportedOperation(f"Kestrel does not keep {min(unknown)!r} as Rucio does, and no data has that key.")
     if query.long:
         async for page in search.pages(call.context.db, wanted):
             yield page

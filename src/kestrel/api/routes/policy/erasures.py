@@ -2,7 +2,10 @@
 
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from typing import Annotated
 from uuid import UUID
+
+from msgspec import Meta
 
 from kestrel.api.call import Call
 from kestrel.api.dry_runs import write_or_try
@@ -38,7 +41,7 @@ class Whose(Input):
 class HeldFilter(Input):
     account: str
     store: str | None = None
-    pattern: str = "*"
+    pattern: Annotated[str, Meta(max_length=500)] = "*"  # Compiling it takes the square of its length.
 
 
 @route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER, adds=nothing)

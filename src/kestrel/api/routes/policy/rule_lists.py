@@ -1,8 +1,9 @@
 """Shows and lists rules and their locks."""
 
 from collections.abc import AsyncIterator
+from fnmatch import fnmatchcase
 from functools import partial
-from typing import Literal
+from typing import Annotated, Literal
 from uuid import UUID
 
 import msgspec
@@ -27,7 +28,7 @@ from kestrel.model.rules import Rule, RuleState
 
 class RuleFilter(Input):
     account: str | None = None
-    scope: str | None = None
+    scope: Annotated[str, msgspec.Meta(max_length=100)] | None = None  # It may have wildcards.
     name: str | None = None
     state: str | None = None  # In full, or its first letter.
     did_type: str | None = None
@@ -36,7 +37,9 @@ class RuleFilter(Input):
     subscription_id: str | None = None
 
     def sift(self, found: list[RuleInfo]) -> list[RuleInfo]:
-        for field in ("account", "scope", "rse_expression", "activity", "subscription_id"):
+        if self.scope is not None:
+            found = [rule for rule in found if fnmatchcase(rule.scope, self.scope)]
+        for field in ("account", "rse_expression", "activity", "subscription_id"):
             if (wanted := getattr(self, field)) is not None:
                 found = [rule for rule in found if getattr(rule, field) == wanted]
         for field in ("state", "did_type"):

@@ -1,0 +1,14 @@
+import pytest
+
+from kestrel.client.manifest import read_manifest
+from kestrel.model.errors import InvalidObject
+
+
+def test_a_row_that_starts_with_a_hash_is_read_or_refused_and_only_a_comment_is_passed_over(tmp_path):
+    (file := tmp_path / "files.csv").write_text(
+        "job,path,bytes,adler32\n# made on Monday, by hand\n#N/A,a,1,1\n7,b,1,1\n"
+    )
+    assert [entry.path for entry in read_manifest(file, "demo")] == ["a", "b"]
+    file.write_text("did,path,bytes,adler32\n#REF!,a,1,1\n")
+    with pytest.raises(InvalidObject, match="Line 2"):
+        list(read_manifest(file, "demo"))
