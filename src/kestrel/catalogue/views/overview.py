@@ -67,6 +67,10 @@ async def lost(tx: Tx) -> list[Lost]:
     return [Lost(*row) for row in await tx.rows(SQL.lost)]
 
 
+async def lost_beneath(tx: Tx, collection: int, most: int) -> int:
+    return int(await tx.value(SQL.lost_beneath, collection, most))
+
+
 async def active_rules(tx: Tx, account: int | None, limit: int) -> list[int]:
     """Those with the most files still to copy or to plan."""
     return await tx.column(SQL.active, account, limit)

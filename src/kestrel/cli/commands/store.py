@@ -43,7 +43,7 @@ def store() -> None:
 
 
 def store_row(one: dict[str, Any]) -> list[object]:
-    full = f"{one['used_bytes'] / one['capacity']:.0%}" if one["capacity"] else None
+    full = f"{100 * one['used_bytes'] // one['capacity']}%" if one["capacity"] else None  # So that 100% means full.
     size = output.size(one["bytes"])
     return [one["name"], one["type"], one["site"], one["files"], size, full, one["state"], one["reason"] or ""]
 
@@ -76,7 +76,7 @@ def show(name: str) -> None:
         "Why": one["reason"],
         "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
         "On the way in or out": output.size(passing) if passing else None,
-        "Capacity": output.size(one["capacity"]) if one["capacity"] else "unlimited",
+        "Capacity": "unlimited" if one["capacity"] is None else output.size(one["capacity"]),
         "Space report": _space_report(one),
         "Attributes": " ".join(f"{key}={value}" for key, value in sorted(one["attributes"].items())) or None,
     }

@@ -21,6 +21,8 @@ const VIEWS = new Map(Object.entries({
   "": overview, rules, rule, transfers, stores, store, datasets, dataset, quotas, findings, "new-rule": newRule,
 }));
 const REFRESH_MS = 4000;
+const LATE_MS = 6000; // After it was due to be renewed.
+const STILL_FRESH_MS = 30000; // For a view that is never renewed.
 const REST = 10; // A costly view rests this many times as long as it took, to spare the catalogue.
 
 const main = document.querySelector("main");
@@ -29,6 +31,8 @@ const search = document.querySelector("#search");
 let turn = 0; // An answer to an earlier turn is dropped.
 let timer;
 let shownAt = null;
+let freshUntil = Infinity;
+let failure = ""; // Of the last try to renew the view.
 
 function place() {
   const [path, parameters] = location.hash.replace(/^#\/?/, "").split("?");
@@ -45,8 +49,13 @@ function show({ title, command = "", body }) {
   shownAt = command ? fetchedAt() : null;
 }
 
-function warn(text) {
-  trouble.textContent = text;
+// The mark goes by the age of what is shown, whatever has kept it from being renewed.
+function showAge() {
+  const age = shownAt ? Date.now() - shownAt : 0;
+  const old = shownAt && Date.now() > freshUntil;
+  const text = failure ? `${failure} The figures below are old. Trying again.` : old ? "The figures below are old." : "";
+  document.querySelector("#age").textContent = shownAt ? `Updated ${duration(age / 1000)} ago` : "";
+  if (trouble.textContent !== text) trouble.textContent = text;
   trouble.hidden = !text;
   main.classList.toggle("stale", Boolean(text));
 }
@@ -63,21 +72,27 @@ async function draw(again = false) {
     tab.ariaCurrent = [`#/${path}`, `#/${path}s`].includes(tab.hash) ? "page" : null;
   }
   const started = Date.now();
+  const rest = () => Math.max(REFRESH_MS, REST * (Date.now() - started));
   let page;
+  if (!again) freshUntil = Math.min(freshUntil, started + 1000); // The last view must not pass for the new one.
   fetchedAt(); // Forgets the last view's answers.
   try {
     const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw());
     if (!(again && document.hidden)) page = await view(query);
     if (mine !== turn) return;
-    if (page && !(again && inUse())) show(page);
-    warn("");
+    if (page) failure = "";
+    if (page && !(again && inUse())) {
+      show(page);
+      freshUntil = Date.now() + (page.still ? STILL_FRESH_MS : rest() + (Date.now() - started) + LATE_MS);
+    }
   } catch (error) {
     if (mine !== turn) return;
     if (error.status === 401) return leave();
-    if (again && !(error.status < 429)) warn(`${error.message} The figures below are old. Trying again.`);
-    else show({ title: "Error", body: banner("bad", error.message), still: true });
+    failure = again && !(error.status < 429) ? error.message : "";
+    if (!failure) show({ title: "Error", body: banner("bad", error.message), still: true });
   }
-  if (!page?.still) timer = setTimeout(draw, Math.max(REFRESH_MS, page ? REST * (Date.now() - started) : 0), true);
+  showAge();
+  if (!page?.still) timer = setTimeout(draw, page ? rest() : REFRESH_MS, true);
 }
 
 function leave() {
@@ -108,9 +123,8 @@ addEventListener("keydown", (event) => {
   search.q.focus();
 });
 document.querySelector("#sign-out").addEventListener("click", () => post("/v1/logout").catch(() => {}).then(leave));
-setInterval(() => {
-  document.querySelector("#age").textContent = shownAt ? `Updated ${duration((Date.now() - shownAt) / 1000)} ago` : "";
-}, 500);
+setInterval(showAge, 500);
+addEventListener("visibilitychange", showAge);
 
 function arrive() {
   // `kestrel dashboard --link` hands over its token in the fragment, which browsers never send to a server.

@@ -6,6 +6,7 @@ from uuid import UUID
 import msgspec
 
 from kestrel.api.call import Call
+from kestrel.api.subjects import ENTRIES
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids
@@ -15,6 +16,7 @@ from kestrel.model.measures import Cause, Lost, Stuck
 from kestrel.model.names import parse_did
 from kestrel.model.units import parse_duration
 
+MOST_COUNTED = 1000
 Limit = Annotated[int, msgspec.Meta(ge=1, le=500)]
 
 
@@ -43,6 +45,15 @@ class NameSearch(Input):
     pattern: str = "*"
     scope: str | None = None
     limit: Limit = 100
+
+
+class OneCollection(Input):
+    did: str
+
+
+class LostFiles(msgspec.Struct):
+    files: int
+    more: bool  # They were not all counted.
 
 
 class TrafficChoice(Input):
@@ -92,6 +103,14 @@ async def _chosen(tx: Tx, query: RuleChoice) -> list[int]:
 async def find_collections(call: Call, query: NameSearch) -> list[overview.Collection]:
     """The newest datasets and containers whose names match, in any scope or in one."""
     return await call.read(lambda tx: overview.newest_collections(tx, query.scope, query.pattern, query.limit))
+
+
+@route("GET", "/v1/overview/lost", Who.USER)
+async def count_lost_files(call: Call, query: OneCollection) -> LostFiles:
+    """Those beneath a dataset or container that have no good copy left."""
+    entry = await ENTRIES.one(call, parse_did(query.did))
+    files = await call.read(lambda tx: overview.lost_beneath(tx, entry.id, MOST_COUNTED + 1))
+    return LostFiles(min(files, MOST_COUNTED), files > MOST_COUNTED)
 
 
 @route("GET", "/v1/overview/traffic", Who.USER)

@@ -26,7 +26,15 @@ export async function datasets(query) {
         ["Size", (one) => one.bytes !== null && size(one.bytes), "figure"]),
       found.length > MOST && h("p.note", `These are the newest ${MOST}. Give a scope or more of the name.`)),
   ];
-  return { title: "Datasets", command: `kestrel dataset list ${quoted(`${scope ?? "SCOPE"}:${pattern}`)}`, body, still: true };
+  return { title: "Datasets", command: listing(found, scope, pattern), body, still: true };
+}
+
+// The command takes one scope and minds letter case, so it is spelt after what was found.
+function listing([newest], scope, pattern) {
+  if (!newest) return "kestrel dataset list";
+  const [itsScope, name] = split(newest.did);
+  const spelt = pattern.split("*").map((part) => name.substr(name.toLowerCase().indexOf(part.toLowerCase()), part.length));
+  return `kestrel dataset list ${quoted(`${scope ?? itsScope}:${spelt.join("*")}`)}`;
 }
 
 function erasureBanner({ did, stage, due, waits_for }) {
@@ -39,17 +47,20 @@ function erasureBanner({ did, stage, due, waits_for }) {
     stage !== "final" && [" To keep it: ", h("code", `kestrel erase ${quoted(did)} --undo`)]);
 }
 
-// A file goes with its dataset, so its page shows the erasures of those too.
+// A file goes with its dataset, so its page shows the erasures of those too, unless another has the file.
 async function erasures(did, type) {
   const parents = type === "FILE" ? await first(MOST_PARENTS, route("dids", ...split(did), "parents")) : [];
   const names = [did, ...parents.map(({ scope, name }) => `${scope}:${name}`)];
-  return (await Promise.all(names.map((one) => get("/v1/erasures", { did: one })))).flat().map(erasureBanner);
+  const [own, ...theirs] = await Promise.all(names.map((one) => get("/v1/erasures", { did: one })));
+  const keeper = names[1 + theirs.findIndex((found) => !found.length)];
+  const kept = ({ did: going }) => banner("warn", `${going} is to be erased, but this file stays for as long as ${keeper} has it.`);
+  return [...own.map(erasureBanner), ...theirs.flat().map(keeper === did ? erasureBanner : kept)];
 }
 
 async function whereFileIs([scope, name]) {
   const [{ states }] = await post("/replicas/list", { dids: [{ scope, name }], all_states: true, ignore_availability: true });
   const any = (...wanted) => Object.values(states).some((state) => wanted.includes(state));
-  const lost = any("BAD") || !any("COPYING", "TEMPORARY_UNAVAILABLE");
+  const lost = !any("TEMPORARY_UNAVAILABLE") && (any("BAD") || !any("COPYING"));
   return {
     warning: !any("AVAILABLE") &&
       (lost ? banner("bad", "It is lost: no good copy is left. ", link("See why", "findings")) : banner("warn", "No copy can be read now.")),
@@ -57,11 +68,16 @@ async function whereFileIs([scope, name]) {
   };
 }
 
+async function lossesIn(did) {
+  const { files, more } = await get("/v1/overview/lost", { did });
+  return files > 0 && banner("bad", `${more ? "Over " : ""}${count(files)} of its files cannot be read: no good copy is left. `, link("See why", "findings"));
+}
+
 async function whereDatasetIs(parts, length) {
   const held = await get(route("replicas", ...parts, "datasets"));
   const absent = length - held.reduce((total, one) => total + one.available_length, 0);
   return {
-    warning: absent > 0 && banner("bad", `At least ${count(absent)} of its files cannot be read: lost, or still being uploaded.`),
+    warning: absent > 0 && banner("warn", `No store lists at least ${count(absent)} of its files. They may still be being uploaded.`),
     places: table(held, "No store has any of its files.",
       ["Store", (one) => storeLink(one.rse)],
       ["", (one) => bar(`${count(one.available_length)} of ${count(one.length)}`, one.length,
@@ -75,13 +91,14 @@ export async function dataset({ did = "" }) {
   const [found, { rules }] = await Promise.all([
     get(route("dids", ...parts), { dynamic_depth: "FILE" }), get("/v1/overview/rules", { state: "all", did }),
   ]);
-  const [erasing, { warning, places }] = await Promise.all([
+  const [lost, erasing, { warning, places }] = await Promise.all([
+    found.type !== "FILE" && lossesIn(did),
     erasures(did, found.type),
     found.type === "FILE" ? whereFileIs(parts) : found.type === "DATASET" ? whereDatasetIs(parts, found.length) : {},
   ]);
   const body = [
     title(did, badge(found.type), h("a.button.end", { href: address("new-rule", { did }) }, "Add a rule")),
-    warning,
+    lost || warning,
     erasing,
     columns(
       card("About", null, facts({

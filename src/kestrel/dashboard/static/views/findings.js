@@ -10,23 +10,23 @@ const STILL_THERE = ["suspected", "confirmed", "held", "condemned", "deleting"];
 
 const darkFiles = (audit) => STILL_THERE.reduce((total, state) => total + (audit.dark[state] ?? 0), 0);
 
-const more = (rows) => rows.length === MOST && h("p.note", `These are the first ${MOST}. The command below lists them all.`);
+const more = (rows, command) => rows.length === MOST && h("p.note", `These are the first ${MOST}. For all: `, h("code", command));
 
-const lossTable = (rows, empty) => [
+const lossTable = (rows, empty, command) => [
   table(rows, empty,
     ["File", (one) => didLink(one.did), "name"], ["Store", (one) => link(one.store, "findings", { store: one.store })],
     ["Owner", (one) => one.owner], ["Outcome", (one) => badge(one.outcome)], ["Found", (one) => when(one.found_at), "figure"],
     ["Evidence", (one) => [one.evidence, one.dump && h("span.dim", ` (dump ${one.dump})`)], "prose"]),
-  more(rows),
+  more(rows, command),
 ];
 
-const darkTable = (rows) => [
+const darkTable = (rows, command) => [
   table(rows, "The dumps show nothing that the catalogue lacks.",
     ["Path", (one) => h("code", one.path), "prose"], ["Size", (one) => one.bytes !== null && size(one.bytes), "figure"],
     ["State", (one) => badge(one.state)], ["Since", (one) => when(one.changed_at), "figure"],
     ["Seen in dumps", (one) => [one.first_dump, one.second_dump].filter(Boolean).join(" and ")],
     ["Note", (one) => one.note, "prose"]),
-  more(rows),
+  more(rows, command),
 ];
 
 async function atStore(store) {
@@ -36,8 +36,8 @@ async function atStore(store) {
   const body = [
     title(["Findings at ", link(store, "store", { name: store })]),
     audit.waiting.map((text) => banner("warn", text)),
-    card("Replicas found missing or wrong", null, lossTable(losses, "None.")),
-    card("Dark files", null, darkTable(dark)),
+    card("Replicas found missing or wrong", null, lossTable(losses, "None.", `kestrel audit losses ${quoted(store)}`)),
+    card("Dark files", null, darkTable(dark, `kestrel audit dark ${quoted(store)}`)),
   ];
   return { title: `Findings at ${store}`, command: `kestrel audit show ${quoted(store)}`, body };
 }
@@ -49,7 +49,7 @@ export async function findings({ store }) {
   const figure = (heading, of) => [heading, (one) => of(one) > 0 && count(of(one)), "figure"];
   const body = [
     title("Lost and dark files"),
-    card("Files with no copy left", null, lossTable(lost, "No file is lost.")),
+    card("Files with no copy left", null, lossTable(lost, "No file is lost.", "kestrel audit lost")),
     card("By store", null, table(audits.toSorted(descending(weight)).slice(0, 200), "No stores.",
       ["Store", (one) => link(one.store, "findings", { store: one.store })],
       ["Last dump judged", (one) => (one.last_judged ? when(one.last_judged.judged_at) : h("span.dim", "never"))],

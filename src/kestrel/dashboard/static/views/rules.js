@@ -43,7 +43,7 @@ export function ruleTable(list, empty, brief = false) {
     !brief && ["Wants", (one) => [`${one.copies} × `, h("code", { title: one.where }, one.where)], "name"],
     !brief && ["State", (one) => badge(one.state)],
     ["Progress", progress, "wide"],
-    ["", (one) => percent(one.ok, total(one)), "figure"],
+    ["", (one) => (one.state === "OK" ? "100%" : percent(one.ok, total(one))), "figure"],
     ["Size", (one) => size(one.bytes), "figure"],
     ["Time left", (one) => timeLeft(one) ?? (brief && badge(one.state)), "figure"],
     !brief && ["Expires", (one) => one.expires_at && when(one.expires_at), "figure"],
@@ -54,7 +54,7 @@ export async function rules(query) {
   const { state = "active", account, cause, store, before } = query;
   const [found, causes] = await Promise.all([
     get("/v1/overview/rules", { state, account, cause, store, before, limit: PAGE }),
-    state === "stuck" && !cause && get("/v1/overview/problems").then(({ stuck }) => stuck),
+    state === "stuck" && !cause && !account && get("/v1/overview/problems").then(({ stuck }) => stuck),
   ]);
   const states = { active: "In progress", stuck: "Stuck", all: "All" };
   const body = [
@@ -65,10 +65,11 @@ export async function rules(query) {
       ["Rules", (one) => count(one.rules), "figure"], ["Since", (one) => when(one.since), "figure"],
       ["For example", (one) => one.example, "prose"])),
     card(null, null, ruleTable(found.rules, state === "active" ? NONE_ACTIVE : "No such rules."),
-      found.next && h("p.note", link("Older rules", "rules", { ...query, before: found.next }))),
+      found.next && h("p.note", link("Older rules", "rules", { ...query, before: found.next })),
+      state === "active" && found.rules.length === PAGE && h("p.note", `These are the ${PAGE} with the most left to do.`)),
   ];
   const whose = account ? `--account ${quoted(account)}` : "--all";
-  const which = { active: " --state replicating", stuck: " --state stuck" }[state] ?? "";
+  const which = state === "stuck" ? " --state stuck" : "";
   return { title: "Rules", command: `kestrel rule list ${whose}${which}`, body };
 }
 

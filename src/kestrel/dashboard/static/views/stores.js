@@ -51,9 +51,9 @@ export async function store(query) {
       card("Store", null, facts({
         URL: h("code", one.url),
         Type: one.type,
-        Holds: `${plural(one.files, "file")}, ${size(one.bytes)}${one.capacity ? ` of ${size(one.capacity)}` : ""}`,
+        Holds: `${plural(one.files, "file")}, ${size(one.bytes)}${one.capacity !== null ? ` of ${size(one.capacity)}` : ""}`,
         "On the way in or out": one.used_bytes > one.bytes && size(one.used_bytes - one.bytes),
-        Fill: one.capacity && fill(one.used_bytes, one.capacity),
+        Fill: one.capacity !== null && fill(one.used_bytes, one.capacity),
         ...Object.fromEntries(Object.entries(one.attributes).map(([attribute, value]) =>
           [`${attribute} =`, link(value, "stores", { where: `${attribute}=${value}` })])),
         Findings: link("its lost and dark files", "findings", { store: name }),
