@@ -11,4 +11,4 @@
 **Cost:** None measured.
 
 **Test:** `tests/api/test_holding_room.py`, `test_a_closed_connection_does_not_keep_its_largest_answer`. It failed without the
-fix. The find's script now exits with 0.
+fix. 

@@ -6,7 +6,7 @@
 
 **Cause:** The switches were set in a later call than the address, and never looked at again.
 
-**Fix:** One call gives both. Each run also reports a switch that is on in Kestrel and off in Rucio.
+**Fix:** The switches are set first, and count once there is an address. Each run also reports a switch that is on in Kestrel and off in Rucio.
 
 **Cost:** None.
 

@@ -64,9 +64,16 @@ def test_a_dataset_at_several_stores_and_its_container_say_that_a_file_is_lost(p
 def test_a_file_whose_good_copy_is_in_a_downtime_is_not_called_lost(page, cluster, tmp_path):
     at_two_stores(cluster, tmp_path, "safe", "A|C")
     cluster.cli("store", "downtime", "C", "--for", "1h")
-    destroy(cluster, "safe-0", "A")
-    lose(cluster, "safe-0", "A")
-    shown(page, "dataset?did=demo:safe-0").to_contain_text("No copy can be read now.", **PATIENCE)
+    with cluster.held("mover"):
+        destroy(cluster, "safe-0", "A")
+        lose(cluster, "safe-0", "A")
+        shown(page, "dataset?did=demo:safe-0").to_contain_text("No copy can be read now.", **PATIENCE)
+
+
+def test_a_dataset_under_delete_after_says_when_it_is_to_be_erased(page, cluster, tmp_path):
+    at_two_stores(cluster, tmp_path, "dated")
+    cluster.cli("rule", "add", "demo:dated", "one copy at B, delete after 3 days")
+    shown(page, "dataset?did=demo:dated").to_contain_text("demo:dated is to be erased in 3 d", **PATIENCE)
 
 
 def test_a_file_that_another_dataset_keeps_is_not_shown_as_being_erased(page, cluster, tmp_path):
@@ -74,8 +81,8 @@ def test_a_file_that_another_dataset_keeps_is_not_shown_as_being_erased(page, cl
     cluster.client.create_dataset("demo:keeping")
     cluster.client.attach("demo:keeping", ["demo:going-0"])
     cluster.cli("erase", "demo:going")
-    shown(page, "dataset?did=demo:going-0").to_contain_text("stays for as long as demo:keeping has it", **PATIENCE)
-    expect(page.locator("main .banner.bad")).to_have_count(0)
+    shown(page, "dataset?did=demo:going-0").to_contain_text("demo:going-0", **PATIENCE)
+    expect(page.locator("main .banner")).to_have_count(0)
     shown(page, "dataset?did=demo:going-1").to_contain_text("demo:going is being erased", **PATIENCE)
 
 

@@ -135,6 +135,12 @@ def test_a_given_database_is_used_and_no_server_is_started(start_cluster, databa
     assert cluster.database_url == database_url and cluster.sql("SELECT name FROM stores") == [{"name": "ONE"}]
 
 
+def test_a_new_folder_applies_no_grid_to_a_catalogue_that_exists(start_cluster, database_url):
+    first = start_cluster(grid="[stores.ONE]", database_url=database_url)
+    start_cluster(database_url=database_url)
+    assert first.sql("SELECT name FROM stores") == [{"name": "ONE"}]
+
+
 @pytest.mark.parametrize(
     ("arguments", "grid", "message"),
     [

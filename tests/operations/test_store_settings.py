@@ -1,8 +1,12 @@
 """A store's kind, its downtimes and its URLs, as an operator meets them."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
 import pytest
 
 from kestrel.model.errors import InvalidObject
+from tests.support.api import WAITING
 from tests.support.released import ReleasedCluster
 
 
@@ -56,3 +60,12 @@ def test_an_upgrade_keeps_downtimes_and_states_only_the_kinds_of_its_own_standin
         assert [cluster.json("store", "show", name)["kind"] for name in ("OURS", "MOVED")] == ["standin", None]
         assert state(cluster, "RESTING") == "downtime"
         assert "until 2999-01-01 02:00:00 UTC" in cluster.cli("store", "downtime", "OURS").stdout
+
+
+def test_attributes_that_are_set_at_once_all_stay(site):
+    with ThreadPoolExecutor(4) as threads, psycopg.connect(site.database_url) as holder:
+        holder.execute("LOCK stores IN EXCLUSIVE MODE")  # Each has read the store before any may write.
+        commands = [threads.submit(site.cli, "store", "set", "NEAR", "--attribute", f"k{n}=v") for n in range(2)]
+        site.wait_until(lambda: holder.execute(WAITING).fetchone()[0] >= 2)
+    assert all(command.result() for command in commands)
+    assert {"k0", "k1"} <= site.json("store", "show", "NEAR")["attributes"].keys()

@@ -50,12 +50,14 @@ def revise(previous: Plan | None, request: Request) -> tuple[Plan, Contents]:
     if folder:  # A folder that fails later does not keep the cluster from starting.
         _require_writable(plan.options["backup.to"])
     changes = Contents(settings=settings)
-    if request.grid or not previous:
-        changes.grid = _place_standins(plan, request.grid or DEFAULT_GRID)
+    if request.grid:
+        changes.grid = _place_standins(plan, request.grid)
+    # It only ever founds a catalogue. A new folder may be given one that exists.
+    default = None if request.grid or previous else _place_standins(plan, DEFAULT_GRID)
     changes.standin_kinds = plan.standin_kinds()
     if plan.founding:
         first = plan.founding.contents
-        contents = Contents(changes.grid or first.grid, first.settings | settings)
+        contents = Contents(changes.grid or default or first.grid, first.settings | settings)
         plan.founding = Founding(plan.founding.root_password, contents)
     return plan, changes
 

@@ -51,7 +51,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
         if self.standin is not None:
             if old is None:
                 settling = settling or "0s"  # A stand-in syncs before it answers.
-            elif urlsplit(old.url).hostname != urlsplit(self.url or "").hostname:
+            elif self.url and urlsplit(old.url).hostname != urlsplit(self.url).hostname:
                 raise InvalidObject(f"With no url, a stand-in would replace {old.url}. Give the url.")
         fields = {
             "url": self.url,

@@ -125,7 +125,7 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
     leaver, heir = who
     await accounts.hold(tx)  # Two handovers to one heir must not add to the same old limits.
     new = await _new_limits(tx, who)
-    await limits.set_limits(tx, {(heir.name, expression): size for expression, size in new.items()})
+    await limits.set_limits(tx, {(heir.name, expression): size for expression, size in new.items()}, inherited=True)
     for expression in (await limits.of(tx, [leaver.id]))[leaver.id]:
         await limits.remove(tx, leaver.name, expression)
     owned = await scopes.of_account(tx, leaver.id)

@@ -44,9 +44,14 @@ async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
     return found
 
 
-async def set_limits(tx: Tx, wanted: Mapping[tuple[str, str], int | None], index: StoreIndex | None = None) -> None:
-    """Sets the bytes, or None for unlimited, of each account and expression. `index` has stores newer than the grid."""
-    for expression in {expression for _, expression in wanted}:
+async def set_limits(
+    tx: Tx, wanted: Mapping[tuple[str, str], int | None], index: StoreIndex | None = None, *, inherited: bool = False
+) -> None:
+    """Sets the bytes, or None for unlimited, of each account and expression. `index` has stores newer than the grid.
+
+    An `inherited` expression was sound when it was given, and may name a store that has since been removed.
+    """
+    for expression in () if inherited else {expression for _, expression in wanted}:
         (index or tx.grid.index).checked(expression)
     known = await accounts.require(tx, {name for name, _ in wanted})
     names = {account.id: name for name, account in known.items()}

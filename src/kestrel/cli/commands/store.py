@@ -128,15 +128,13 @@ def change(name: str, attributes: tuple[tuple[str, str], ...], **options: object
     given = {key: value for key, value in options.items() if value is not None}
     if not (given or attributes):
         raise click.UsageError("Give something to change.")
-    one = connect().store(name)
-    entry = {key: given[key] for key in GRID_KEYS if key in given}
-    if attributes:
-        entry["attributes"] = {key: value for key, value in (one["attributes"] | dict(attributes)).items() if value}
-        entry |= {key: value for key, value in attributes if key in ("site", "continent")}
-    if entry:
-        _apply(name, entry | {"url": one["url"]})
-    if switches := {f"availability_{key}": given[key] for key in SWITCHES if key in given}:
-        connect().put(route("rses", name), switches)
+    connect().store(name)
+    if entry := {key: given[key] for key in GRID_KEYS if key in given}:
+        _apply(name, entry)
+    # Only what is to change is sent, so that what others change meanwhile stays.
+    switches = {f"availability_{key}": given[key] for key in SWITCHES if key in given}
+    if switches or attributes:
+        connect().put(route("rses", name), switches | {"attributes": {key: value or None for key, value in attributes}})
     output.show(connect().store(name), f"Changed {name}.")
 
 

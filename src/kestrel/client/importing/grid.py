@@ -68,8 +68,8 @@ class GridImport:
             self._kestrel.post(route("rses", name), {"rse_type": rse["rse_type"]})
         if not url:
             protocol = _web_protocol(rse)
-            switches = {switch: str(rse[switch]).lower() for switch in SWITCHES}
-            self._kestrel.post(route("rses", name, "protocols", protocol["scheme"]), protocol, **switches)
+            self._kestrel.put(route("rses", name), {switch: rse[switch] for switch in SWITCHES})
+            self._kestrel.post(route("rses", name, "protocols", protocol["scheme"]), protocol)
         ours = self._kestrel.get(route("rses", name))
         if laxer := [switch for switch in SWITCHES if ours[switch] and not rse[switch]]:
             self._ledger.problems[f"switches of {name}"] = f"Rucio has {' and '.join(laxer)} off, and Kestrel has not."

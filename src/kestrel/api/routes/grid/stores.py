@@ -11,7 +11,7 @@ from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import store_removal, stores
+from kestrel.catalogue.grid import addresses, store_removal, stores
 from kestrel.catalogue.views import measures
 from kestrel.model import read_urls
 from kestrel.model.errors import Duplicate, NotFound, UnsupportedOperation
@@ -20,7 +20,6 @@ from kestrel.net.clock import clock
 
 # With this profile the client asks us for each path and for a signed URL, and writes straight to the final name.
 IMPLEMENTATION = "rucio.rse.protocols.webdav.NoRename"
-SWITCHED_OFF = {"can_read": False, "can_write": False, "can_delete": False}
 _EVERY_OPERATION = {"read": 1, "write": 1, "delete": 1}
 
 
@@ -73,10 +72,8 @@ class RseSettings(Input):
         return {name: value for name, value in fields.items() if value is not None}
 
 
-class Switches(Input):
-    availability_read: bool = True
-    availability_write: bool = True
-    availability_delete: bool = True
+class RseChange(RseSettings):
+    attributes: dict[str, str | None] = msgspec.field(default_factory=dict)  # Null removes one. The others stay.
 
 
 class RseFilter(Input):
@@ -170,15 +167,20 @@ async def add_rse(call: Call, rse: str, body: RseSettings) -> None:
     async def work(tx: Tx) -> None:
         if rse in await stores.hold(tx):
             raise Duplicate(f"The store {rse} exists already.")
-        await stores.save(tx, {rse: body.changes() | SWITCHED_OFF})
+        await stores.save(tx, {rse: body.changes() | addresses.SWITCHED_OFF})
 
     refuse_options(body, "availability_read", "availability_write", "availability_delete")
     await call.write(work)
 
 
 @route("PUT", "/rses/{rse}", Who.ADMIN, status=201)
-async def change_rse(call: Call, rse: str, body: RseSettings) -> None:
-    await call.write(lambda tx: stores.change(tx, rse, **body.changes()))
+async def change_rse(call: Call, rse: str, body: RseChange) -> None:
+    async def work(tx: Tx) -> None:
+        await addresses.change(tx, rse, body.changes())
+        if body.attributes:
+            await stores.change_attributes(tx, rse, body.attributes)
+
+    await call.write(work)
 
 
 @route("DELETE", "/rses/{rse}", Who.ADMIN)
@@ -194,15 +196,13 @@ async def list_protocols(call: Call, rse: str, query: ProtocolFilter) -> list[Pr
 
 
 @route("POST", "/rses/{rse}/protocols/{scheme}", Who.ADMIN, status=201)
-async def add_protocol(call: Call, rse: str, scheme: str, query: Switches, body: Protocol) -> None:
-    """With https or davs, gives the store its address and switches on what the query does not keep off.
+async def add_protocol(call: Call, rse: str, scheme: str, body: Protocol) -> None:
+    """With https or davs, gives the store its address, and its switches then count. Others are for reading only.
 
-    Other schemes are for reading only. Kestrel tells clients which implementation to use, whatever `impl` says.
+    Kestrel tells clients which implementation to use, whatever `impl` says.
     """
     refuse_options(body, "extended_attributes")
     if scheme not in read_urls.OWN_SCHEMES:
-        if query != Switches():
-            raise UnsupportedOperation("Only a store's https protocol takes switches.")
         return await _add_read_url(call, rse, scheme, body)
     if body.domains and not all(body.domains.get("wan", {}).get(operation) for operation in _EVERY_OPERATION):
         raise UnsupportedOperation("A store's https protocol must allow read, write and delete in the domain wan.")
@@ -211,7 +211,7 @@ async def add_protocol(call: Call, rse: str, scheme: str, query: Switches, body:
     async def work(tx: Tx) -> None:
         if (known := (await stores.hold(tx)).get(rse)) and known.url:
             raise Duplicate(f"{rse} has the address {known.url}, and a store has only one. Remove that first.")
-        await stores.change(tx, rse, url=url, **RseSettings(**msgspec.structs.asdict(query)).changes())
+        await addresses.give(tx, rse, url)
 
     await call.write(work)
 
@@ -250,7 +250,7 @@ async def remove_protocol(call: Call, rse: str, scheme: str, hostname: str = "",
         ):
             raise NotFound(f"{rse} has no such protocol.")
         if wanted == "https":
-            await stores.change(tx, rse, url="", **SWITCHED_OFF)
+            await addresses.take_away(tx, rse)
         else:
             await stores.change(tx, rse, read_urls=[u for u in store.read_urls if read_urls.scheme_of(u) != scheme])
 

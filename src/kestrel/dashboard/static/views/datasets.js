@@ -1,11 +1,10 @@
-import { first, get, post, route } from "../api.js";
+import { get, post, route } from "../api.js";
 import { address, h } from "../dom.js";
 import { count, plural, quoted, size, when } from "../format.js";
 import { badge, banner, bar, card, columns, didLink, facts, filters, link, storeLink, table, title } from "../parts.js";
 import { ruleTable } from "./rules.js";
 
 const MOST = 100;
-const MOST_PARENTS = 10;
 
 function split(did) {
   const colon = did.indexOf(":");
@@ -47,15 +46,8 @@ function erasureBanner({ did, stage, due, waits_for }) {
     stage !== "final" && [" To keep it: ", h("code", `kestrel erase ${quoted(did)} --undo`)]);
 }
 
-// A file goes with its dataset, so its page shows the erasures of those too, unless another has the file.
-async function erasures(did, type) {
-  const parents = type === "FILE" ? await first(MOST_PARENTS, route("dids", ...split(did), "parents")) : [];
-  const names = [did, ...parents.map(({ scope, name }) => `${scope}:${name}`)];
-  const [own, ...theirs] = await Promise.all(names.map((one) => get("/v1/erasures", { did: one })));
-  const keeper = names[1 + theirs.findIndex((found) => !found.length)];
-  const kept = ({ did: going }) => banner("warn", `${going} is to be erased, but this file stays for as long as ${keeper} has it.`);
-  return [...own.map(erasureBanner), ...theirs.flat().map(keeper === did ? erasureBanner : kept)];
-}
+// For a file, they include those of the datasets with which it goes.
+const erasures = async (did) => (await get("/v1/erasures", { did })).map(erasureBanner);
 
 async function whereFileIs([scope, name]) {
   const [{ states }] = await post("/replicas/list", { dids: [{ scope, name }], all_states: true, ignore_availability: true });
@@ -93,7 +85,7 @@ export async function dataset({ did = "" }) {
   ]);
   const [lost, erasing, { warning, places }] = await Promise.all([
     found.type !== "FILE" && lossesIn(did),
-    erasures(did, found.type),
+    erasures(did),
     found.type === "FILE" ? whereFileIs(parts) : found.type === "DATASET" ? whereDatasetIs(parts, found.length) : {},
   ]);
   const body = [
