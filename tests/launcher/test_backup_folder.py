@@ -60,6 +60,23 @@ def test_a_restore_does_not_stop_at_a_hole_without_being_told(series, tmp_path):
     assert chosen(tmp_path, at(50)) == at(50) and replay.last_moment(tmp_path) == at(60)
 
 
+def test_a_moment_in_a_gap_is_refused_however_short_that_is(series, tmp_path):
+    series.archived(segment_name(HISTORY, 4)).unlink()
+    (series.bases / "second").mkdir()
+    base = Base("second", 1, 5 * SEGMENT, 5 * SEGMENT + 9, at(90))
+    (series.bases / "second/base.json").write_bytes(msgspec.json.encode(base))
+    assert [chosen(tmp_path, at(seconds)) for seconds in (60, 90)] == [at(60), at(90)]
+    with pytest.raises(LaunchError, match="does not hold"):
+        chosen(tmp_path, at(80))
+
+
+def test_of_two_clusters_series_one_must_be_named(series, tmp_path):
+    shutil.copytree(series.root, other := next_series(tmp_path, None, 8).root)
+    with pytest.raises(LaunchError, match=r"several clusters(.|\n)*0001-7(.|\n)*0001-8"):
+        chosen(tmp_path)
+    assert replay.choices(other, None)[0].series.root == other
+
+
 @pytest.mark.parametrize(
     ("request_", "message"),
     [

@@ -61,6 +61,8 @@ def test_the_backup_follows_a_failover_and_outlives_all_three_machines(tmp_path,
         [series] = series_in(tmp_path / name)
         [span] = series.contents().spans  # One base, whose WAL runs on through the failover.
         assert span.cut.history[-1][0] > span.base.timeline
+    lost = list((tmp_path / "own").rglob("*.history.zst"))  # A restore needs none of them.
+    assert lost and not any(path.unlink() for path in lost)
     new = start_cluster(grid="[stores.A]")
     new.cli("restore", tmp_path / "own", "--yes")
     assert ledger.missing(new) == [] and not new.sql("SELECT FROM backups")

@@ -14,7 +14,7 @@ from kestrel.launcher.archive.folder import series_in
 from kestrel.launcher.roster import Roster, find_postmaster, wait_until_gone
 from kestrel.model.errors import CannotAuthenticate
 from tests.launcher.test_full_disk import full, on_small_disks
-from tests.support.backups import Ledger, backup_problems, now, wait_until_backed_up, write_wal
+from tests.support.backups import Ledger, as_admin, backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.traffic import GRID
 
 pytestmark = pytest.mark.slow
@@ -82,7 +82,7 @@ def test_a_new_cluster_takes_over_a_dead_ones_folder_and_revives_nothing(backed_
     new = start_cluster(settings, grid=GRID)
     new.wait_until(lambda: "another cluster" in backup_problems(new))
     assert len(series_in(folder)) == 1
-    restored = new.json("restore", folder, "--to", moment.isoformat(), "--yes")
+    restored = new.json("restore", folder, "--to", moment.isoformat(), "--yes", "--trust-backup")
     assert files(new) == {"spared"} and restored["lost"]["file"] == 1
     assert new.json("erase", "--list") == []
     with pytest.raises(CannotAuthenticate):
@@ -103,6 +103,10 @@ def test_a_disk_that_was_put_back_does_not_spoil_the_backup(backed_up, tmp_path)
     shutil.rmtree(cluster.dir / "catalogue")
     (tmp_path / "snapshot").rename(cluster.dir / "catalogue")
     cluster.start()
+    cluster.wait_until(lambda: "a later state" in backup_problems(cluster))
+    with cluster.held("backup"):
+        as_admin(cluster, "UPDATE backup_series SET cuts = cuts + 1000")  # As a long while in another folder does.
+        cluster.sql("UPDATE backups SET error = NULL")
     cluster.wait_until(lambda: "a later state" in backup_problems(cluster))
     cluster.cli("restore", folder, "--yes")
     assert files(cluster) == {"later"}

@@ -35,7 +35,7 @@ def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_
     cluster = start_cluster(SETTINGS, grid=GRID)
     for store in cluster.stores:
         shutil.copytree(released.dir.parent / "stores" / store, cluster.store_root(store), dirs_exist_ok=True)
-    cluster.cli("restore", released.dir.parent / "backup", "--yes")
+    cluster.cli("restore", released.dir.parent / "backup", "--yes", "--trust-backup")
     assert_whole(cluster, released.contents)
     assert_work_goes_on(cluster, released.contents, tmp_path)
 

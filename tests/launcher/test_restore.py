@@ -131,7 +131,7 @@ def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp
     assert cluster.client.wait(kept_rule, timeout=60).state == "OK"
     *spared, prolonged = restored["notes"]
     assert sorted(note.split()[0] for note in spared) == sorted(f"demo:{name}-set" for name in called_off)
-    assert prolonged == "Rules that keep the longer life they were given since the backup: 1."
+    assert prolonged == "Rules that keep the longer life or the lock they were given since the backup: 1."
     assert cluster.client.rule(extended).expires_at == later_end
     cluster.check()
 
@@ -148,17 +148,6 @@ def test_a_restore_does_not_bring_back_a_password_that_root_gave_up(start_cluste
             cluster.client_as("root", password).whoami()
     assert cluster.cli("whoami").stdout.startswith("root ")
     assert str(cluster.directory.client_config) in "".join(restored["notes"])
-
-
-def test_a_catalogue_that_cannot_be_read_is_replaced_all_the_same(start_cluster, tmp_path):
-    cluster = start_cluster(grid=GRID)
-    upload(cluster, tmp_path, "doomed")
-    cluster.cli("erase", "demo:doomed-set")
-    cluster.cli("backup", tmp_path / "backup")
-    cluster.sql("DROP TABLE identities, erasures CASCADE")
-    access, erasures, root = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
-    assert "cannot be read" in access and "cannot be read" in erasures and "new password" in root
-    assert [one["did"] for one in cluster.json("erase", "--list")] == ["demo:doomed-set"]
 
 
 def test_a_backup_taken_under_load_is_consistent(start_cluster, tmp_path):

@@ -172,7 +172,7 @@ MUTATIONS = {
     ),
     "restore-saved-files": skipping(
         "catalogue/restoring/reprieves.py",
-        "was_saved(file, alive.get(file.name), threats)",
+        "was_saved(file, one.subject, threats)",
         f"{OF_RESTORE}files_that_were_saved_from_an_erasure_outlive_a_restore",
     ),
     "restore-locked-dates": Mutation(
@@ -185,6 +185,42 @@ MUTATIONS = {
         "catalogue/grid/settings.py",
         "await ledger.uncompared(tx)",
         f"{OF_RESTORE}deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished",
+    ),
+    "restore-earlier-catalogues": Mutation(
+        "launcher/past.py",
+        "earlier = list(self._earlier.values())",
+        "earlier = []",
+        "launcher/test_restoring_again.py::test_a_second_restore_knows_all_that_the_first_replaced",
+    ),
+    "restore-unconfirmed-orders": Mutation(
+        "catalogue/restoring/reprieves.py",
+        "elif _in_doubt(witnesses, name, answers):",
+        "elif False:",
+        "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
+    ),
+    "recover-once": Mutation(
+        "catalogue/restoring/refilling.py",
+        "set(files) - await detached(tx, dataset, files)",
+        "files",
+        "launcher/test_restoring_again.py::test_recover_takes_back_nothing_that_owners_have_done_since",
+    ),
+    "backup-heir-read-back": Mutation(
+        "launcher/archive/archiver.py",
+        "await checking.read_back(series, heir, heir.base.end)",
+        "pass",
+        "launcher/test_backup_faults.py::test_no_base_is_removed_in_favour_of_a_damaged_one",
+    ),
+    "backup-lives": Mutation(
+        "launcher/archive/source.py",
+        "lives.get(cut.life, 0)",
+        "counted",
+        "launcher/test_continuous_backup.py::test_a_disk_that_was_put_back_does_not_spoil_the_backup",
+    ),
+    "restore-tablespace": Mutation(
+        "launcher/archive/fetching.py",
+        "if found := _NEW_TABLESPACE.search(scan.stdout):",
+        "if found := None:",
+        "launcher/test_backup_faults.py::test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores",
     ),
     "restore-long-history": Mutation(
         DATABASE,

@@ -31,11 +31,14 @@ def wait_until_backed_up(cluster):
 
 def write_wal(cluster, segments):
     """Then the server drops whatever it need not keep."""
+    as_admin(cluster, *segments * ["SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()"], "CHECKPOINT")
+
+
+def as_admin(cluster, *statements):
     url = Plan.load(cluster.directory).catalogue.admin_url(cluster.directory)
     with psycopg.connect(url, target_session_attrs="primary", autocommit=True) as admin:
-        for _ in range(segments):
-            admin.execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
-        admin.execute("CHECKPOINT")
+        for statement in statements:
+            admin.execute(statement)
 
 
 class Ledger:

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import replaced, reprieves
+from kestrel.catalogue.restoring import replaced, reprieves, witnesses
 from kestrel.launcher import backup
 from tests.support.database import fresh_database
 from tests.support.rig import Rig
@@ -21,11 +21,12 @@ async def restored_beside(rig, server, folder, minutes=0):
         try:
             await pass_time(restored, minutes)
             await restored.db.run(lambda tx: ledger.begin(tx, "replaced", []))
-            [restore] = await restored.db.read(ledger.uncompared)
+            restores = await restored.db.read(ledger.uncompared)
             async with replaced.opened(rig.config.database_url) as old:
                 rights = await old.read(revocations.read)
                 await restored.db.run(lambda tx: revocations.repeat(tx, rights))
-                print(*await reprieves.repeat(restored.db, old, restore), sep="\n")
+            async with witnesses.called(lambda _: rig.config.database_url, restores) as called:
+                print(*await reprieves.repeat(restored.db, called, print), sep="\n")
             yield restored
             assert await restored.breaches() == []
         finally:

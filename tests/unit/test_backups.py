@@ -58,3 +58,17 @@ def test_the_base_before_the_horizon_stays_and_so_does_the_last_that_can_be_rest
     assert backups.expired(bases, usable, day(4)) == [base(1)]
     assert backups.expired(bases, usable, day(99)) == [base(1), base(3)]
     assert backups.expired(bases, usable[:1], day(99)) == backups.expired(bases, [], day(99)) == []
+
+
+def test_a_history_can_be_written_out_again():
+    third = (*SECOND, (4, 2**32 + 7))
+    files = backups.history_files(third)
+    assert [backups.parse_history(int(name[:8], 16), text) for name, text in files.items()] == [SECOND, third]
+
+
+def test_histories_disagree_if_a_timelines_number_is_given_again():
+    assert not backups.disagree(SECOND, [FIRST, SECOND])
+    assert not backups.disagree(((1, 0), (3, 99)), [SECOND])  # The abandoned one's names are never used again.
+    assert backups.disagree(FIRST, [SECOND])
+    assert backups.disagree(((1, 0), (2, 99)), [SECOND])
+    assert backups.disagree(((1, 0), (2, 99), (3, 200)), [SECOND])

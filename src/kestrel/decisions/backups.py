@@ -5,6 +5,7 @@ Positions are bytes of WAL. Segments are known by number, and by PostgreSQL's na
 
 from collections.abc import Container, Iterable, Sequence
 from datetime import datetime
+from itertools import pairwise
 from typing import NamedTuple
 
 SEGMENT = 16 * 2**20
@@ -30,6 +31,7 @@ class Cut(NamedTuple):
     at: datetime
     position: int
     history: History
+    life: str = ""  # When the server that made it was started. Cuts of version 0.2 do not say.
 
     @property
     def name(self) -> str:
@@ -59,6 +61,14 @@ def parse_history(timeline: int, text: str) -> History:
     return tuple(zip(timelines, [0, *(parse_position(line[1]) for line in lines)], strict=True))
 
 
+def history_files(history: History) -> dict[str, str]:
+    """As PostgreSQL wrote them, by name."""
+    lines = [f"{parent}\t{end >> 32:X}/{end % 2**32:X}\t\n" for (parent, _), (_, end) in pairwise(history)]
+    return {
+        f"{timeline:08X}.history": "".join(lines[:index]) for index, (timeline, _) in enumerate(history) if timeline > 1
+    }
+
+
 def segment_name(history: History, number: int) -> str:
     """The segment in which a timeline began has a copy of what came before, and replaces its parent's."""
     timeline = max(timeline for timeline, began in history if began // SEGMENT <= number)
@@ -73,6 +83,16 @@ def leads_to(base: Base, history: History) -> bool:
     """Not if it was taken from a primary that had been deposed."""
     return any(timeline == base.timeline for timeline, _ in history) and all(
         base.end <= began for timeline, began in history if timeline > base.timeline
+    )
+
+
+def disagree(history: History, held: Iterable[History]) -> bool:
+    """Whether a timeline's number that is held has been given again, or is yet to be."""
+    own = {timeline: history[: index + 1] for index, (timeline, _) in enumerate(history)}
+    return any(
+        timeline > history[-1][0] or own.get(timeline, other[: index + 1]) != other[: index + 1]
+        for other in held
+        for index, (timeline, _) in enumerate(other)
     )
 
 

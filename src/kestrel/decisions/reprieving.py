@@ -50,13 +50,18 @@ def was_saved(older: Subject, newer: Subject | None, threats: Collection[tuple[i
 
     `threats` stand against its datasets, and each follows its dataset's id. `newer` is None if the file has ended.
     """
-    lasting = tuple(parent for parent in older.parents if parent.id not in dict(threats))
-    if newer is None or not _goes_with_any(older._replace(parents=lasting), (threat for _, threat in threats)):
+    if newer is None or not is_exposed(older, threats):
         return False
     still_in = {parent.name for parent in newer.parents}
     left = {parent.id for parent in older.parents if parent.name not in still_in}
     in_reach = _goes_with_any(newer._replace(parents=()), (threat for id_, threat in threats if id_ not in left))
     return not in_reach or not newer.parents or not _keepers(newer) <= _keepers(older)
+
+
+def is_exposed(file: Subject, threats: Collection[tuple[int, Threat]]) -> bool:
+    """Whether it would go with its datasets."""
+    lasting = tuple(parent for parent in file.parents if parent.id not in dict(threats))
+    return _goes_with_any(file._replace(parents=lasting), (threat for _, threat in threats))
 
 
 def _goes_with_any(file: Subject, threats: Iterable[Threat]) -> bool:

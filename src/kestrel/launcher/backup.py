@@ -2,16 +2,20 @@
 
 import hashlib
 import os
+import re
 import shutil
+import tempfile
 from pathlib import Path
 
 from kestrel.catalogue.db import migrate
 from kestrel.client.private_files import move_durably, write_private
-from kestrel.launcher import tools
+from kestrel.launcher import binaries, tools
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.postgres import connected
 
 _CHECKSUMS = "SHA256SUMS"  # pg_restore loads a table whose file is cut short without a word.
 _JOBS = "--jobs=4"
+_TABLESPACES = "SELECT quote_ident(spcname) FROM pg_tablespace WHERE has_tablespace_privilege(oid, 'CREATE')"
 
 
 async def back_up(url: str, folder: Path) -> None:
@@ -37,7 +41,17 @@ def verify(folder: Path) -> None:
 
 async def load(folder: Path, url: str) -> None:
     """Into an empty database."""
-    await _run("pg_restore", url, "--exit-on-error", "--no-owner", "--no-acl", _JOBS, str(folder))
+    options = ["--no-tablespaces"] * (not await _has_tablespaces_for(folder, url))
+    await _run("pg_restore", url, "--exit-on-error", "--no-owner", "--no-acl", *options, _JOBS, str(folder))
+
+
+async def _has_tablespaces_for(folder: Path, url: str) -> bool:
+    """Tables go back to their own disks if the server has them all."""
+    with tempfile.NamedTemporaryFile("r") as schema:
+        await tools.run(binaries.program("pg_restore"), "--schema-only", f"--file={schema.name}", folder)
+        wanted = set(re.findall(r"^SET default_tablespace = (?!'';)(.+);$", schema.read(), re.MULTILINE))
+    async with connected(url) as connection:
+        return wanted <= {name for (name,) in await connection.fetch(_TABLESPACES)}
 
 
 async def _run(program: str, url: str, *options: str) -> None:

@@ -32,6 +32,11 @@ class Directory:
         return self.root / "plan.json"
 
     @property
+    def own_options(self) -> Path:
+        """What `kestrel up --set` has changed on a deployed machine, whose plan each deployment writes anew."""
+        return self.root / "options.json"
+
+    @property
     def roster(self) -> Path:
         return self.root / "processes.json"
 

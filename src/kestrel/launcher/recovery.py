@@ -1,11 +1,13 @@
 """After a restore, gives the files that are newer than the backup back to their owners, where they lie."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from uuid import UUID
+
+from asyncpg import InvalidCatalogNameError
 
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.grid import ledger, settings
@@ -14,12 +16,14 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring import newer, replaced, reprieves
-from kestrel.catalogue.restoring.replaced import Replaced, Unreadable
+from kestrel.catalogue.restoring import newer, refilling, reprieves, witnesses
+from kestrel.catalogue.restoring.replaced import Replaced
+from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import with_database
 from kestrel.model.audit import DarkState, did_in_path
-from kestrel.model.errors import Duplicate, KestrelError
+from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound
+from kestrel.model.files import ReplicaState
 from kestrel.model.names import Did, replica_path
 from kestrel.model.node import NodeConfig
 from kestrel.model.stores import Store
@@ -48,61 +52,97 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
         while left := await context.db.read(settings.old_tokens_left):
             say(f"Waiting {format_duration(left)}, until no deletion from before the restore can land ...")
             await asyncio.sleep(left.total_seconds())
-        recovery = _Recovery(context, restores[-1], await context.db.read(newer.account_ids))
-        try:
-            async with replaced.opened(with_database(config.database_url, restores[-1].replaced)) as old:
-                await old.bring_up_to_date()
-                await recovery.from_catalogue(old)
-                await recovery.from_dark_files(old)
-        except Unreadable as error:
-            say(f"The replaced catalogue cannot be read ({error}), so only dark files are recovered.")
-            await recovery.from_dark_files(None)
+        recovery = _Recovery(context, await context.db.read(newer.account_ids))
+        async with witnesses.called(partial(with_database, config.database_url), restores) as old:
+            await recovery.from_catalogues(old)
+            await recovery.from_dark_files(old)
+        for one, error in old.unreadable.items():
+            dropped = isinstance(error.__cause__, InvalidCatalogNameError)  # As the manual says, once it is recovered.
+            if one is old.restore or not (dropped or one.replaced.endswith(ledger.MISSING)):
+                say(f"The replaced catalogue {one.replaced} cannot be read ({error}), so only dark files come back.")
         return recovery.result
     finally:
         await context.close()
 
 
 class _Recovery:
-    def __init__(self, context: Context, restore: Restore, accounts: dict[str, int]) -> None:
-        self._context, self._db, self._restore, self._accounts = context, context.db, restore, accounts
+    def __init__(self, context: Context, accounts: dict[str, int]) -> None:
+        self._context, self._db, self._accounts = context, context.db, accounts
         self.result = Recovered()
         self._ownerless: set[Did] = set()
+        self._writable: set[str] = set()  # Paths that a client can still change.
+        self._unfinished = 0
+        self._left_out, self._spared = Counter[Did](), Counter[Did]()
 
-    async def from_catalogue(self, old: Replaced) -> None:
-        """All replicas come before any membership, or a dataset's rule would make the copies that are there."""
-        async for rows in newer.replicas(old, self._restore):
-            wanted = []
+    async def from_catalogues(self, old: Witnesses) -> None:
+        """All replicas come before any membership, or a dataset's rule would make the copies that are there.
+
+        Datasets that are to be erased come last, when it is known which of their files another dataset keeps.
+        """
+        await old.each(partial(self._replicas, old))
+        if any(await old.each(partial(self._memberships, old, False))):
+            await old.each(partial(self._memberships, old, True))
+        self.result.notes += reprieves.in_words(self._spared) + [
+            f"The erasure of {dataset} was asked for since, so these files were not put back in it: {count:,}."
+            for dataset, count in self._left_out.items()
+        ]
+        if self._unfinished:
+            self.result.notes.append(f"Uploads that were cut short, and must be made again: {self._unfinished:,}.")
+
+    async def _replicas(self, old: Witnesses, restore: Restore, catalogue: Replaced) -> None:
+        async for rows in newer.replicas(catalogue, restore):
+            ended = await self._erased(old.after(restore), [Did(row["scope"], row["name"]) for row in rows])
+            wanted, unchecked = [], set()
             for row in rows:
                 did = Did(row["scope"], row["name"])
-                if owner := self._account(row["owner"], did):
-                    facts = (row["bytes"], row["adler32"], row["store"], Author(owner, admin=True))
-                    path = row["path"] or replica_path(*did, row["file"], row["incarnation"])
-                    wanted.append(Existing(Upload(did, *facts, md5=row["md5"], guid=row["guid"]), path))
-            await self._register(wanted)
-        async for dataset, owner_name, files in newer.memberships(old, self._restore):
-            if owner := self._account(owner_name, dataset):
+                if did in ended or not (owner := self._account(row["owner"], did)):
+                    continue
+                facts = (row["bytes"], row["adler32"], row["store"], Author(owner, admin=True))
+                path = row["path"] or replica_path(*did, row["file"], row["incarnation"])
+                if row["writable"]:
+                    self._writable.add(path)
+                if row["state"] == ReplicaState.UPLOADING:
+                    unchecked.add(path)
+                wanted.append(Existing(Upload(did, *facts, md5=row["md5"], guid=row["guid"]), path))
+            await self._register(wanted, unchecked)
+
+    async def _memberships(self, old: Witnesses, threatened: bool, restore: Restore, catalogue: Replaced) -> bool:
+        """Of the datasets that are to be erased, or of the others. Returns whether it has passed any over."""
+        passed_over = False
+        async for dataset, owner_name, files in newer.memberships(catalogue, restore):
+            if await self._db.read(partial(reprieves.is_threatened, did=dataset)) != threatened:
+                passed_over = True
+            elif not await self._erased(later := old.after(restore), [dataset]) and (
+                owner := self._account(owner_name, dataset)
+            ):
+                wanted = set(files).difference(
+                    *await later.ask(partial(refilling.detached, dataset=dataset, files=files))
+                )
                 try:
-                    self.result.attached += await self._db.run(
-                        partial(newer.fill, dataset=dataset, owner=owner, files=files)
-                    )
+                    done = await refilling.refill(self._db, catalogue, old.restore, dataset, owner, wanted)
                 except KestrelError as refusal:
                     self.result.failed[str(dataset)] = refusal.message
-        # A file comes back without its own rules, which may be all that kept it from its dataset's erasure.
-        self.result.notes += await reprieves.keep_saved(self._db, old, self._restore)
+                else:
+                    self.result.attached += done.attached
+                    self._left_out += done.left_out
+                    self._spared += done.spared
+        return passed_over
 
-    async def from_dark_files(self, old: Replaced | None) -> None:
+    async def _erased(self, old: Witnesses, names: list[Did]) -> set[Did]:
+        erased = partial(newer.erased, names=names)
+        return (await self._db.read(erased)).union(*await old.ask(erased))
+
+    async def from_dark_files(self, old: Witnesses) -> None:
         """Only a path says whose such a file is, so it goes to the owner of its scope."""
         for store in list(self._db.grid.stores.values()):
             for state in (DarkState.SUSPECTED, DarkState.CONFIRMED, DarkState.HELD, DarkState.CONDEMNED):
                 async for page in findings.pages(self._db, findings.dark_page, UUID(int=0), store.id, state):
                     await self._register_dark(store, [file.path for file in page], old)
 
-    async def _register_dark(self, store: Store, paths: list[str], old: Replaced | None) -> None:
+    async def _register_dark(self, store: Store, paths: list[str], old: Witnesses) -> None:
         named = [one for one in await asyncio.gather(*(self._name(store, path) for path in paths)) if one]
         names = [did for did, *_ in named]
-        unwanted = self._ownerless | await self._db.read(partial(newer.erased, names=names))
-        if old:
-            unwanted |= await old.read(partial(newer.erased, names=names))
+        unwanted = self._ownerless | await self._erased(old, names)
         owners = await self._db.read(partial(dids.scope_owners, scopes=[did.scope for did in names]))
         await self._register(  # A scope that does not exist is refused by name, whoever the owner is.
             Existing(Upload(did, size, adler32, store.name, Author(owners.get(did.scope, 0), admin=True)), path)
@@ -127,18 +167,27 @@ class _Recovery:
             self.result.failed[str(did)] = f"Its owner, {name}, is newer than the backup. Add that account again."
         return self._accounts.get(name)
 
-    async def _register(self, wanted: Iterable[Existing]) -> None:
+    async def _register(self, wanted: Iterable[Existing], unchecked: Container[str] = ()) -> None:
+        """Those at the `unchecked` paths are attempts, which may never have been written whole."""
         by_store = defaultdict(list)
         for one in wanted:
             by_store[one.upload.store].append(one)
         for name, some in by_store.items():
+            steady = [one for one in some if one.path not in self._writable]
             try:
-                outcomes = await adopt(self._context, self._db.grid.store_named(name), some, self._db.run)
+                outcomes = await adopt(self._context, self._db.grid.store_named(name), steady, self._db.run)
             except KestrelError as refusal:
-                outcomes = [refusal] * len(some)
-            for one, outcome in zip(some, outcomes, strict=True):
+                outcomes = [refusal] * len(steady)
+            outcome_of = {one.path: outcome for one, outcome in zip(steady, outcomes, strict=True)}
+            safe = await self._db.read(partial(newer.accounted_for, wanted=some))
+            for upload, path in some:
+                outcome = outcome_of.get(path, Duplicate("Its upload URL is still valid, so it cannot be checked yet."))
                 if outcome is True:
                     self.result.replicas += 1
-                    self.result.bytes += one.upload.bytes
-                elif isinstance(outcome, KestrelError) and not isinstance(outcome, Duplicate):  # Known at that store.
-                    self.result.failed[f"{one.upload.did} at {name}"] = outcome.message
+                    self.result.bytes += upload.bytes
+                elif not outcome or (path in safe and isinstance(outcome, Duplicate | ReplicaNotFound)):
+                    continue
+                elif path in unchecked and isinstance(outcome, ReplicaNotFound | FileConsistencyMismatch):
+                    self._unfinished += path not in safe
+                else:
+                    self.result.failed[f"{upload.did} at {name}"] = outcome.message

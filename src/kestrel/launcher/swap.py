@@ -1,7 +1,7 @@
 """Puts one database in the place of another, so that nothing is acknowledged between a last look and the swap."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 
 import asyncpg
@@ -18,17 +18,24 @@ _END_SESSIONS = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity W
 
 
 @asynccontextmanager
-async def swapping(admin_url: str, live_url: str, live: str, staged: str, replaced: str) -> AsyncIterator[None]:
+async def swapping(
+    admin_url: str, live_url: str, live: str, replaced: str, staged: Mapping[str, str]
+) -> AsyncIterator[None]:
     """Within this, every call to the live catalogue waits. On leaving it without an error, the swap is made.
 
-    If this process dies or freezes first, the calls go on in the live catalogue.
+    If this process dies or freezes first, the calls go on in the live catalogue. `staged` has the new name of each
+    database that was loaded, and one of those is `live`.
     """
+    renames = [f"ALTER DATABASE {quoted(a)} RENAME TO {quoted(b)}" for a, b in {live: replaced, **staged}.items()]
+    async with connected(admin_url) as admin:
+        if not (old := await admin.fetchval("SELECT oid FROM pg_database WHERE datname = $1", live)):
+            yield  # It has been dropped. If one is made meanwhile, the renaming fails.
+            await admin.execute("; ".join(renames[1:]))
+            return
     async with connected(live_url) as seal, connected(admin_url) as admin, connected(admin_url) as usher:
         await _seal(seal, usher)
         async with _kept_alive(seal):
             yield
-        old = await usher.fetchval("SELECT oid FROM pg_database WHERE datname = $1", live)
-        renames = (f"ALTER DATABASE {quoted(a)} RENAME TO {quoted(b)}" for a, b in ((live, replaced), (staged, live)))
         # Renaming keeps new sessions out, and waits for the old ones to end. The seal must be the last of them.
         renaming = asyncio.ensure_future(admin.execute("; ".join([_FREEZE_LIMIT, "BEGIN", *renames])))
         try:

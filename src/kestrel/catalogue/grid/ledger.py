@@ -1,4 +1,4 @@
-"""The restores that a catalogue has been through."""
+"""The catalogues that restores have replaced, on the way to this one."""
 
 from collections.abc import Iterable
 from datetime import datetime, timedelta
@@ -7,11 +7,14 @@ from typing import NamedTuple
 from kestrel.catalogue.db.database import LONG_DEADLINE
 from kestrel.catalogue.db.transaction import Tx
 
-ALL = "SELECT replaced, at, since, compared FROM restores ORDER BY at"
-ADD = """INSERT INTO restores SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[])
-    ON CONFLICT (replaced) DO UPDATE SET compared = false"""
+ALL = "SELECT replaced, at, since, compared, covered, trusted FROM restores ORDER BY at, replaced"
+HANDED_ON = "SELECT replaced, at, compared FROM restores"  # An earlier release has these columns too.
+ADD = """INSERT INTO restores (replaced, at, since, compared, covered, trusted)
+    SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[], $5::bool[], $6::bool[])
+    ON CONFLICT (replaced) DO UPDATE SET covered = excluded.covered"""
 NEWEST_NAME = "SELECT coalesce((SELECT created_at FROM dids ORDER BY id DESC LIMIT 1), 'epoch')"
-COMPARED = "UPDATE restores SET compared = true WHERE replaced = $1"
+COMPARED = "UPDATE restores SET compared = true WHERE replaced = ANY($1)"
+MISSING = " (missing)"  # Ends the name of a catalogue that went on after the backup, and that this server never had.
 
 
 class Restore(NamedTuple):
@@ -19,6 +22,16 @@ class Restore(NamedTuple):
     at: datetime
     since: datetime
     compared: bool = False
+    covered: bool = False
+    trusted: bool = False
+
+
+class Earlier(NamedTuple):
+    """A catalogue from before the one that is being replaced."""
+
+    name: str
+    at: datetime
+    covered: bool
 
 
 async def listed(tx: Tx) -> list[Restore]:
@@ -30,12 +43,24 @@ async def uncompared(tx: Tx) -> list[Restore]:
     return [restore for restore in await listed(tx) if not restore.compared]
 
 
-async def begin(tx: Tx, replaced: str, unfinished: Iterable[Restore]) -> None:
-    """In the backup that has just been loaded. It takes over what the replaced catalogue left `unfinished`."""
-    # A transaction that the backup missed may have begun that long before.
-    since = await tx.value(NEWEST_NAME) - timedelta(seconds=LONG_DEADLINE)
-    await tx.for_all(ADD, [*unfinished, Restore(replaced, await tx.now(), since)])
+async def handed_on(tx: Tx) -> list[Earlier]:
+    return [Earlier(*row) for row in await tx.rows(HANDED_ON)]
 
 
-async def note_compared(tx: Tx, restore: Restore) -> None:
-    await tx.execute(COMPARED, restore.replaced)
+async def horizon(tx: Tx) -> datetime:
+    """A backup has all that is older. A transaction that it missed may have begun that long before its newest name."""
+    newest: datetime = await tx.value(NEWEST_NAME)
+    return newest - timedelta(seconds=LONG_DEADLINE)
+
+
+async def begin(tx: Tx, replaced: str, earlier: Iterable[Earlier], *, trusted: bool = False) -> None:
+    """In the backup that has just been loaded, which is to be compared with each of these that it has not been yet."""
+    since, earlier = await horizon(tx), list(earlier)
+    # This one comes last, whatever another cluster's clock said.
+    moments = [one.at + timedelta(microseconds=1) for one in (*earlier, *await handed_on(tx))]
+    every = [*earlier, Earlier(replaced, max([await tx.now(), *moments]), False)]
+    await tx.for_all(ADD, [Restore(name, at, since, False, covered, trusted) for name, at, covered in every])
+
+
+async def note_compared(tx: Tx, restores: Iterable[Restore]) -> None:
+    await tx.execute(COMPARED, [restore.replaced for restore in restores])

@@ -7,11 +7,13 @@ from typing import NamedTuple
 
 import asyncpg
 
+from kestrel.catalogue.copies.files import look
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
@@ -50,7 +52,7 @@ async def lost(db: Database, replaced: Replaced, restore: Restore) -> AsyncItera
 
 
 def replicas(replaced: Replaced, restore: Restore) -> AsyncIterator[list[asyncpg.Record]]:
-    """Those that may be newer than the backup."""
+    """Those that may be newer than the backup, and uploads that the replaced catalogue will never finish."""
     return _pages(replaced, SQL.replicas, (0, 0), restore)
 
 
@@ -76,6 +78,19 @@ async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did]) -> int:
     if wanted and (refusal := (await collections.attach(tx, [attachment]))[0]):
         raise refusal
     return len(wanted)
+
+
+async def accounted_for(tx: Tx, wanted: Collection[Existing]) -> set[str]:
+    """The paths whose own file has them as a replica, or is available elsewhere."""
+    entries = await dids.find(tx, (one.upload.did for one in wanted))
+    found = {file.did: file for file in (await look(tx, (entry.id for entry in entries.values()))).values()}
+    return {
+        path
+        for upload, path in wanted
+        if (file := found.get(upload.did))
+        and (file.bytes, file.adler32) == (upload.bytes, upload.adler32)
+        and (file.available or path in map(file.path, file.replicas))
+    }
 
 
 async def erased(tx: Tx, names: Iterable[Did]) -> set[Did]:

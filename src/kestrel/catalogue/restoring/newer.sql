@@ -1,6 +1,6 @@
 -- name: names
 SELECT d.id, d.kind::text, d.scope, d.name, a.name, d.bytes FROM dids d JOIN accounts a ON a.id = d.owner
-WHERE d.id > $1 AND d.created_at > $2 AND d.state = 'registered' ORDER BY d.id LIMIT $3;
+WHERE d.id > $1 AND d.created_at > $2 AND d.state IN ('provisional', 'registered') ORDER BY d.id LIMIT $3;
 
 -- name: rules
 SELECT r.*, d.scope || ':' || d.name AS target, a.name AS owner
@@ -17,16 +17,17 @@ UNION ALL SELECT 'subscription', s.name, a.name FROM subscriptions s JOIN accoun
 UNION ALL SELECT 'store', name, '' FROM stores;
 
 -- name: replicas
-SELECT r.file, r.incarnation, r.path, s.name AS store, f.scope, f.name, f.bytes, f.adler32, f.md5, f.guid, a.name AS owner
-FROM replicas r JOIN dids f ON f.id = r.file JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
+SELECT r.file, r.incarnation, r.path, s.name AS store, f.scope, f.name, f.bytes, f.adler32, f.md5, f.guid, a.name AS owner,
+    r.state::text, r.state = 'uploading' AND r.keep_until > now() AS writable
+FROM replicas r JOIN names f ON f.id = r.file JOIN stores s ON s.id = r.store JOIN accounts a ON a.id = f.owner
 WHERE r.file >= $1 AND (r.file, r.incarnation) > ($1, $2)
-    AND r.state = 'available' AND r.verified_at > $3 AND f.state = 'registered'
+    AND (r.state = 'available' AND r.verified_at > $3 OR r.state IN ('archiving', 'uploading'))
 ORDER BY r.file, r.incarnation LIMIT $4;
 
 -- name: memberships
 SELECT c.dataset, c.file, d.scope, d.name, a.name, f.scope, f.name
-FROM contents c JOIN names d ON d.id = c.dataset JOIN dids f ON f.id = c.file JOIN accounts a ON a.id = d.owner
-WHERE (c.dataset, c.file) > ($1, $2) AND greatest(d.created_at, f.created_at) > $3 AND f.state = 'registered'
+FROM contents c JOIN names d ON d.id = c.dataset JOIN names f ON f.id = c.file JOIN accounts a ON a.id = d.owner
+WHERE (c.dataset, c.file) > ($1, $2) AND greatest(d.created_at, f.created_at) > $3
 ORDER BY c.dataset, c.file LIMIT $4;
 
 -- name: members_among

@@ -15,7 +15,7 @@ from kestrel.model.grid import Grid
 
 
 class Unreadable(Exception):
-    """For good, unlike a connection that is lost."""
+    """For good, unlike a connection that is lost or a lock that is not granted."""
 
 
 class Replaced:
@@ -25,7 +25,7 @@ class Replaced:
     async def read(self, work: Work[T]) -> T:
         try:
             return await work(self._tx)
-        except CONNECTION_ERRORS:
+        except (*CONNECTION_ERRORS, asyncpg.LockNotAvailableError, asyncpg.TransactionRollbackError):
             raise
         except asyncpg.PostgresError as error:
             raise Unreadable(error) from error
@@ -34,6 +34,13 @@ class Replaced:
         """For as long as it is open, since an earlier release may have left it. Not while it is the live catalogue."""
         with suppress(UnknownSchema):
             await self.read(_migrate_if_known)
+
+
+async def attempt(catalogue: Replaced | None, work: Work[T]) -> T | None:
+    """None if that part cannot be read."""
+    with suppress(Unreadable):
+        return await catalogue.read(work) if catalogue else None
+    return None
 
 
 async def _migrate_if_known(tx: Tx) -> None:

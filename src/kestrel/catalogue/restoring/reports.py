@@ -10,8 +10,10 @@ ALL = "SELECT writer, folder, every, since, reached, base_at, error FROM backups
 FORGET = "DELETE FROM backups WHERE writer = $1 AND folder IS DISTINCT FROM $2"
 EXPECT = """INSERT INTO backups (writer, folder, every) VALUES ($1, $2, $3)
     ON CONFLICT (writer) DO UPDATE SET every = excluded.every, error = NULL"""
-REPORT = """UPDATE backups SET reached = coalesce($2, reached), base_at = coalesce($3, base_at), error = $4
-    WHERE writer = $1"""
+REPORT = """INSERT INTO backups AS b (writer, folder, every, reached, base_at, error) VALUES ($1, $2, $3, $4, $5, $6)
+    ON CONFLICT (writer) DO UPDATE
+    SET reached = coalesce($4, b.reached), base_at = coalesce($5, b.base_at), error = $6"""
+DROPPED = "UPDATE backups SET error = $2 WHERE writer = $1"
 PUT = """INSERT INTO backups SELECT * FROM unnest(
     $1::text[], $2::text[], $3::interval[], $4::timestamptz[], $5::timestamptz[], $6::timestamptz[], $7::text[])"""
 
@@ -28,8 +30,23 @@ async def expect(tx: Tx, writer: str, folder: str | None, every: timedelta) -> l
     return await listed(tx)
 
 
-async def report(tx: Tx, writer: str, reached: datetime | None, base_at: datetime | None, error: str | None) -> None:
-    await tx.execute(REPORT, writer, reached, base_at, error)
+async def note_dropped(tx: Tx, writer: str) -> list[Backup]:
+    """Returns those of all machines."""
+    await tx.execute(DROPPED, writer, 'This machine no longer has backup.to. Set it again, or to "" to end the backup.')
+    return await listed(tx)
+
+
+async def report(
+    tx: Tx,
+    writer: str,
+    folder: str,
+    every: timedelta,
+    reached: datetime | None,
+    base_at: datetime | None,
+    error: str | None,
+) -> None:
+    """A restore may have lost the machine's row."""
+    await tx.execute(REPORT, writer, folder, every, reached, base_at, error)
 
 
 async def replace(tx: Tx, backups: Iterable[Backup]) -> None:

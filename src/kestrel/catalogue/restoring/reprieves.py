@@ -1,10 +1,11 @@
 """Keeps a restore from ending what was spared since its backup.
 
-It runs after the swap, while deletion is paused and the replaced catalogue can no longer change. A repeat does no harm.
+It runs after the swap, while deletion is paused and the replaced catalogues can no longer change.
+A repeat does no harm.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from kestrel.catalogue.db.database import Database
@@ -14,58 +15,107 @@ from kestrel.catalogue.erasure import erasures, subjects
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.names import dids, members
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring.newer import fill
+from kestrel.catalogue.restoring.newer import Lost, account_ids, erased, fill
 from kestrel.catalogue.restoring.replaced import Replaced
+from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.ending import Cause, Subject
-from kestrel.decisions.reprieving import Threat, Threatened, still_stands, was_saved
+from kestrel.decisions.reprieving import Threat, Threatened, is_exposed, still_stands, was_saved
 from kestrel.model.names import Did, parse_did
 
 SQL = statements_beside(__file__)
 
 PAGE = 500
 
+Namesakes = dict[str, Threatened | None]  # None for one that has ended. A name that was never known is left out.
 
-async def repeat(db: Database, replaced: Replaced, restore: Restore) -> list[str]:
-    """Returns what it has changed, in words."""
+
+async def repeat(db: Database, witnesses: Witnesses, note: Callable[[Lost], None]) -> list[str]:
+    """Returns what it has changed, in words. Orders that nobody can confirm are called off too, and given to `note`."""
     notes: list[str] = []
+    unconfirmed = 0
     threatened = await _all_threatened(db)
+    names = {id_: name for name, id_ in (await db.read(account_ids)).items()}
     for start in range(0, len(threatened), PAGE):
         older = await db.read(partial(_threatened, ids=threatened[start : start + PAGE]))
-        newer = await replaced.read(partial(_namesakes, names=older))
+        answers = await witnesses.ask(partial(namesakes, names=older))
         for name, (subject, threats) in older.items():
-            for threat in threats:
-                if not threat.final and not still_stands(threat, subject, newer.get(name)):
-                    notes += await db.run(partial(_call_off, did=parse_did(name), threat=threat))
-    notes += await _prolong_rules(db, replaced, restore)  # Also those that have just been disarmed, or stated again.
-    return notes + await keep_saved(db, replaced, restore)
+            newer = [answer[name] for answer in answers if name in answer]
+            for threat in (threat for threat in threats if not threat.final):
+                call_off = partial(_call_off, did=parse_did(name), threat=threat)
+                if not all(still_stands(threat, subject, one) for one in newer):
+                    notes += await db.run(call_off)
+                elif _in_doubt(witnesses, name, answers):
+                    when = f"at {threat.begins:%F %T} UTC" if threat.begins else "under way"
+                    note(Lost("erasure", name, names.get(threat.account, ""), f"{threat.cause}, {when}"))
+                    notes += (await db.run(call_off))[1:]
+                    unconfirmed += 1
+    if unconfirmed:
+        notes.append(
+            "No catalogue here can say whether they were undone since the backup, so erasures, lifetimes and "
+            f'"delete after" are called off: {unconfirmed:,}. Their owners must ask again.'
+        )
+    # Also those that have just been disarmed, or stated again.
+    if prolonged := set[int]().union(*await witnesses.each(partial(_prolong_rules, db))):
+        notes.append(
+            f"Rules that keep the longer life or the lock they were given since the backup: {len(prolonged):,}."
+        )
+    return notes + in_words(await _keep_saved(db, witnesses))
+
+
+def _in_doubt(witnesses: Witnesses, name: str, answers: Iterable[Namesakes]) -> bool:
+    return witnesses.blind or not (witnesses.restore.trusted or any(name in answer for answer in answers))
 
 
 async def _all_threatened(db: Database) -> list[int]:
     return await db.run(lambda tx: tx.column(SQL.threatened), long=True)
 
 
-async def keep_saved(db: Database, replaced: Replaced, restore: Restore) -> list[str]:
-    """For the files of threatened datasets. Whoever puts newer files back in those must call it again."""
+async def is_threatened(tx: Tx, did: Did) -> bool:
+    return any(one and one.threats for one in (await namesakes(tx, [str(did)])).values())
+
+
+async def _keep_saved(db: Database, witnesses: Witnesses) -> Counter[Did]:
     kept: Counter[Did] = Counter()
     async for ids in members.pages(db, await _all_threatened(db), PAGE):
         exposed = await db.read(partial(_exposed, ids=set(ids)))
-        newer = await replaced.read(partial(_namesakes, names=[file.name for file, _ in exposed]))
-        alive = {name: one.subject for name, one in newer.items()}
-        if saved := [file.id for file, threats in exposed if was_saved(file, alive.get(file.name), threats)]:
-            kept += await db.run(partial(_keep, ids=saved, restore=restore))
+        answers = await witnesses.ask(partial(namesakes, names=[file.name for file, _ in exposed]))
+        saved = [
+            file.id
+            for file, threats in exposed
+            if _was_saved(file, answers, threats)
+            or (_in_doubt(witnesses, file.name, answers) and is_exposed(file, threats))
+        ]
+        if saved:
+            kept += await db.run(partial(_keep, ids=saved, restore=witnesses.restore))
+    return kept
+
+
+async def keep_saved_among(tx: Tx, ids: set[int], answers: list[Namesakes], restore: Restore) -> Counter[Did]:
+    """For newer files, in the transaction that puts them back in a dataset."""
+    saved = [file.id for file, threats in await _exposed(tx, ids) if _was_saved(file, answers, threats)]
+    return await _keep(tx, saved, restore)
+
+
+def _was_saved(file: Subject, answers: Iterable[Namesakes], threats: list[tuple[int, Threat]]) -> bool:
+    newer = (answer.get(file.name) for answer in answers)
+    return any(was_saved(file, one.subject, threats) for one in newer if one)
+
+
+def in_words(kept: Counter[Did]) -> list[str]:
     return [
         f"{dataset} now keeps the files that were saved from an erasure since the backup: {count:,}."
         for dataset, count in kept.items()
     ]
 
 
-async def _prolong_rules(db: Database, replaced: Replaced, restore: Restore) -> list[str]:
+async def _prolong_rules(db: Database, restore: Restore, replaced: Replaced) -> set[int]:
     """An erasure may be waiting for such a rule."""
-    prolonged = after = 0
+    prolonged, after = set[int](), 0
     while rows := await replaced.read(partial(_later_ends, after=after, restore=restore)):
-        prolonged += len(await db.run(partial(Tx.for_all, statement=SQL.prolong, rows=[row[1:] for row in rows])))
+        changed = await db.run(partial(Tx.for_all, statement=SQL.prolong, rows=[row[1:] for row in rows]))
+        prolonged.update(id_ for (id_,) in changed)
         after = rows[-1][0]
-    return [f"Rules that keep the longer life they were given since the backup: {prolonged:,}."] * bool(prolonged)
+    return prolonged
 
 
 async def _later_ends(tx: Tx, after: int, restore: Restore) -> list[tuple[int, ...]]:
@@ -84,8 +134,11 @@ async def _threatened(tx: Tx, ids: Collection[int]) -> dict[str, Threatened]:
     return {one.name: Threatened(one, tuple(threats[id_])) for id_, one in (await subjects.load(tx, ids)).items()}
 
 
-async def _namesakes(tx: Tx, names: Iterable[str]) -> dict[str, Threatened]:
-    return await _threatened(tx, [entry.id for entry in (await dids.find(tx, map(parse_did, names))).values()])
+async def namesakes(tx: Tx, names: Iterable[str]) -> Namesakes:
+    wanted = list(map(parse_did, names))
+    alive = await _threatened(tx, [entry.id for entry in (await dids.find(tx, wanted)).values()])
+    ended: Namesakes = dict.fromkeys(map(str, await erased(tx, wanted)))
+    return ended | alive
 
 
 async def _call_off(tx: Tx, did: Did, threat: Threat) -> list[str]:

@@ -28,7 +28,7 @@ from kestrel.client.private_files import sync
 from kestrel.decisions import backups
 from kestrel.decisions.backups import Base, Cut
 from kestrel.launcher import tools
-from kestrel.launcher.archive import bases, feeding, folder
+from kestrel.launcher.archive import bases, checking, claiming, feeding, folder
 from kestrel.launcher.archive.folder import Contents, Series
 from kestrel.launcher.archive.source import Kinship, Source, primary
 from kestrel.launcher.errors import LaunchError
@@ -42,7 +42,10 @@ _LOOK_EVERY = 10.0
 _LOG_EVERY = 20.0
 _LONGEST_PAUSE = 3600.0  # Between attempts at a base. Each costs the primary a checkpoint.
 _RESERVE = 2**30  # Left free on a disk that the folder shares with the catalogue.
+_READ_BACK_EVERY = 60.0  # At the least. Reading back takes a fiftieth of the time at the most.
 _STREAMING, _COPYING, _PRUNING = "Saving the WAL", "Taking a base backup", "Removing old backups"
+_CHECKING, _OWNING = "Reading the backup back", "Keeping the folder for one cluster"
+_SHARED = "It also holds {0}, which is another cluster's. Restore from that, by its whole path, or move it away."
 _TROUBLE = (OSError, KestrelError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
 
 
@@ -60,7 +63,7 @@ class Job:
 @dataclass(frozen=True, slots=True)
 class _Outlook:
     contents: Contents
-    base: Base | None  # The newest, unless some WAL that it needs is gone for good.
+    base: Base | None  # The newest, unless it does not lead to the present.
     wanted: int  # The segment from which to receive.
 
 
@@ -73,7 +76,7 @@ class Archiver:
         self._errors: dict[str, str] = {}
         self._copying: asyncio.Task[None] | None = None
         self._copying_for: object = None
-        self._next_attempt = self._next_logged = 0.0
+        self._next_attempt = self._next_logged = self._next_read_back = 0.0
         self._pruning: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
@@ -84,26 +87,14 @@ class Archiver:
             while not self._stopping.is_set():
                 try:
                     async with primary(self._job.admin_url) as source:
-                        await self._stream(source, await self._claim(source))
+                        job = self._job
+                        await self._stream(source, await claiming.claim(source, job.folder, job.writer, job.url))
                 except _TROUBLE as error:
                     self._note(_STREAMING, error)
                     await asyncio.sleep(1)
 
-    async def _claim(self, source: Source) -> Series:
-        last = next(reversed(await asyncio.to_thread(folder.series_in, self._job.folder)), None)
-        kinship = await source.kinship(last) if last else Kinship.INHERITED
-        if kinship is Kinship.FOREIGN:
-            raise LaunchError(
-                "The folder holds the backup of another cluster, or of a later state of this one. "
-                "Restore from it, or choose another folder."
-            )
-        if not last or kinship is Kinship.INHERITED:
-            await source.begin(last := folder.next_series(self._job.folder, last, await source.system()))
-        await asyncio.to_thread(last.make)
-        return last
-
     async def _stream(self, source: Source, series: Series) -> None:
-        """Returns if it must begin again at an earlier segment."""
+        """Returns if it must begin again, at an earlier segment or in another series."""
         outlook = await self._look(source, series, None)
         receiving, stream = outlook.wanted, series.streams / f"{self._job.writer}.{uuid4().hex[:8]}"
         await asyncio.to_thread(self._require_room, series)
@@ -116,6 +107,8 @@ class Archiver:
                 began = time.monotonic()
                 await asyncio.to_thread(self._require_room, series)
                 if began > next_look or (self._copying and self._copying.done()):
+                    if await source.kinship(series) is not Kinship.OWN:
+                        return
                     outlook = await self._look(source, series, stream)
                     next_look = began + max(_LOOK_EVERY if outlook.base else 0, 20 * (time.monotonic() - began))
                     if outlook.base and outlook.wanted < receiving:
@@ -155,9 +148,14 @@ class Archiver:
         contents, history = await asyncio.to_thread(series.contents), source.history
         current, kept = await source.current_segment(), await source.segments()
         await asyncio.to_thread(series.prune_streams, contents, self._job.writer, stream)
+        others = await claiming.strangers(source, self._job.folder)
+        self._note(_OWNING, LaunchError(_SHARED.format(others[0].root)) if others else None)
         if not self._pruning or self._pruning.done():
-            self._pruning = asyncio.create_task(self._prune(series, contents, await source.now() - self._job.keep))
-        if base := backups.newest_base(contents.bases, history):
+            horizon = await source.now() - self._job.keep
+            self._pruning = asyncio.create_task(self._tend(series, contents, horizon, others))
+        base, tablespaces = backups.newest_base(contents.bases, history), await source.tablespaces()
+        followed = await asyncio.to_thread(_can_be_followed, series, base, tablespaces) if base else False
+        if base and followed:
             wanted = backups.first_missing(base, history, contents.segments)
             if wanted >= current or backups.segment_name(history, wanted) in kept:
                 return _Outlook(contents, base, min(wanted, current))
@@ -165,17 +163,40 @@ class Archiver:
         resumable = following < current and backups.segment_name(history, following) in kept
         return _Outlook(contents, None, following if resumable else current)
 
-    async def _prune(self, series: Series, contents: Contents, horizon: datetime) -> None:
-        """Removing a day's WAL may take minutes, so the cuts do not wait for it."""
+    async def _tend(self, series: Series, contents: Contents, horizon: datetime, others: list[Series]) -> None:
+        """Reading a base back, or removing a day's WAL, may take minutes. So the cuts do not wait for it."""
+        if not contents.spans:
+            return
         try:
-            await asyncio.to_thread(series.prune, contents, horizon)
-            for older in await asyncio.to_thread(folder.series_in, self._job.folder):
-                if older.number < series.number and contents.spans:
-                    await asyncio.to_thread(older.remove_if_older, horizon)
-        except OSError as error:
-            self._note(_PRUNING, error)
-        else:
+            await self._prune(series, contents, horizon, others)
             self._note(_PRUNING, None)
+        except _TROUBLE as error:
+            self._note(_PRUNING, error)
+        if (began := time.monotonic()) > self._next_read_back:
+            newest = max(contents.spans, key=lambda span: span.base.start)
+            try:
+                await checking.read_back(series, newest, newest.cut.position)
+                self._note(_CHECKING, None)
+            except _TROUBLE as error:
+                self._note(_CHECKING, error)
+            self._next_read_back = time.monotonic() + max(_READ_BACK_EVERY, 50 * (time.monotonic() - began))
+
+    async def _prune(self, series: Series, contents: Contents, horizon: datetime, others: list[Series]) -> None:
+        """Nothing goes before what takes its place has been read back."""
+        gone, found = (
+            backups.expired(contents.bases, contents.spans, horizon),
+            await asyncio.to_thread(folder.series_in, self._job.folder),
+        )
+        earlier = [one for one in found if one.number < series.number and one not in others]
+        ended = [one for one in earlier if await asyncio.to_thread(one.ended_before, horizon)]
+        if gone or ended:
+            if await asyncio.to_thread(series.is_being_read):
+                return
+            heir = min((span for span in contents.spans if span.base not in gone), key=lambda span: span.base.at)
+            await checking.read_back(series, heir, heir.base.end)
+        await asyncio.to_thread(series.prune, contents, horizon)
+        for older in ended:
+            await asyncio.to_thread(older.remove_if_older, horizon)
 
     async def _copy_if_due(self, source: Source, series: Series, outlook: _Outlook) -> None:
         """A base takes hours at worst, so it outlasts a stream that breaks. It does not outlast its primary."""
@@ -188,7 +209,7 @@ class Archiver:
             self._note(_COPYING, None)
         elif time.monotonic() > self._next_attempt:
             if outlook.contents.bases and not outlook.base:
-                log.warning("The server no longer has the WAL that the backup lacks. It goes on from a new base.")
+                log.warning("The newest base does not lead to the present. The backup goes on from a new one.")
             self._copying = asyncio.create_task(self._copy(source.url, series, outlook.contents.bases))
             self._copying_for = series, source.history
 
@@ -236,9 +257,15 @@ class Archiver:
                 while True:
                     error = next(iter(self._errors.values()), None)
                     state = partial(reports.report, reached=self._reached, base_at=self._base_at, error=error)
-                    await db.run(partial(state, writer=self._job.writer))
+                    job = self._job
+                    await db.run(partial(state, writer=job.writer, folder=str(job.folder), every=job.every))
                     await asyncio.sleep(_CUT_EVERY)
             await asyncio.sleep(1)  # A restore has swapped the catalogue, or it is away.
+
+
+def _can_be_followed(series: Series, base: Base, tablespaces: set[str]) -> bool:
+    """No restore replays the making of a tablespace."""
+    return not series.is_damaged(base) and tablespaces <= bases.tablespaces(series, base)
 
 
 def _begin_stream(stream: Path, segment: str) -> None:

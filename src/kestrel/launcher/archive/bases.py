@@ -1,4 +1,4 @@
-"""Takes a base backup, and unpacks one."""
+"""Takes a base backup, checks one, and unpacks one."""
 
 import asyncio
 import fcntl
@@ -12,8 +12,9 @@ import msgspec
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.decisions.backups import Base, parse_position
 from kestrel.launcher import binaries, tools
-from kestrel.launcher.archive.folder import Series, zstd
-from kestrel.launcher.postgres import connected
+from kestrel.launcher.archive.folder import DAMAGED, Series, zstd
+from kestrel.launcher.archive.source import primary
+from kestrel.launcher.errors import LaunchError
 from kestrel.model.node import BACKUP_CLIENT
 
 _MANIFEST = "backup_manifest"
@@ -32,9 +33,14 @@ async def take(series: Series, url: str, known: list[Base]) -> None:
             return
         try:
             await asyncio.to_thread(shutil.rmtree, draft, ignore_errors=True)
+            async with primary(url, confirmed=False) as source:
+                before = await source.tablespaces()
             await tools.run_client("pg_basebackup", url, f"--pgdata={draft}", *_OPTIONS, PGAPPNAME=BACKUP_CLIENT)
-            async with connected(url) as connection:
-                at = await connection.fetchval("SELECT now()", timeout=10)
+            async with primary(url, confirmed=False) as source:
+                at = await source.now()
+                if await source.tablespaces() - before:
+                    raise LaunchError("A tablespace was made meanwhile.")
+            await verify(draft)
             [wal] = json.loads(await asyncio.to_thread((draft / _MANIFEST).read_bytes))["WAL-Ranges"]
             start, end = parse_position(wal["Start-LSN"]), parse_position(wal["End-LSN"])
             base = Base(f"{at:%Y%m%dT%H%M%S_%f}", wal["Timeline"], start, end, at)
@@ -44,11 +50,26 @@ async def take(series: Series, url: str, known: list[Base]) -> None:
             await asyncio.to_thread(shutil.rmtree, draft, ignore_errors=True)
 
 
-async def unpack(series: Series, base: Base, data: Path) -> None:
+async def verify(folder: Path) -> None:
     """Raises ToolFailed unless every file has the checksum that the server gave it."""
+    ours = ("--ignore=base.json", f"--ignore={DAMAGED}")
+    await tools.run(binaries.program("pg_verifybackup"), "--no-parse-wal", "--quiet", "--exit-on-error", *ours, folder)
+
+
+def tablespaces(series: Series, base: Base) -> set[str]:
+    """Each has an archive of its own, named by its number."""
+    return {path.name.removesuffix(".tar.zst") for path in (series.bases / base.name).glob("[0-9]*.tar.zst")}
+
+
+async def unpack(series: Series, base: Base, data: Path) -> None:
+    """Checks it as `verify` does. Its tablespaces come to lie inside `data`, and never where they were."""
     folder = series.bases / base.name
     shutil.rmtree(data, ignore_errors=True)
     data.mkdir(0o700)
     pipeline = '"$0" --decompress --quiet --stdout "$1" | tar -x --no-same-owner -C "$2"'
     await tools.run("sh", "-c", pipeline, zstd(), folder / "base.tar.zst", data)
+    for number in tablespaces(series, base):
+        (inside := data / "pg_tblspc" / number).mkdir()
+        await tools.run("sh", "-c", pipeline, zstd(), folder / f"{number}.tar.zst", inside)
     await tools.run(binaries.program("pg_verifybackup"), "--no-parse-wal", "-q", "-m", folder / _MANIFEST, data)
+    (data / "tablespace_map").unlink(missing_ok=True)

@@ -8,7 +8,7 @@ import logging
 from pathlib import Path
 
 from kestrel.client.private_files import move_durably
-from kestrel.decisions.backups import segment_name, segment_number
+from kestrel.decisions.backups import disagree, segment_name, segment_number
 from kestrel.launcher import tools
 from kestrel.launcher.archive.folder import Series, series_in, zstd
 from kestrel.launcher.archive.source import Kinship, primary
@@ -28,8 +28,10 @@ async def feed(data: Path, folder: Path, admin_url: str) -> None:
         if not last or not before or last[8:] != before[8:] or replaying.holds_two(data, last):
             continue
         async with primary(admin_url, confirmed=False) as source:  # It may have no other standby to confirm a commit.
-            found = await asyncio.to_thread(series_in, folder)
-            if not found or await source.kinship(found[-1]) is not Kinship.OWN:
+            found = [
+                one for one in await asyncio.to_thread(series_in, folder) if await source.kinship(one) is Kinship.OWN
+            ]
+            if not found or disagree(source.history, await asyncio.to_thread(found[-1].histories)):
                 continue
             first, current, kept = segment_number(last), await source.current_segment(), await source.segments()
             names = (segment_name(source.history, number) for number in range(first, min(first + _AT_ONCE, current)))

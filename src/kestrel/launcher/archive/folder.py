@@ -1,11 +1,12 @@
 """The layout of a backup folder. Several machines may write to one at once.
 
-FOLDER/GROUP/SERIES/base/NAME/           pg_basebackup's files, and base.json
+FOLDER/GROUP/SERIES/base/NAME/           pg_basebackup's files, base.json, and `damaged` if it was found so
                     wal/NAME.zst         whole segments, and timelines' histories
                     streams/NODE.ID/     the segment that a machine is receiving, and cut.json, its last cut
                     cuts/DAY.NODE            earlier cuts, for a folder that has lost its end or was copied in use
 
-A group is one replicated PostgreSQL. A series is one unbroken life of it: a restore into a new cluster begins the next.
+A group is one replicated PostgreSQL. A series is one unbroken life of it: a restore into a new cluster begins the next,
+and so does a timeline whose number is given again.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import fcntl
 import os
 import re
 import shutil
+import subprocess
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass
@@ -24,12 +26,13 @@ import msgspec
 
 from kestrel.client.private_files import move_durably, sync, write_private
 from kestrel.decisions import backups
-from kestrel.decisions.backups import SEGMENT, Base, Cut, Span
+from kestrel.decisions.backups import SEGMENT, Base, Cut, History, Span
 from kestrel.launcher import binaries, tools
 
 T = TypeVar("T")
 
 GROUP = "catalogue"
+DAMAGED = "damaged"
 _AT_ONCE = 16  # Segments for one run of zstd.
 SEGMENT_NAME = re.compile(r"[0-9A-F]{24}")
 _SERIES_NAME = re.compile(r"[0-9]{4,}-[0-9]+")
@@ -113,7 +116,20 @@ class Series:
         bases = [base for folder in whole if (base := _read(folder / "base.json", Base))]
         segments = {name[:24] for name in _names(self.wal) if SEGMENT_NAME.fullmatch(name.removesuffix(".zst"))}
         held = [cut for cut, stream in cuts.items() if not thorough or self._has_end(cut, stream, segments)]
-        return Contents(bases, cuts, segments, backups.spans(bases, held, segments))
+        sound = [base for base in bases if thorough or not self.is_damaged(base)]  # A restore looks for itself.
+        return Contents(bases, cuts, segments, backups.spans(sound, held, segments))
+
+    def is_damaged(self, base: Base) -> bool:
+        return (self.bases / base.name / DAMAGED).exists()
+
+    def histories(self) -> set[History]:
+        """Of the timelines that it has WAL of."""
+        found = {cut.history for cut in self.cuts()}
+        for path in self.wal.glob("*.history.zst"):
+            text = subprocess.run([zstd(), "--decompress", "--stdout", path], capture_output=True, text=True)
+            if not text.returncode:
+                found.add(backups.parse_history(int(path.name[:8], 16), text.stdout))
+        return found
 
     def _has_end(self, cut: Cut, stream: Path, segments: set[str]) -> bool:
         name = backups.segment_name(cut.history, cut.segment)
@@ -171,6 +187,9 @@ class Series:
                 for name in now.segments:
                     if backups.segment_number(name) < oldest.start // SEGMENT:
                         self.archived(name).unlink(missing_ok=True)
+                for path in self.wal.glob(f"*.{DAMAGED}") if gone else ():
+                    if backups.segment_number(path.name) < oldest.start // SEGMENT:
+                        path.unlink(missing_ok=True)
                 for log in _children(self.logs):
                     if log.stem < f"{oldest.at:%Y%m%d}":
                         log.unlink(missing_ok=True)
@@ -184,10 +203,18 @@ class Series:
             for stream in set(self.streams.glob(f"{writer}.*")) - needed:
                 shutil.rmtree(stream)
 
+    def ended_before(self, horizon: datetime) -> bool:
+        return all(cut.at < horizon for cut in self.cuts())
+
     def remove_if_older(self, horizon: datetime) -> None:
         with suppress(BlockingIOError), self._unread():
-            if all(cut.at < horizon for cut in self.cuts()):
+            if self.ended_before(horizon):
                 shutil.rmtree(self.root)
+
+    def is_being_read(self) -> bool:
+        with suppress(BlockingIOError), self._unread():
+            return False
+        return True
 
     def _unread(self) -> AbstractContextManager[None]:
         """Nothing is removed while a restore reads."""
@@ -200,7 +227,9 @@ def unarchived(stream: Path, name: str) -> tuple[Path, Path]:
 
 
 def series_in(folder: Path) -> list[Series]:
-    """The oldest first."""
+    """The oldest first. A series' own folder has only that."""
+    if folder.parent.name == GROUP and _SERIES_NAME.fullmatch(folder.name) and Series(folder).bases.is_dir():
+        return [Series(folder)]
     found = (Series(root) for root in _children(folder / GROUP) if _SERIES_NAME.fullmatch(root.name))
     return sorted(found, key=lambda series: (series.number, series.name))
 

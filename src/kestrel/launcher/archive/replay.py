@@ -2,8 +2,10 @@
 
 import asyncio
 import fcntl
+import re
 import shlex
 import shutil
+import sys
 import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -18,7 +20,7 @@ from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.decisions import backups
 from kestrel.decisions.backups import Cut, Span
 from kestrel.launcher import backup, binaries, postgres, roster, tether, unprivileged
-from kestrel.launcher.archive import bases
+from kestrel.launcher.archive import bases, fetching
 from kestrel.launcher.archive.folder import Series, series_in, unarchived, zstd
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
@@ -26,16 +28,19 @@ from kestrel.launcher.tools import ToolFailed
 
 _GREATEST_LOSS = timedelta(minutes=1)  # A moment this soon after a span is given that span's end.
 _NEXT_CUT = timedelta(seconds=8)  # A backup that is running stores one sooner.
-_FETCH = """#!/bin/sh
-[ -e {wal}/"$1".zst ] || {{ [ -e tail/"$1" ] && exec cp tail/"$1" "$2"; exit 1; }}
-{zstd} --decompress --quiet --stdout {wal}/"$1".zst >"$2" || exit 255  # Damage is not the end of the WAL.
-"""
+_CUT_SHORT = re.compile(r"last completed transaction was at log time (.+)\n(?:.*\n)*.*recovery ended before configured")
+
+
+class _EndsEarly(Exception):
+    """As in a folder that was copied while in use, where a cut can be newer than the WAL beside it."""
+
+    def __init__(self, last_commit: datetime) -> None:
+        self.moment = last_commit - timedelta(microseconds=1)  # A replay stops at the first commit after its goal.
 
 
 class Choice(NamedTuple):
     series: Series
     span: Span
-    stream: Path
     to: datetime | None  # None for the span's cut.
 
     @property
@@ -60,8 +65,12 @@ def choices(folder: Path, to: datetime | None) -> list[Choice]:
     every, last = _survey(folder)
     if to and (exact := [one._replace(to=to) for one in every if one.span.base.at <= to < one.span.cut.at]):
         return exact
+    if at_end := [one for one in every if one.span.cut.at == to]:
+        return at_end
     goal = to or last.at
-    if near := [one for one in every if timedelta() <= goal - one.span.cut.at <= _GREATEST_LOSS]:
+    ends = {one.series: one.span.cut for one in reversed(every)}  # A moment in a gap is not after the end.
+    last_spans = [one for one in every if one.span.cut == ends[one.series]]
+    if near := [one for one in last_spans if timedelta() <= goal - one.span.cut.at <= _GREATEST_LOSS]:
         return [one for one in near if one.span.cut == near[0].span.cut]
     starts = {one.span.cut.at: one.span.base.at for one in every}  # The oldest base comes last.
     spans = ", and ".join(f"{stamp(start)} to {stamp(end)}" for end, start in sorted(starts.items()))
@@ -77,9 +86,16 @@ def last_moment(folder: Path) -> datetime:
 def _survey(folder: Path) -> tuple[list[Choice], Cut]:
     """Every span, the latest first, and the last cut that was made."""
     found = {series: series.contents(thorough=True) for series in series_in(folder)}
-    every = [Choice(series, span, held.cuts[span.cut], None) for series, held in found.items() for span in held.spans]
+    every = [Choice(series, span, None) for series, held in found.items() for span in held.spans]
     if not every:
         raise LaunchError(f"{folder} has no whole base backup with its WAL, so nothing was changed.")
+    if len(rivals := {one.series for one in every if one.series.number == max(o.number for o in found)}) > 1:
+        held = (f"{one.root}, to {stamp(max(span.cut.at for span in found[one].spans))}" for one in rivals)
+        raise LaunchError(
+            "\n  ".join(
+                [f"{folder} holds the backups of several clusters, so nothing was changed. Name one:", *sorted(held)]
+            )
+        )
     every.sort(key=lambda one: (one.series.number, one.span.cut.number, one.span.base.start), reverse=True)
     return every, [max(held.cuts) for held in found.values() if held.cuts][-1]
 
@@ -91,13 +107,32 @@ def stamp(moment: datetime) -> str:
 
 async def dump(folder: Path, to: datetime | None, target: Path, sizing: Sizing, say: Callable[[str], None]) -> datetime:
     """Writes what `kestrel backup` would have written at that moment. Works beside `target`."""
-    data = target.with_name("postgres")
     with ExitStack() as stack:
         for series in series_in(folder):
             with suppress(OSError):  # Nothing is removed from a folder that cannot be written.
                 stack.enter_context(series.lock("reading", fcntl.LOCK_SH))
+        goal, ways = to or _survey(folder)[1].at, choices(folder, to)
+        try:
+            return await _replay(ways, target, sizing, say)
+        except _EndsEarly as end:
+            reached = end.moment
+        refusal = LaunchError(
+            f"The WAL in {folder} breaks off after {stamp(reached)}, so nothing was changed. Give that to --to."
+        )
+        if not timedelta() < goal - reached <= _GREATEST_LOSS:
+            raise refusal
+        say(f"Its WAL ends sooner than it says, so the restore begins again, to go to {stamp(reached)}.")
+        try:
+            return await _replay(choices(folder, reached), target, sizing, say)
+        except _EndsEarly:
+            raise refusal from None
+
+
+async def _replay(ways: list[Choice], target: Path, sizing: Sizing, say: Callable[[str], None]) -> datetime:
+    data = target.with_name("postgres")
+    with ExitStack() as stack:
         stack.callback(shutil.rmtree, data, ignore_errors=True)
-        choice = await _unpack_first_whole(choices(folder, to), data, say)
+        choice = await _unpack_first_whole(ways, data, say)
         say(f"Replaying its WAL to {stamp(choice.moment)} ...")
         # Only this user can reach the socket, so it asks for no password. Its path must be short.
         sockets = stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-", dir="/tmp"))
@@ -107,7 +142,8 @@ async def dump(folder: Path, to: datetime | None, target: Path, sizing: Sizing, 
         output = stack.enter_context(log.open("wb"))
         server = await asyncio.create_subprocess_exec(*argv, stdout=output, stderr=output)
         try:
-            await _wait_until_replayed(server, url := f"postgresql://{ADMIN}@/{OWNER}?host={quote(sockets)}", log)
+            if not await _opens(server, url := f"postgresql://{ADMIN}@/{OWNER}?host={quote(sockets)}"):
+                raise _why_not(data, log)
             say("Reading the catalogue out ...")
             await backup.back_up(url, target)
         finally:
@@ -134,13 +170,9 @@ async def _unpack_first_whole(ways: list[Choice], data: Path, say: Callable[[str
 def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
     """The server must not take itself for a node of the cluster that it was copied from."""
     cut = choice.span.cut
-    last = backups.segment_name(cut.history, cut.segment)
-    (data / "tail").mkdir()
-    for path in unarchived(choice.stream, last):
-        with suppress(FileNotFoundError):
-            shutil.copyfile(path, data / "tail" / last)
-            break
-    (data / "fetch").write_text(_FETCH.format(wal=shlex.quote(str(choice.series.wal)), zstd=shlex.quote(str(zstd()))))
+    _gather_tail(data / fetching.TAIL, choice)
+    programs = sys.executable, "-I", "-S", fetching.__file__, choice.series.wal, zstd(), binaries.program("pg_waldump")
+    (data / "fetch").write_text(f'exec {shlex.join(map(str, programs))} "$@"\n')
     settings = postgres.parameters(sizing) | {
         "listen_addresses": "",
         "port": 5432,
@@ -149,6 +181,8 @@ def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
         "autovacuum": "off",
         "hot_standby": "off",
         "restart_after_crash": "off",
+        "allow_in_place_tablespaces": "on",
+        "lc_messages": "C",
         "restore_command": "sh fetch %f %p",
         "recovery_target_timeline": cut.history[-1][0],
         "recovery_target_action": "promote",
@@ -166,22 +200,48 @@ def _prepare(data: Path, choice: Choice, sizing: Sizing, sockets: str) -> None:
     unprivileged.hand_over(data)
 
 
-async def _wait_until_replayed(server: asyncio.subprocess.Process, url: str, log: Path) -> None:
+def _gather_tail(tail: Path, choice: Choice) -> None:
+    """The cut has its whole history, so no history's file is needed. Each machine received the same last segment."""
+    tail.mkdir()
+    cut = choice.span.cut
+    for name, text in backups.history_files(cut.history).items():
+        (tail / name).write_text(text)
+    last, longest = backups.segment_name(cut.history, cut.segment), b""
+    for stream in choice.series.streams.glob("*"):
+        for path in unarchived(stream, last):
+            with suppress(FileNotFoundError, NotADirectoryError):
+                longest = max(longest, path.read_bytes().rstrip(b"\0"), key=len)
+    if longest:
+        (tail / last).write_bytes(longest.ljust(backups.SEGMENT, b"\0"))
+
+
+async def _opens(server: asyncio.subprocess.Process, url: str) -> bool:
     while server.returncode is None:
         try:
             async with postgres.connected(url):
-                return
+                return True
         except asyncpg.InvalidCatalogNameError:
             raise LaunchError(
                 "There was no catalogue at that moment, so nothing was changed. Choose an earlier one."
             ) from None
         except CONNECTION_ERRORS:
             await asyncio.sleep(0.2)
-    lines = log.read_text(errors="replace").splitlines()
+    return False
+
+
+def _why_not(data: Path, log: Path) -> Exception:
+    lines = (text := log.read_text(errors="replace")).splitlines()
+    if (data / fetching.TABLESPACE_MET).exists():
+        return LaunchError(
+            "A tablespace was made between the base and that moment, and replaying that would write into its folder. "
+            "So nothing was changed. Choose a moment before it was made, or after the next base, with --to."
+        )
+    if found := _CUT_SHORT.search(text):
+        return _EndsEarly(datetime.fromisoformat(found[1]))
     said = [
         line for line in lines if "LOG:" not in line and "not yet accepting" not in line and "starting up" not in line
     ]
-    raise LaunchError(
+    return LaunchError(
         "\n  ".join(
             [
                 "The WAL could not be replayed to that moment, so nothing was changed. An earlier --to may work.",

@@ -1,7 +1,8 @@
 """The primary, as a backup sees it.
 
 It counts each series' cuts in its administrator's database, which no restore swaps. A folder with a cut that the
-server has not counted was written by another cluster, or by this one before its disk was put back.
+server has not counted was written by another cluster, or by this one before its disk was put back. The count is kept
+for each life of a server, since a disk that was put back begins a new one, and so can never catch up.
 """
 
 import asyncio
@@ -23,11 +24,17 @@ _PATIENCE = 10.0
 _SESSION = """SET synchronous_commit = on; SET lock_timeout = '10s'; SET client_min_messages = warning;
     SET log_min_messages = fatal"""  # Each restore point would take a line of the server's log.
 _TABLE = """SELECT pg_advisory_xact_lock(0); CREATE TABLE IF NOT EXISTS backup_series (
-    name text PRIMARY KEY, cuts bigint NOT NULL DEFAULT 0, inherited boolean NOT NULL DEFAULT false)"""
+    name text PRIMARY KEY, cuts bigint NOT NULL DEFAULT 0, inherited boolean NOT NULL DEFAULT false);
+    CREATE TABLE IF NOT EXISTS backup_lives (
+    series text, life text, cuts bigint NOT NULL, PRIMARY KEY (series, life))"""
+_LIVES = "SELECT life, cuts FROM backup_lives WHERE series = $1 AND life = ANY($2)"
+_TABLESPACES = "SELECT oid::text FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')"
 _KNOWN = "SELECT cuts, inherited FROM backup_series WHERE name = $1"
 _BEGIN = "INSERT INTO backup_series (name) VALUES ($1) ON CONFLICT DO NOTHING"
 _INHERIT = "INSERT INTO backup_series VALUES ($1, 0, true) ON CONFLICT (name) DO UPDATE SET inherited = true"
-_CUT = """UPDATE backup_series SET cuts = cuts + 1 WHERE name = $1 RETURNING cuts, now(),
+_CUT = """WITH counted AS (UPDATE backup_series SET cuts = cuts + 1 WHERE name = $1 RETURNING cuts)
+    INSERT INTO backup_lives SELECT $1, extract(epoch FROM pg_postmaster_start_time())::text, cuts FROM counted
+    ON CONFLICT (series, life) DO UPDATE SET cuts = excluded.cuts RETURNING cuts, now(), life,
     pg_create_restore_point('cut-' || to_char(now() AT TIME ZONE 'UTC', 'YYYYMMDD"T"HH24MISS.US'))"""
 _FLUSHED = "SELECT pg_current_wal_flush_lsn(), left(pg_walfile_name(pg_current_wal_lsn()), 8)"
 _RECEIVED = "SELECT max(write_lsn) FROM pg_stat_replication WHERE application_name = $1"
@@ -35,7 +42,7 @@ _RECEIVED = "SELECT max(write_lsn) FROM pg_stat_replication WHERE application_na
 
 class Kinship(Enum):
     OWN = auto()
-    INHERITED = auto()  # Another's, from which this cluster was restored.
+    INHERITED = auto()  # One that this cluster follows on from, as when it was restored from it.
     FOREIGN = auto()
 
 
@@ -50,7 +57,10 @@ class Source:
         for counted, inherited in await self._rows(_KNOWN, series.name):
             if inherited:
                 return Kinship.INHERITED
-            if all(cut.number <= counted for cut in cuts):
+            lives = {"": counted}
+            if named := [cut.life for cut in cuts if cut.life]:
+                lives |= {row["life"]: row["cuts"] for row in await self._rows(_LIVES, series.name, named)}
+            if all(cut.number <= lives.get(cut.life, 0) for cut in cuts):
                 return Kinship.OWN
         return Kinship.FOREIGN
 
@@ -62,11 +72,11 @@ class Source:
 
     async def cut(self, series: Series) -> Cut:
         """It returns once the standby has it, so no failover takes a cut back."""
-        [(number, at, _)] = await self._rows(_CUT, series.name)
+        [(number, at, life, _)] = await self._rows(_CUT, series.name)
         [(position, timeline)] = await self._rows(_FLUSHED)
         if int(timeline, 16) != self.history[-1][0]:
             raise ConnectionError("The primary has begun another timeline.")
-        return Cut(number, at, position, self.history)
+        return Cut(number, at, position, self.history, life)
 
     async def received_by(self, client: str) -> int:
         return int(await self._value(_RECEIVED, client) or 0)
@@ -83,6 +93,9 @@ class Source:
 
     async def segments(self) -> set[str]:
         return set(await self._value("SELECT array_agg(name) FROM pg_ls_waldir()"))
+
+    async def tablespaces(self) -> set[str]:
+        return {oid for (oid,) in await self._rows(_TABLESPACES)}
 
     async def confirm(self) -> None:
         """A timeline's number is given twice if its first primary dies before any commit. So one comes first."""

@@ -38,6 +38,8 @@ async def declare(plan: Plan, directory: Directory) -> bool:
         return False
     folder = plan.options["backup.to"]
     work = partial(reports.expect, writer=nodes[0], folder=folder and str(folder), every=plan.options["backup.every"])
+    if "backup.to" not in plan.given_options:  # Only an empty value ends a backup. One that is merely dropped shows.
+        work = partial(reports.note_dropped, writer=nodes[0])
     with closing(Database(plan.database_url(directory), "launcher", size=1)) as db:
         return bool(await db.run(work))
 

@@ -14,7 +14,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.model.units import parse_time
 
 if TYPE_CHECKING:
-    from kestrel.launcher.restore import Comparison
+    from kestrel.launcher.comparison import Comparison
 
 MOMENT = Parsed("TIME", parse_time)
 
@@ -35,8 +35,14 @@ def backup(directory: Directory, folder: Path) -> None:
 @directory_option
 @click.argument("folder", type=FOLDER)
 @click.option("--to", type=MOMENT, help="The moment to go back to, such as 2027-01-05T12:00:00Z. Default: the latest.")
+@click.option(
+    "--trust-backup",
+    is_flag=True,
+    help="Keep the backup's erasures, accounts and keys even if no catalogue here can say what was undone or revoked "
+    "since, as when moving to a new cluster. Otherwise erasures are then called off, and only root can sign in.",
+)
 @click.confirmation_option("--yes", prompt="All that was recorded since the backup will leave the catalogue. Go on?")
-def restore(directory: Directory, folder: Path, to: datetime | None) -> None:
+def restore(directory: Directory, folder: Path, to: datetime | None, trust_backup: bool) -> None:
     """Replace the running cluster's catalogue with a backup, and pause all deletion.
 
     FOLDER is one that the setting backup.to has named, or one that `kestrel backup` has written.
@@ -45,11 +51,12 @@ def restore(directory: Directory, folder: Path, to: datetime | None) -> None:
     from kestrel.launcher.archive.restoring import restore
     from kestrel.launcher.plan import Plan
 
-    moment, replaced, comparison = in_catalogue(restore(Plan.load(directory), directory, folder, to, output.warn))
+    restoring = restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup)
+    moment, replaced, comparison = in_catalogue(restoring)
+    kept = f" The catalogue that it replaced is kept as the database {replaced}." if replaced else ""
     output.show(
         {"replaced": replaced, "restored_to": moment and stamp(moment)} | comparison._asdict(),
-        f"Restored{f' to {stamp(moment)}' if moment else ''}. "
-        f"The catalogue that it replaced is kept as the database {replaced}.\n"
+        f"Restored{f' to {stamp(moment)}' if moment else ''}.{kept}\n"
         f"{_losses(comparison)}"
         "Expiry, erasure and deletion are paused, because the stores are now ahead of the catalogue.\n"
         "`kestrel recover` gives the newer files back to their owners. The page docs/backup.md has all the steps.",
@@ -63,11 +70,11 @@ def restore(directory: Directory, folder: Path, to: datetime | None) -> None:
 def recover(directory: Directory) -> None:
     """After a restore, register the newer files again for their owners, where they lie.
 
-    They are known from the replaced catalogue, and from the dark files that dumps have shown. Each is checked at its
+    They are known from the replaced catalogues, and from the dark files that dumps have shown. Each is checked at its
     store, and goes back into its datasets. No rule is made. It first finishes a restore that was cut short.
     """
+    from kestrel.launcher.comparison import compare
     from kestrel.launcher.recovery import recover
-    from kestrel.launcher.restore import compare
 
     config = node_config(directory)
     comparison = in_catalogue(compare(config.database_url, directory))

@@ -1,0 +1,37 @@
+-- Each kind has a page of its things, and a probe for those of them that the other catalogue has otherwise.
+-- A page's first two columns are its key, and the rest are the probe's arguments.
+
+-- name: settings
+SELECT key, value FROM settings WHERE key <> ALL($1::text[]);
+
+-- name: quotas
+SELECT a.name, l.expression, coalesce(l.bytes || ' bytes', 'unlimited')
+FROM limits l JOIN accounts a ON a.id = l.account WHERE a.status <> 'deleted';
+
+-- name: metadata
+SELECT m.did, m.key, d.scope, d.name, m.key, m.value::text FROM metadata m JOIN names d ON d.id = m.did
+WHERE (m.did, m.key) > ($1, $2) ORDER BY m.did, m.key LIMIT $3;
+
+-- name: other_metadata
+SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), w.key || ' = ' || w.value, m.value IS NULL
+FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, key, value)
+JOIN dids d USING (scope, name) LEFT JOIN metadata m ON (m.did, m.key) = (d.id, w.key)
+WHERE d.state <> 'abandoned' AND d.state <> 'erased' AND m.value IS DISTINCT FROM w.value::jsonb;
+
+-- name: contents
+SELECT c.dataset, c.file, p.scope, p.name, m.scope, m.name
+FROM contents c JOIN names p ON p.id = c.dataset JOIN names m ON m.id = c.file
+WHERE (c.dataset, c.file) > ($1, $2) ORDER BY c.dataset, c.file LIMIT $3;
+
+-- name: links
+SELECT l.parent, l.child, p.scope, p.name, m.scope, m.name
+FROM links l JOIN names p ON p.id = l.parent JOIN names m ON m.id = l.child
+WHERE (l.parent, l.child) > ($1, $2) ORDER BY l.parent, l.child LIMIT $3;
+
+-- name: other_members
+SELECT p.scope || ':' || p.name, (SELECT name FROM accounts WHERE id = p.owner), m.scope || ':' || m.name, true
+FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, member_scope, member_name)
+JOIN dids p USING (scope, name) JOIN dids m ON (m.scope, m.name) = (w.member_scope, w.member_name)
+WHERE p.state <> 'abandoned' AND p.state <> 'erased' AND m.state <> 'abandoned' AND m.state <> 'erased'
+    AND NOT EXISTS (SELECT FROM contents WHERE (file, dataset) = (m.id, p.id))
+    AND NOT EXISTS (SELECT FROM links WHERE (parent, child) = (p.id, m.id));

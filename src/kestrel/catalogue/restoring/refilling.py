@@ -1,0 +1,63 @@
+"""Puts newer files back in their datasets. Each membership is put back once, and never against its owner's word."""
+
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from functools import partial
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid.ledger import Restore
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.restoring import newer, reprieves
+from kestrel.catalogue.restoring.replaced import Replaced
+from kestrel.catalogue.restoring.reprieves import Namesakes
+from kestrel.model.names import Did
+
+RECOVERED = "SELECT file FROM recovered_members WHERE dataset = $1 AND file = ANY($2::bigint[])"
+REMEMBER = "INSERT INTO recovered_members SELECT unnest($2::bigint[]), $1 ON CONFLICT DO NOTHING"
+DETACHED = """SELECT file FROM unnest($1::bigint[]) file
+    WHERE EXISTS (SELECT FROM events_of(file) WHERE kind = 'content.detached' AND detail = $2)"""
+
+
+@dataclass
+class Refilled:
+    attached: int = 0
+    left_out: Counter[Did] = field(default_factory=Counter)  # Of datasets whose erasure was asked for since.
+    spared: Counter[Did] = field(default_factory=Counter)
+
+
+async def refill(
+    db: Database, replaced: Replaced, restore: Restore, dataset: Did, owner: int, files: Collection[Did]
+) -> Refilled:
+    """`files` are in the dataset in the replaced catalogue."""
+    known = await replaced.read(partial(reprieves.namesakes, names=[str(did) for did in (dataset, *files)]))
+    return await db.run(partial(_refill, restore=restore, dataset=dataset, owner=owner, files=files, known=known))
+
+
+async def detached(tx: Tx, dataset: Did, files: Collection[Did]) -> set[Did]:
+    """Those that were taken out of the dataset, and are not in it again."""
+    found = await dids.find(tx, [dataset, *files])
+    if dataset not in found:
+        return set()
+    names = {found[file].id: file for file in files if file in found}
+    outside = list(names.keys() - await tx.column(newer.SQL.members_among, found[dataset].id, list(names)))
+    gone = await tx.column(RECOVERED, found[dataset].id, outside)
+    return {names[id_] for id_ in (*gone, *await tx.column(DETACHED, outside, f"from {dataset}"))}
+
+
+async def _refill(
+    tx: Tx, restore: Restore, dataset: Did, owner: int, files: Collection[Did], known: Namesakes
+) -> Refilled:
+    found = await dids.find_steady(tx, [dataset], exclusive=True)  # A detachment comes wholly before or after.
+    present = await dids.find(tx, set(files) - await detached(tx, dataset, files))
+    ids = {entry.id for entry in present.values()}
+    inside = set(await tx.column(newer.SQL.members_among, found[dataset].id, list(ids))) if found else set()
+    then = known.get(str(dataset))
+    if ids - inside and await reprieves.is_threatened(tx, dataset) and not (then and then.threats):
+        return Refilled(left_out=Counter({dataset: len(ids - inside)}))
+    if not (attached := await newer.fill(tx, dataset, owner, list(present))) and not found:
+        return Refilled()
+    await tx.execute(REMEMBER, (await dids.find(tx, [dataset]))[dataset].id, list(ids))
+    # A file comes back without its own rules, which may be all that kept it from its dataset's erasure.
+    return Refilled(attached, spared=await reprieves.keep_saved_among(tx, ids - inside, [known], restore))
