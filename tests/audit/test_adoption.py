@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.client import Client
 from kestrel.client.manifest import Entry, read_manifest
-from kestrel.model.errors import InvalidObject, ServiceUnavailable
+from kestrel.model.errors import InvalidObject, KestrelError, ServiceUnavailable
 from kestrel.model.names import replica_path, sealed
 
 CLUSTER = {"settings": {"audit.grace": "1s", "audit.every": "never"}}
@@ -126,3 +126,24 @@ def test_a_store_that_is_away_means_try_again(cluster, tmp_path):
         result = cluster.cli(*command, check=False)
     assert (result.returncode, "could not be checked" in result.stderr) == (75, True)
     cluster.wait_until(lambda: cluster.cli(*command, check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("way", ["name", "account", "rucio", "line", "rule"])
+def test_a_refusal_that_comes_before_the_check_keeps_dark_files_too(cluster, tmp_path, way):
+    cluster.sql("DELETE FROM refused_registrations RETURNING store")
+    entry = {"did": "demo:W+jets", "path": "arrived/w", "bytes": 1, "adler32": "1"}
+    if way == "name":
+        assert cluster.client.post("/v1/registrations", {"store": "TOKYO_DISK", "files": [entry]})[0]["error"]
+    elif way == "account":
+        with pytest.raises(KestrelError):
+            cluster.client.post("/v1/registrations", {"store": "TOKYO_DISK", "files": [entry], "account": "nobody"})
+    elif way == "rucio":
+        file = {"scope": "demo", "name": "W+jets", "bytes": 1, "adler32": "00000001"}
+        file["pfn"] = cluster.client.store("TOKYO_DISK")["url"] + "arrived/w"
+        with pytest.raises(KestrelError):
+            cluster.client.post("/replicas", {"rse": "TOKYO_DISK", "files": [file]})
+    else:
+        (manifest := tmp_path / "m.csv").write_text(f"path,bytes,adler32\nw,{'many' if way == 'line' else 1},1\n")
+        dataset = "demo:arrived" if way == "line" else "nowhere:arrived"
+        assert cluster.cli("register", manifest, "--at", "TOKYO_DISK", "--dataset", dataset, check=False).returncode
+    assert len(cluster.sql("SELECT FROM refused_registrations")) == 1

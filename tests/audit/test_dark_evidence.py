@@ -13,7 +13,6 @@ from kestrel.daemons import reaper
 from kestrel.daemons.auditor import judging
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import replica_path, sealed
-from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import StorageError
@@ -107,9 +106,9 @@ async def test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness(rig, a
     for hours_ago in (4, 2):
         await audit.judge("A", f"{path}\n{path.replace('t/', 'link/', 1)}\n".encode(), hours_ago)
         await audit.clean("A")
-    with pytest.raises(Later, match="another name"):
-        await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
-    assert (root / path).exists()
+    assert len((await rig.file("f")).replicas) == 2
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    assert (root / path).exists() and len((await rig.file("f")).replicas) == 1
 
 
 @pytest.mark.parametrize("linked", [True, False])

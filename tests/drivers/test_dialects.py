@@ -106,6 +106,7 @@ async def test_a_broken_upload_at_storm_has_a_size_and_no_checksum(issuer, drive
         await eventually(arrived)
     assert await driver.stat(site.store, path, 9999) == Facts(len(DATA), UNSUMMED)
     assert await driver.stat(site.store, path, len(DATA)) == FACTS  # With the right size, its bytes decide.
+    assert await driver.facts_of_stranger(site.store, path) == FACTS
     with pytest.raises(StorageError, match="no size and adler32"):
         await driver.stat(site.store, path)
 

@@ -287,9 +287,9 @@ MUTATIONS = {
         "audit/test_dark_evidence.py::test_a_replica_that_shows_through_a_linked_folder_stays",
     ),
     "leftover-twin": Mutation(
-        "verification/markers.py",
-        "if linked and not await",
-        "if False and not await",
+        "verification/sites_paths.py",
+        "if not await known_apart",
+        "if False and not await known_apart",
         "audit/test_dark_evidence.py::test_the_reaper_deletes_no_leftover_that_may_be_its_own_witness",
     ),
     "one-list-twice": Mutation(

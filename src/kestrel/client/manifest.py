@@ -3,12 +3,13 @@
 import csv
 import re
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 from kestrel.client.transport import Transport, error_named
-from kestrel.model.errors import InvalidObject, KestrelError
+from kestrel.model.errors import InvalidObject, KestrelError, ServiceUnavailable
 from kestrel.model.names import checked_did, parse_adler32, parse_did
 
 AT_ONCE = 500
@@ -53,6 +54,18 @@ def register(api: Transport, store: str, entries: list[Entry], account: str | No
         Outcome(entry, answer["new"], error and error_named(error["ExceptionClass"], error["ExceptionMessage"], {}))
         for entry, answer, error in zip(entries, answers, errors, strict=True)
     ]
+
+
+@contextmanager
+def keeping_the_rest(api: Transport, store: str) -> Iterator[None]:
+    """If a registration stops short, Kestrel is told, so that the files left out are not cleaned up as dark unasked."""
+    try:
+        yield
+    except (KestrelError, OSError, KeyboardInterrupt) as error:
+        if not isinstance(error, ServiceUnavailable):
+            with suppress(KestrelError):
+                api.call("POST", "/v1/registrations", {"store": store, "files": [], "refused": True})
+        raise
 
 
 def read_manifest(file: Path, scope: str | None, prefixes: Iterable[str] = ()) -> Iterator[Entry]:

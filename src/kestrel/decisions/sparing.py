@@ -114,14 +114,6 @@ def needs_witness(file: File) -> bool:
     return file.state is DidState.REGISTERED
 
 
-def may_be_linked(file: File, replica: Replica, path: str) -> bool:
-    """Whether deleting this other path at its store could take the replica's bytes. WebDAV does not show links.
-
-    A linked folder keeps the file's name. A path of the site's may itself be a link, to any other.
-    """
-    return file.was_adopted(replica) or file.path(replica).rpartition("/")[2] == path.rpartition("/")[2]
-
-
 def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: datetime, grid: Grid) -> bool:
     """Whether the witness's last reading will do. A copy that was ever good goes only on one of the last minutes."""
     since = file.seen_at - grid[WITNESS_FRESHNESS]

@@ -8,7 +8,8 @@ from kestrel.model.stores import Store, StoreKind
 
 
 class Trust(NamedTuple):
-    # With its marker showing, "not found" speaks for all its disks. A redirector asks only the servers that are up.
+    # With its marker showing, "not found" speaks for all its disks. A redirector asks only the servers that are up,
+    # and one XRootD may keep its files on partitions of which none has the marker.
     knows_absence: bool
     # A size and checksum show that the disk is there. A name database gives them for a file on a dead disk too.
     asks_its_disks: bool
@@ -35,7 +36,7 @@ TRUST: dict[StoreKind | None, Trust] = {
     None: _LEAST,
     StoreKind.OTHER: _LEAST,
     StoreKind.STANDIN: _FULL,
-    StoreKind.XROOTD: _FULL._replace(mounts_as_one=False),
+    StoreKind.XROOTD: _FULL._replace(knows_absence=False, mounts_as_one=False),
     StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
     StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10), tape_means_tape=False),
     StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),

@@ -11,6 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import adoption
 from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import is_data_path
 from kestrel.model.errors import (
     Duplicate,
@@ -55,8 +56,26 @@ async def adopt(
             await dark.note_refusal(tx, store.id)
         return made
 
-    outcomes = iter(await write(register))
+    async def noting_refusal(tx: Tx) -> Outcomes:
+        try:
+            return await register(tx)
+        except KestrelError as refusal:
+            refused_whole.append(refusal)
+            raise
+
+    refused_whole: list[KestrelError] = []
+    try:
+        outcomes = iter(await write(noting_refusal))
+    except KestrelError as error:
+        if error in refused_whole:  # Otherwise the catalogue is away.
+            await note_refusal(context, store)
+        raise
     return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
+
+
+async def note_refusal(context: Context, store: Store) -> None:
+    """For files that were meant to be registered there, and did not get as far as a verdict of their own."""
+    await context.db.run(lambda tx: dark.note_refusal(tx, store.id))
 
 
 async def _foresee(store: Store, wanted: list[Existing], tx: Tx) -> tuple[Outcomes, dict[Did, list[Place]]]:
@@ -69,9 +88,10 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     upload, path = one
     if not is_data_path(path):
         return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
+    ask = context.driver.stat if store.tape or trust_in(store).asks_its_disks else context.driver.sample
     try:
         async with context.driver.mounts.shown(store):
-            facts = await context.driver.stat(store, path, upload.bytes)
+            facts = await ask(store, path, upload.bytes)
     except StorageError as error:
         return _unchecked(upload.did, error)
     fault = difference(Facts(upload.bytes, upload.adler32), facts)

@@ -7,14 +7,13 @@ import time
 from collections.abc import Iterable
 
 from kestrel.catalogue.grid import stores
-from kestrel.decisions.sparing import may_be_linked
 from kestrel.model.files import DISCARDED, File, Replica
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.storage.redirectors import is_redirector
-from kestrel.verification.overlaps import EVERY, RETRY, ends_with, known_apart, one_copy
+from kestrel.verification.overlaps import EVERY, RETRY, ends_with, one_copy
 
 log = logging.getLogger(__name__)
 
@@ -59,20 +58,15 @@ class Spreader:
 async def require_own_bytes(context: Context, file: File, doomed: Replica, alike: Iterable[File]) -> None:
     """Raises unless its bytes differ from those of every good copy, of its file and of those with paths `alike`.
 
-    Paths that Kestrel wrote always do. For others the markers must show it, or within one store the files' dates.
+    Paths that Kestrel wrote always do. For others the markers must show it.
     """
     stores = context.db.grid.stores
     place = stores[doomed.store], file.path(doomed)
     twins = [one for one in alike if one.id != file.id and (one.bytes, one.adler32) == (file.bytes, file.adler32)]
     for owner, other in ((one, replica) for one in (file, *twins) for replica in one.replicas):
-        if other == doomed or other.state in DISCARDED or not (doomed.path or other.path):
+        if other.store == doomed.store or other.state in DISCARDED or not (doomed.path or other.path):
             continue
         store, path = stores[other.store], owner.path(other)
-        if other.store == doomed.store:
-            linked = owner is file and may_be_linked(file, other, place[1])
-            if linked and not await known_apart(context.driver, store, place[1], path):
-                raise Later(f"{place[1]} at {store.name} may be another name of {path}.", blamed=store.id)
-            continue
         if not (ends_with(path, place[1]) or ends_with(place[1], path)):
             continue
         if store.down or await one_copy(context.driver, place, (store, path)) is not False:

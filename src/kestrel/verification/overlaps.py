@@ -47,12 +47,6 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
     return answer
 
 
-async def known_apart(driver: Driver, store: Store, doomed: str, kept: str) -> bool:
-    """Whether two paths at one store are surely not one file, which would have one size and date under both."""
-    before, other, after = [await driver.describe(store, path) for path in (doomed, kept, doomed)]
-    return before == after and other is not None and before != other
-
-
 class Survey:
     """Looks at every store whenever one is added, moved or switched on, and switches off second names."""
 

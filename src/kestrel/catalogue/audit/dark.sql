@@ -34,7 +34,8 @@ DELETE FROM dark_files WHERE store = $1 AND key = ANY(ARRAY(
     FOR UPDATE SKIP LOCKED));
 
 -- name: note_refusal
-INSERT INTO refused_registrations VALUES ($1, clock_timestamp()) ON CONFLICT (store) DO UPDATE SET at = excluded.at;
+INSERT INTO refused_registrations SELECT id, clock_timestamp() FROM stores WHERE id = $1
+ON CONFLICT (store) DO UPDATE SET at = excluded.at;
 
 -- name: last_refusal
 SELECT at FROM refused_registrations WHERE store = $1;

@@ -3,21 +3,19 @@
 from collections.abc import Iterable
 from datetime import datetime, timedelta
 from typing import NamedTuple
-from urllib.parse import unquote
 
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit.dark import Change, DarkFile
-from kestrel.catalogue.copies import files, paths
+from kestrel.catalogue.copies import files, paths, twins
 from kestrel.catalogue.copies.paths import Claim, Standing
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import tasks
 from kestrel.decisions import transitions
-from kestrel.decisions.sparing import may_be_linked
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState
 from kestrel.model.events import Event
-from kestrel.model.files import DISCARDED, DidState, File, ReplicaState
+from kestrel.model.files import File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of
 from kestrel.model.settings import AUDIT_GRACE, DELETE_TOKEN_LIFE, DELETION_PAUSED
@@ -27,7 +25,6 @@ from kestrel.model.tasks import Job, Queue
 SQL = statements_beside(__file__)
 
 _MTIME_STEP = timedelta(seconds=1)  # Stores round a file's time down to it.
-MOST_TWINS = 10  # With so many, not all are known, and the file stays.
 
 
 class Sighting(NamedTuple):
@@ -65,29 +62,14 @@ async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original
     return {path: Original(*rest) for path, *rest in await tx.for_all(SQL.originals, rows)}
 
 
-async def twins(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, set[str]]:
-    """By path that is due for deletion: those of listed replicas for which it may be only another name.
-
-    A link may lead from one to the other, or a server decode it twice. The first copy of a new file counts at any
-    store, since `originals` does not find it, and so the markers would not be asked.
-    """
-    due = [one for one in sightings if one.bytes is not None and one.file.state is not DarkState.SIGHTED]
-    rows = [(store, one.file.path, one.bytes, one.adler32, MOST_TWINS) for one in due]
-    alike: dict[str, list[int]] = dict(map(tuple, await tx.for_all(SQL.same_content, rows)))
-    named = {path: suffix[0] for path in alike if (suffix := incarnation_of(path))}
-    known = await files.look(tx, {*named.values(), *(id_ for ids in alike.values() for id_ in ids)})
-    decoded = await paths.in_use(tx, store, {unquote(path) for path in alike} - alike.keys())
-    found = {path: {unquote(path)} & decoded for path in alike}
-    for path, ids in alike.items():
-        for file in (known[id_] for id_ in (*ids, named.get(path)) if id_ is not None and id_ in known):
-            found[path].update(
-                file.path(replica)
-                for replica in file.replicas
-                if (replica.store == store or file.state is DidState.PROVISIONAL)
-                and replica.state not in DISCARDED
-                and may_be_linked(file, replica, path)
-            )
-    return {path: others for path, others in found.items() if others}
+async def twins_of(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, set[str]]:
+    """By path that is due for deletion: those of the listed replicas for which it may be only another name."""
+    due = [
+        twins.Doomed(store, one.file.path, one.bytes, one.adler32)
+        for one in sightings
+        if one.bytes is not None and one.file.state is not DarkState.SIGHTED
+    ]
+    return {one.path: listed for one, listed in zip(due, await twins.of(tx, due), strict=True) if listed}
 
 
 async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
@@ -101,7 +83,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     sightings = [one for one in sightings if one.file in unchanged]
     in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])
     found = await originals(tx, (one for one in sightings if one.bytes is not None))
-    listed = await twins(tx, store, sightings)
+    listed = await twins_of(tx, store, sightings)
     unsure = await dark.unsure_before(tx, store)
     changes: list[Change] = []
     claiming: list[Sighting] = []
@@ -171,7 +153,7 @@ def _has_name(original: Original, path: str, slash: str) -> bool:
 
 def _if_twinned(one: Sighting, listed: set[str]) -> Change | None:
     """Not even an operator's approval takes a path that the store cannot tell from a listed one."""
-    if not listed or (len(listed) < MOST_TWINS and listed <= one.apart_from):
+    if not listed or (len(listed) < twins.MOST and listed <= one.apart_from):
         return None
     if one.adler32 is None:
         return Change(one.file, one.file.state)  # The next pass asks for the checksum.

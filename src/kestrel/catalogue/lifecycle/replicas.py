@@ -23,6 +23,7 @@ class Verdict(Enum):
     FAULTY = auto()  # Missing or wrong, or its attempt failed.
     GONE = auto()  # A discarded replica is no longer at the store.
     NOT_FOUND = auto()  # Its deletion found nothing, at a store where a data server may be away.
+    LEFT = auto()  # What lies at a discarded replica's path may not be its own, and is not deleted.
 
 
 class Observation(NamedTuple):
@@ -62,6 +63,10 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
 
 def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None:
     """Returns the kind of event, if it is one."""
+    if verdict is Verdict.LEFT:
+        assert replica.state is ReplicaState.DELETING
+        file.forget(replica)
+        return "replica.forgotten"
     if verdict in (Verdict.GONE, Verdict.NOT_FOUND):
         assert replica.state is ReplicaState.DELETING
         if verdict is Verdict.NOT_FOUND and not transitions.miss(file, replica, tx.grid[PATIENCE]):

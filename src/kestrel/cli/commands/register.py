@@ -30,9 +30,11 @@ def register(
     The manifest is a table with the heading did,path,bytes,adler32. Without a did, a file is named by its path, in the
     dataset's scope. Each file is checked at the store before it is listed. Repeat the command to resume.
     """
+    client, started = connect(), time.monotonic()
+    if not dry_run:
+        click.get_current_context().with_resource(manifest.keeping_the_rest(client, store))
     if not file.is_file():
         raise InvalidObject("The manifest is read twice, so it must be a file and not a pipe.")
-    client, started = connect(), time.monotonic()
     reading = (file, dataset.scope if dataset else None, [prefix] if prefix else _roots(client, store))
     total = sum(1 for _ in manifest.read_manifest(*reading))  # A bad line is found before anything is changed.
     if not total:

@@ -16,7 +16,7 @@ from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.verification.overlaps import known_apart
+from kestrel.verification.sites_paths import known_apart
 
 
 async def clean(context: Context, store: Store) -> None:
@@ -83,7 +83,9 @@ class Cleaner:
             return await self._look_at(file)
 
     async def _twins(self, sightings: list[Sighting]) -> dict[str, set[str]]:
-        return await self._db.read(lambda tx: dark_verdicts.twins(tx, self._store.id, sightings)) if sightings else {}
+        return (
+            await self._db.read(lambda tx: dark_verdicts.twins_of(tx, self._store.id, sightings)) if sightings else {}
+        )
 
     async def _tell_apart(self, sighting: Sighting, twins: Iterable[str]) -> Sighting:
         apart = [twin for twin in twins if await known_apart(self._driver, self._store, sighting.file.path, twin)]

@@ -23,12 +23,12 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
-from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError, ServiceUnavailable
+from kestrel.model.errors import AccountNotFound, DataIdentifierAlreadyExists, KestrelError, ServiceUnavailable
 from kestrel.model.files import DidKind
 from kestrel.model.names import parse_adler32, parse_did
 from kestrel.model.stores import Store
 from kestrel.storage.errors import StorageError
-from kestrel.verification.adoption import adopt
+from kestrel.verification.adoption import adopt, note_refusal
 
 
 class ExistingFile(Input):
@@ -45,6 +45,7 @@ class Adoption(Input):
     store: str
     files: Annotated[list[ExistingFile], msgspec.Meta(max_length=MOST_HELD)]
     account: str | None = None  # The owner of the files that are new.
+    refused: bool = False  # The caller has files there that it could not send. They then count as refused too.
 
 
 class Adopted(msgspec.Struct):
@@ -76,7 +77,11 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
     """Checks each file's size and checksum at the store, and lists it only then. A repeat does no harm."""
     store, author = await call.store(body.store), call.author
     if name := body.account:
-        author = author._replace(account=(await call.read(lambda tx: accounts.named(tx, name))).id)
+        try:
+            author = author._replace(account=(await call.read(lambda tx: accounts.named(tx, name))).id)
+        except AccountNotFound:
+            await note_refusal(call.context, store)
+            raise
 
     def existing(file: ExistingFile) -> Existing:
         did, dataset = parse_did(file.did), parse_did(file.dataset) if file.dataset else None
@@ -85,6 +90,8 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
         return Existing(upload, file.path)
 
     given = [attempt(existing, file) for file in body.files]
+    if body.refused or any(isinstance(one, KestrelError) for one in given):
+        await note_refusal(call.context, store)
     made = iter(await adopt(call.context, store, [one for one in given if isinstance(one, Existing)], call.write))
     outcomes = [one if isinstance(one, KestrelError) else next(made) for one in given]
     return [
@@ -127,7 +134,7 @@ async def _still_there(call: Call, store: Store, paths: list[str]) -> list[Unlis
 
 
 async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
-    if not (facts := await call.context.driver.stat(store, path)):
+    if not (facts := await call.context.driver.facts_of_stranger(store, path)):
         return None
     did = did_in_path(path, facts.bytes, facts.adler32)
     return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}")

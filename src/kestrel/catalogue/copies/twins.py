@@ -1,0 +1,54 @@
+"""The listed replicas for which a path may be only another name, so that deleting it would take them.
+
+WebDAV does not show links. A linked folder keeps a file's name, and a path of the site's may be a link to any other.
+A server may also decode a path twice.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+from urllib.parse import unquote
+
+from kestrel.catalogue.copies import files, paths
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.files import DISCARDED, DidState, File
+from kestrel.model.names import incarnation_of
+
+SQL = statements_beside(__file__)
+
+MOST = 10  # Adopted files with one content that are looked at.
+
+
+class Doomed(NamedTuple):
+    store: int
+    path: str
+    bytes: int
+    adler32: int | None  # An unknown one matches any.
+
+
+async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[set[str]]:
+    """For each, the paths of those replicas."""
+    alike = [row[0] for row in await tx.for_all(SQL.same_content, [(*one, MOST) for one in doomed])]
+    for one, ids in zip(doomed, alike, strict=True):
+        ids += [suffix[0]] if (suffix := incarnation_of(one.path)) else []
+    known = await files.look(tx, {id_ for ids in alike for id_ in ids})
+    found = []
+    for one, ids in zip(doomed, alike, strict=True):
+        listed = {path for id_ in ids if id_ in known for path in _paths_like(known[id_], one)}
+        if (decoded := unquote(one.path)) != one.path:
+            listed |= await paths.in_use(tx, one.store, [decoded])
+        found.append(listed)
+    return found
+
+
+def _paths_like(file: File, doomed: Doomed) -> set[str]:
+    """A new file's first copy counts at any store. Nothing else would have the markers asked about that."""
+    name = doomed.path.rpartition("/")[2]
+    return {
+        file.path(replica)
+        for replica in file.replicas
+        if (replica.store == doomed.store or file.state is DidState.PROVISIONAL)
+        and replica.state not in DISCARDED
+        and (replica.store, file.path(replica)) != doomed[:2]
+        and (file.was_adopted(replica) or file.path(replica).rpartition("/")[2] == name)
+    }

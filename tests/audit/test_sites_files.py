@@ -1,0 +1,70 @@
+"""Files at paths of the site's are listed only if they can be read, and are not deleted for Kestrel's refusals."""
+
+import os
+
+import pytest
+
+from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.lifecycle import replicas, reports
+from kestrel.daemons import reaper
+from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
+from kestrel.standin.faults import set_fault
+from tests.support.rig import did
+from tests.support.trust import Doubts
+
+DATA = b"calibration 2025"
+
+
+@pytest.mark.parametrize("unlisted", ["bad", "spare"])
+@pytest.mark.parametrize("now_there", [DATA, b"calibration 2026", b"the next calibration"])
+async def test_an_adopted_path_is_deleted_only_while_it_has_its_files_bytes(rig, audit, unlisted, now_there):
+    path = rig.sites["A"].plant("calib/current.db", DATA)
+    await audit.register("f", "A", "calib/current.db", DATA)
+    file = await rig.upload("f", "B", DATA)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    path.unlink()
+    path.write_bytes(now_there)
+    if unlisted == "bad":
+        await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("A").id)], "it differs", None))
+    else:
+        await rig.db.run(lambda tx: reports.release(tx, [reports.Report(did("f"), "A", rig.author)]))
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    assert [replica.store for replica in (await rig.file("f")).replicas] == [rig.store("B").id]
+    assert path.exists() == (now_there != DATA)
+
+
+@pytest.mark.parametrize("kind", ["dcache", "eos"])
+async def test_a_file_on_a_dead_disk_is_not_registered(rig, audit, kind):
+    await Doubts(rig).state_kind("A", kind)
+    rig.sites["A"].plant("old", DATA)
+    set_fault(rig.sites["A"].state, "dead-disks")
+    with pytest.raises(UnsupportedOperation, match="could not be checked"):
+        await audit.register("f", "A", "old", DATA)
+
+
+async def test_a_batch_that_is_refused_whole_counts_as_a_refusal(rig, audit):
+    rig.sites["A"].plant("old", DATA)
+    await rig.db.run(restore.pause_deletion)
+    await rig.db.refresh_grid()
+    with pytest.raises(ServiceUnavailable, match="may land"):
+        await audit.register("f", "A", "old", DATA)
+    assert await audit.sql("SELECT store FROM refused_registrations") == [(rig.store("A").id,)]
+
+
+@pytest.mark.parametrize("linked", [True, False])
+async def test_a_spare_copy_stays_if_another_files_replica_may_be_a_link_to_it(rig, audit, linked):
+    target, other = rig.sites["A"].plant("daq/1", DATA), rig.sites["A"].plant("run/a", DATA)
+    os.utime(other, (1e9, 1e9))
+    if linked:
+        other.unlink()
+        other.symlink_to(target)
+    await audit.register("f", "A", "daq/1", DATA)
+    await audit.register("g", "A", "run/a", DATA)
+    file = await rig.upload("f", "B", DATA)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await rig.db.run(lambda tx: reports.release(tx, [reports.Report(did("f"), "A", rig.author)]))
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    assert len((await rig.file("f")).replicas) == 1
+    assert other.read_bytes() == DATA and target.exists() == linked
