@@ -6,8 +6,7 @@
 
 **Cause:** A file's page showed every parent's erasure, and the list of erasures left rules out.
 
-**Fix:** The page shows the catalogue's own list of what threatens the DID. For "delete after", see
-[undo-says-safe-then-erases](undo-says-safe-then-erases.md).
+**Fix:** The page shows the catalogue's own list of what threatens the DID. That list now has each "delete after" on it too.
 
 **Cost:** None.
 

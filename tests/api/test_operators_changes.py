@@ -47,3 +47,12 @@ def test_a_limit_that_names_a_removed_store_does_not_stop_a_retirement(root):
     assert apply(root, stores + '[accounts.leaver]\nscopes = ["left"]\nquotas = { "A|B" = "1GB" }').ok
     root.ok("DELETE", "/rses/B")
     assert {"kind": "scope", "count": 1, "detail": "left"} in retire(root, "leaver")
+
+
+def test_a_late_try_does_not_remove_a_store_that_was_added_again(root):
+    grid, call = '[stores.AGAIN]\nurl = "https://127.0.0.1:1/again"', "0" * 32
+    statuses = []
+    for number in (1, 0):
+        assert apply(root, grid).ok
+        statuses.append(root("DELETE", "/rses/AGAIN", headers={"X-Kestrel-Try": f"{call}/{number}"}).status_code)
+    assert statuses == [200, 409] and root.ok("GET", "/rses/AGAIN")["availability_write"]

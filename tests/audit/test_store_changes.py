@@ -42,7 +42,7 @@ async def test_a_store_is_not_removed_under_a_registration_that_began_after_it_w
 @pytest.mark.parametrize("change", [{"url": "https://localhost:1/elsewhere/"}, {"tape": True}, None])
 async def test_a_file_is_not_listed_at_a_store_that_changed_after_its_check(rig, audit, change):
     async def after_the_change(work):
-        await (change_store(rig, "A", **change) if change else store_removal.remove(rig.db, "A", "ada"))
+        await (change_store(rig, "A", **change) if change else store_removal.remove(rig.db, "A", rig.db.run))
         return await rig.db.run(work)
 
     with pytest.raises(UnsupportedOperation, match="meanwhile"):
@@ -62,7 +62,7 @@ async def test_an_unfinished_clean_up_takes_nothing_that_lay_at_a_new_address(ri
     theirs = rig.sites["B"].plant("t/notes", b"in no dump")
     os.utime(theirs, (time.time() - 60,) * 2)
     address = rig.store("B").url
-    await store_removal.remove(rig.db, "B", "ada")
+    await store_removal.remove(rig.db, "B", rig.db.run)
     await change_store(rig, "A", url=address)
     await rig.db.refresh_grid()
     await audit.clean("A")

@@ -82,7 +82,7 @@ async def test_an_undo_gives_back_a_rule_that_names_a_store_which_has_gone(rig):
     rule = await on_two_tapes(rig, where="(T|U)\\B")
     await erase(rig, "set")
     await settle(rig)
-    await store_removal.remove(rig.db, "B", "root")
+    await store_removal.remove(rig.db, "B", rig.db.run)
     await rig.db.refresh_grid()
     assert (await undo(rig, "set")).restored_rules == [rule.hex]
 

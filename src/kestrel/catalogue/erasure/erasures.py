@@ -254,6 +254,16 @@ async def page(tx: Tx, *, did: int | None, account: int | None, after: int, size
     return rows
 
 
+async def by_rules(tx: Tx, did: int) -> list[Erasure]:
+    """Those that a "delete after" will begin, of the DID or of the datasets with which it goes."""
+    own, datasets = await orders.threats(tx, did)
+    erasing = [*own, *[rule for dataset in datasets for rule in (await orders.threats(tx, dataset.id)).rules]]
+    return [
+        Erasure(name, kind, account, Cause.DELETE_AFTER, "scheduled", due, [], [])
+        for name, kind, account, due in await tx.rows(SQL.by_rules, erasing)
+    ]
+
+
 async def describe(tx: Tx, rows: Sequence[asyncpg.Record]) -> list[Erasure]:
     waits = await obstacles(tx, [row["id"] for row in rows if row["stage"] in ("waiting", "window")])
     paused = ["deletion to be resumed"] if tx.grid[DELETION_PAUSED] else []

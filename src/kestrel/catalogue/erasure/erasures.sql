@@ -52,6 +52,11 @@ SELECT did FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did L
 -- name: of_all
 SELECT did FROM erasures WHERE $1::int IS NULL AND did > $2 ORDER BY did LIMIT $3;
 
+-- name: by_rules
+SELECT d.scope || ':' || d.name, d.kind::text, a.name, r.expires_at
+FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
+WHERE r.uuid = ANY($1::uuid[]) AND r.expires_at IS NOT NULL ORDER BY r.expires_at;
+
 -- name: of_dids
 SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause, e.stage, e.ended,
     CASE e.stage WHEN 'window' THEN greatest(e.due, window_restart(e.did, e.account) + $2::interval) + (SELECT unwatched())

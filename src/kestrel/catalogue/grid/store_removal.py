@@ -2,8 +2,9 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 
-from kestrel.catalogue.db.database import DEADLINE, Database
+from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import stores
@@ -14,19 +15,20 @@ from kestrel.model.stores import Store
 SQL = statements_beside(__file__)
 
 
-async def remove(db: Database, name: str, actor: str) -> None:
+async def remove(db: Database, name: str, write: Callable[[Work[None]], Awaitable[None]]) -> None:
     """Invariant: no replica, lock or rule is left pointing at a store that is gone.
 
     The store is closed to new data first. It is judged again only after every transaction that saw it open has ended.
+    `write` runs each step as a long transaction.
     """
-    await db.run(lambda tx: _close(tx, name), actor=actor, long=True)
+    await write(lambda tx: _close(tx, name))
     closed_at = await db.read(Tx.now)
     give_up = time.monotonic() + DEADLINE
     while await db.read(lambda tx: tx.value(SQL.older_transactions, closed_at)):
         if time.monotonic() > give_up:
             raise UnsupportedOperation(f"{name} is closed, but a long transaction may still use it. Try again later.")
         await asyncio.sleep(0.1)
-    await db.run(lambda tx: _remove(tx, name), actor=actor, long=True)
+    await write(lambda tx: _remove(tx, name))
 
 
 async def _close(tx: Tx, name: str) -> None:

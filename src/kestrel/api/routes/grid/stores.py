@@ -183,10 +183,10 @@ async def change_rse(call: Call, rse: str, body: RseChange) -> None:
     await call.write(work)
 
 
-@route("DELETE", "/rses/{rse}", Who.ADMIN)
+@route("DELETE", "/rses/{rse}", Who.ADMIN, in_steps=True)
 async def remove_rse(call: Call, rse: str) -> None:
     """Refused while it has replicas, or a rule has chosen it."""
-    await store_removal.remove(call.context.db, rse, call.caller.person)
+    await store_removal.remove(call.context.db, rse, lambda work: call.write(work, long=True))
 
 
 @route("GET", "/rses/{rse}/protocols", Who.USER)

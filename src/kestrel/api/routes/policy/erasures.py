@@ -64,7 +64,8 @@ async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[
     async def page(tx: Tx, after: int) -> tuple[list[Erasure], int]:
         did = (await dids.find(tx, [name]))[name].id if name else None
         rows = await erasures.page(tx, did=did, account=await _account(tx, query.account), after=after, size=PAGE)
-        return await erasures.describe(tx, rows), rows[-1]["id"] if len(rows) == PAGE else 0
+        foretold = await erasures.by_rules(tx, did) if did else []
+        return await erasures.describe(tx, rows) + foretold, rows[-1]["id"] if len(rows) == PAGE else 0
 
     after = None
     while after != 0:

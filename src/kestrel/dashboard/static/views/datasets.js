@@ -36,14 +36,16 @@ function listing([newest], scope, pattern) {
   return `kestrel dataset list ${quoted(`${scope ?? itsScope}:${spelt.join("*")}`)}`;
 }
 
-function erasureBanner({ did, stage, due, waits_for }) {
+function erasureBanner({ did, cause, stage, due, waits_for }) {
   const text = {
     scheduled: due && `is to be erased ${when(due)}.`,
     waiting: `is being erased. That waits for ${waits_for.join(", ")}.`,
     window: due && `is being erased. That becomes final ${when(due)}.`,
   }[stage] ?? "is being erased.";
+  const byRule = stage === "scheduled" && cause === "delete after";
+  const remedy = byRule ? "kestrel rule update RULE --lifetime forever" : `kestrel erase ${quoted(did)} --undo`;
   return banner(stage === "scheduled" ? "warn" : "bad", `${did} ${text}`,
-    stage !== "final" && [" To keep it: ", h("code", `kestrel erase ${quoted(did)} --undo`)]);
+    stage !== "final" && [" To keep it: ", h("code", remedy)]);
 }
 
 // For a file, they include those of the datasets with which it goes.
