@@ -88,8 +88,8 @@ cannot protect a good file that was wrongly declared bad; only its bytes can.
 A store that does not answer shows nothing. That is the gap: an administrator can still write off good bytes during an outage.
 
 ## Tape copies
-They stay until the erasure is final, by the mark that keeps fresh uploads, so the reaper does not check their witnesses
-over and over. An erasure can wait for years, and anyone can start one on a dataset of other people's files. So a waiting one
+They stay until the erasure is final. The mark that keeps fresh uploads did that at first, and
+[billed them](bugs/kept-tape-copies-billed.md), so their deletion is now put off before any witness is checked. An erasure can wait for years, and anyone can start one on a dataset of other people's files. So a waiting one
 keeps only the copies that its ended rules could want, and none holds up a drain.
 
 Keeping them was in vain while an undo could be refused its rules, and that was the usual case for an account over half

@@ -9,9 +9,11 @@ from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rules
+from kestrel.launcher import backup
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way, upload_as, wait_months
+from tests.support.restoring import restored_beside
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, expire, new_account, pass_time, retire, sql
 
@@ -163,3 +165,14 @@ async def test_a_lifetime_outlasts_an_order_that_took_its_place(rig, way):
     await expire(rig)
     left = [(one.cause, one.stage) for one in await under_way(rig)]
     assert left == [("lifetime", "scheduled")] * ("everything" not in way)
+
+
+@pytest.mark.parametrize("order", ["lifetime", "delete after"])
+async def test_a_restore_revives_no_order_whose_lapse_the_expirer_had_yet_to_see(rig, order, postgres_server, tmp_path):
+    await rig.upload("f", "A")
+    await (give_lifetime(rig, "f", rig.author) if order == "lifetime" else delete_after(rig, "f"))
+    await backup.back_up(rig.config.database_url, tmp_path / "backup")
+    await set_status(rig, "ada", "suspended", "active")
+    async with restored_beside(rig, postgres_server, tmp_path / "backup") as restored:
+        await wait_months(restored)
+    assert list(rig.on_disk("f")) == ["A"]

@@ -43,6 +43,7 @@ async def test_an_ended_rule_comes_back_beside_a_twin(rig, way):
         assert (await undo(rig, "set")).restored_rules == [rule.hex]
     else:
         await rig.db.run(lambda tx: accounts.change(tx, "ada", status="suspended"))
+        await expire(rig)
     await pass_time(rig, 20)
     await expire(rig)
     await settle(rig)

@@ -71,7 +71,7 @@ async def test_an_outage_changes_no_erasure_so_their_number_does_not_matter(rig)
 @pytest.mark.parametrize("order", ["set", "f"])
 async def test_a_file_gets_a_window_when_another_accounts_dataset_ends_at_the_same_time(rig, bob, order):
     await rig.create("set")
-    await rig.upload("f", "A", dataset="set")
+    await rig.upload("f", "A", dataset="set" if order == "set" else None)
     await erase(rig, order, rig.author)
     await pass_time(rig, 1)
     await put_in_bobs_dataset(rig, bob)

@@ -1,7 +1,7 @@
 """Reads the orders to erase, and puts them to `decisions.ending`. It changes nothing."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from datetime import datetime
 from typing import NamedTuple
 from uuid import UUID
@@ -56,22 +56,26 @@ class Threats(NamedTuple):
     datasets: list[Parent]  # With which it goes, if it is a file.
 
 
+async def in_force(tx: Tx, found: Mapping[int, Subject]) -> dict[int, dict[UUID | None, Order]]:
+    """For each, the orders that have force: those of its rules by id, and that of its erasure as None."""
+    erasing = await tx.rows(SQL.erasing_rules, list(found))
+    by_rule = await of_rules(tx, [id_ for id_, _, _ in erasing])
+    given = [(id_, None, order) for id_, order in (await of(tx, found)).items()]
+    given += [(on, uuid, by_rule[id_]) for id_, on, uuid in erasing if id_ in by_rule]
+    standing: dict[int, dict[UUID | None, Order]] = {id_: {} for id_ in found}
+    for on, uuid, order in given:
+        if not Case(found[on], order).verdict.void:
+            standing[on][uuid] = order
+    return standing
+
+
 async def threats(tx: Tx, did: int) -> Threats:
     if not (subject := (await subjects.load(tx, [did])).get(did)):
         return Threats([], [])
-    datasets = [parent.id for parent in subject.parents if parent.kind is DidKind.DATASET]
-    found = await subjects.load(tx, datasets) | {did: subject}
-    erasing = await tx.rows(SQL.erasing_rules, list(found))
-    by_rule = await of_rules(tx, [id_ for id_, _, _ in erasing])
-    given = [(id_, order, None) for id_, order in (await of(tx, datasets)).items()]
-    given += [(on, by_rule[id_], uuid) for id_, on, uuid in erasing if id_ in by_rule]
-    in_force: dict[int, list[Order]] = defaultdict(list)
-    rules: list[UUID] = []
-    for on, order, uuid in given:
-        if not Case(found.get(on), order).verdict.void:
-            in_force[on].append(order)
-            rules += [uuid] if uuid and on == did else []
-    return Threats(rules, ending.will_take(subject, in_force) if datasets else [])
+    datasets = await subjects.load(tx, [parent.id for parent in subject.parents if parent.kind is DidKind.DATASET])
+    standing = await in_force(tx, datasets | {did: subject})
+    against = {id_: standing[id_].values() for id_ in datasets}
+    return Threats([rule for rule in standing[did] if rule], ending.will_take(subject, against))
 
 
 async def doomed(tx: Tx, file_ids: Collection[int]) -> set[int]:

@@ -11,7 +11,7 @@ from functools import partial
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import erasures, subjects
+from kestrel.catalogue.erasure import erasures, orders, subjects
 from kestrel.catalogue.grid.ledger import Restore
 from kestrel.catalogue.names import dids, members
 from kestrel.catalogue.names.dids import Author
@@ -135,10 +135,15 @@ async def _threatened(tx: Tx, ids: Collection[int]) -> dict[str, Threatened]:
 
 
 async def namesakes(tx: Tx, names: Iterable[str]) -> Namesakes:
+    """Without the orders that have lapsed, and that the expirer had yet to see."""
     wanted = list(map(parse_did, names))
     alive = await _threatened(tx, [entry.id for entry in (await dids.find(tx, wanted)).values()])
+    standing = await orders.in_force(tx, {subject.id: subject for subject, threats in alive.values() if threats})
     ended: Namesakes = dict.fromkeys(map(str, await erased(tx, wanted)))
-    return ended | alive
+    return ended | {
+        name: Threatened(subject, tuple(threat for threat in threats if threat.rule in standing[subject.id]))
+        for name, (subject, threats) in alive.items()
+    }
 
 
 async def _call_off(tx: Tx, did: Did, threat: Threat) -> list[str]:
