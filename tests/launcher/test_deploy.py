@@ -1,5 +1,9 @@
 """A cluster file, and its machines as folders on loopback addresses of their own."""
 
+import os
+import shutil
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,7 +15,7 @@ from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ROLES
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.traffic import GRID, Traffic
 
 MACHINES = """
@@ -33,6 +37,11 @@ def write(folder, machines=MACHINES, grid=GRID):
     (folder / "cluster.toml").write_bytes(machines if isinstance(machines, bytes) else machines.encode())
     deploy(folder / "cluster.toml", home := Directory(folder / "home"))
     return home
+
+
+def some_ports():
+    ports = zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True)
+    return "[ports]\n" + "".join(f"{name} = {port}\n" for name, port in ports)
 
 
 def contents(machine):
@@ -61,6 +70,62 @@ def test_deploying_again_moves_no_store_and_changes_no_secret(tmp_path):
     assert list(Plan.load(home.machine("127.0.0.30")).standins) == ["NEW"]
 
 
+def test_deploying_again_keeps_each_nodes_name_whatever_the_order(tmp_path):
+    def names(*lasts):
+        hosts = [f"127.0.0.{last}" for last in lasts]
+        home = write(tmp_path, MACHINES.replace('["127.0.0.11", "127.0.0.12", "127.0.0.13"]', str(hosts)))
+        return [Plan.load(home.machine(host)).catalogue.hosted[0][-1] for host in hosts]
+
+    assert names(11, 12, 13) == ["1", "2", "3"]
+    assert names(12, 13, 11) == ["2", "3", "1"]
+    assert names(14, 13, 11) == ["2", "3", "1"]
+    assert names(12, 14, 11) == ["3", "2", "1"]
+
+
+def test_a_machine_does_not_start_as_another_node_than_it_has_been(tmp_path):
+    machine = write(tmp_path).machine("127.0.0.11")
+    (machine.root / "catalogue-2.joined").touch()
+    refused = Cluster(machine.root).cli("up", "--detach", f"--until-exit-of={os.getpid()}", check=False, timeout=30)
+    assert refused.returncode == 1 and "has been catalogue-2" in refused.stderr
+
+
+@pytest.mark.slow
+def test_two_replacements_found_no_catalogue_and_the_third_does_not_guess(tmp_path):
+    home = write(tmp_path, MACHINES + some_ports())
+    *replaced, third = machines = [Cluster(tmp_path / host) for host in ("127.0.0.11", "127.0.0.12", "127.0.0.13")]
+
+    def install(machine):
+        shutil.rmtree(machine.dir, ignore_errors=True)
+        shutil.copytree(home.machine(machine.dir.name).root, machine.dir)
+
+    def start(machine):
+        with (machine.dir / "said").open("w") as said:
+            argv = [sys.executable, "-m", "kestrel", "up", f"--until-exit-of={os.getpid()}"]
+            return subprocess.Popen(argv, env=machine.environment, stdout=said, stderr=said)
+
+    def says(machine, words):
+        wait_until(lambda: words in (machine.dir / "said").read_text(), 120, what=f"it says {words!r}")
+
+    started = []
+    with ThreadPoolExecutor(3) as threads:
+        try:
+            list(threads.map(install, machines))
+            list(threads.map(Cluster.start, machines))
+            list(threads.map(Cluster.stop, machines))
+            list(threads.map(install, replaced))
+            shutil.rmtree(third.directory.etcd_data("catalogue-3"))  # Or it might win the others over to what it knew.
+            started += map(start, [*replaced, third])
+            says(third, "it has had a catalogue, but etcd knows of none")
+            for machine in replaced:
+                says(machine, "only once catalogue-3 has said that it never had one")
+            assert [len(list(machine.dir.glob("*/postgres"))) for machine in machines] == [0, 0, 1]
+            assert not third.processes("catalogue")
+        finally:
+            list(threads.map(Cluster.stop, machines))
+            for process in started:
+                process.wait()
+
+
 def test_a_file_saved_on_windows_gives_the_same_machines(tmp_path):
     assert len(write(tmp_path, MACHINES.replace("\n", "\r\n").encode("utf-8-sig")).machines()) == 7
 
@@ -85,8 +150,7 @@ def test_a_wrong_file_is_explained_and_nothing_is_written(tmp_path, machines, me
 
 @pytest.mark.slow
 def test_the_cluster_works_on_without_its_primary_and_one_api_machine(tmp_path):
-    ports = zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True)
-    home = write(tmp_path, MACHINES + "[ports]\n" + "".join(f"{name} = {port}\n" for name, port in ports))
+    home = write(tmp_path, MACHINES + some_ports())
     machines = {machine.root.name: Cluster(machine.root) for machine in home.machines()}
     roots = [each.store_root(store) for each in machines.values() for store in each.stores]
     try:

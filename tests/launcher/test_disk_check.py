@@ -3,7 +3,7 @@ import shutil
 import psycopg
 import pytest
 
-from kestrel.launcher.ha.disk_check import holds_wal
+from kestrel.launcher.data_folder import control, end_of_wal, holds_wal
 from kestrel.launcher.ha.replaying import holds_two
 from tests.support.database import running_server
 
@@ -50,6 +50,27 @@ def test_a_segment_that_waits_to_be_used_again_is_nothing_to_replay(crashed, tmp
     first, second, third = (f"00000001{start // SEGMENT + step:016X}" for step in range(3))
     shutil.copyfile(wal / first, wal / third)
     assert holds_two(tmp_path, first) and not holds_two(tmp_path, second)
+
+
+def test_the_end_of_the_wal_is_that_of_the_last_whole_record(crashed, tmp_path):
+    _, start, end = crashed
+    data = shutil.copytree(crashed[0], tmp_path / "data")
+    first, second, third = (data / "pg_wal" / f"00000001{start // SEGMENT + step:016X}" for step in range(3))
+    shutil.copyfile(first, third)  # It waits to be used again.
+    timeline, position = end_of_wal(data)
+    assert timeline == 1 and position >= end and holds_wal(data, position) and not holds_wal(data, position + PAGE)
+    with second.open("r+b") as segment:
+        segment.seek(2 * PAGE)
+        segment.write(bytes(SEGMENT - 2 * PAGE))
+    assert start <= end_of_wal(data).position < start + PAGE
+
+
+@pytest.mark.parametrize(("file", "size"), [("global/pg_control", 0), ("global/pg_control", PAGE), ("PG_VERSION", 0)])
+def test_a_damaged_folder_does_not_say_whose_it_is(crashed, tmp_path, file, size):
+    data = shutil.copytree(crashed[0], tmp_path / "data", ignore=shutil.ignore_patterns("base", "pg_wal"))
+    assert control(data).system.isdigit()
+    (data / file).write_bytes(bytes(size))
+    assert control(data) is None
 
 
 def test_an_unfinished_clone_holds_nothing(tmp_path):

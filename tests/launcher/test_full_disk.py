@@ -1,4 +1,5 @@
 import os
+import shutil
 import subprocess
 import sys
 from contextlib import contextmanager, suppress
@@ -86,6 +87,19 @@ def test_the_others_carry_on_when_one_node_has_a_full_disk(replicated, which):
     name = Nodes(cluster).settle()[which]
     with full(cluster, name):
         probe.wait_for_writes(3000)
+
+
+def test_a_node_that_was_short_of_room_before_it_became_the_primary_hands_over(replicated):
+    cluster, probe = replicated
+    primary, standby, _ = (nodes := Nodes(cluster)).settle()
+    disk = Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}", standby)
+    with (disk / "filler").open("wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 120 * 2**20)
+    probe.wait_for_writes(500)
+    cluster.cli("restart", primary)
+    cluster.wait_until(lambda: "is full, so it hands over" in cluster.log(f"{standby}-watchdog"))
+    cluster.wait_until(lambda: nodes.view().leader not in (None, standby))
+    (disk / "filler").unlink()
 
 
 def test_calls_are_refused_while_all_three_disks_are_full(replicated):

@@ -1,4 +1,4 @@
-"""What the last release wrote, in the middle of its work, opens whole under today's code."""
+"""What each release wrote, in the middle of its work, opens whole under today's code."""
 
 import asyncio
 import shutil
@@ -9,15 +9,18 @@ import pytest
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import with_database
 from kestrel.launcher.restore import restore
-from tests.support.released import DATASETS, GRID, SETTINGS, ReleasedCluster
+from tests.support.nodes import Nodes
+from tests.support.released import DATASETS, GRID, RELEASES, SETTINGS, ReleasedCluster
+
+LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067"), strict=True))
 
 
-@pytest.fixture(scope="module")
-def released(tmp_path_factory):
+@pytest.fixture(scope="module", params=RELEASES)
+def released(request, tmp_path_factory):
     """It is stopped, and has its backup and a copy of its stores beside it."""
     folder = tmp_path_factory.mktemp("released")
-    with ReleasedCluster(folder / "cluster") as cluster:
-        assert cluster.sql("SELECT max(name) FROM migrations") == [{"max": "0007_clock"}]
+    with ReleasedCluster(folder / "cluster", commit=request.param) as cluster:
+        assert cluster.sql("SELECT left(max(name), 4) FROM migrations") == [{"left": LAST_MIGRATION[request.param]}]
         cluster.populate(backup=folder / "backup")
         for store in cluster.stores:
             shutil.copytree(cluster.store_root(store), folder / "stores" / store)
@@ -27,8 +30,36 @@ def released(tmp_path_factory):
 def test_its_folder_is_upgraded(released, tmp_path):
     released.upgrade()
     assert_whole(released, released.contents)
+    assert_knows_its_catalogue(released)
     released.fault("SICK", "ok")
     assert_work_goes_on(released, released.contents, tmp_path)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("commit", RELEASES)
+def test_its_replicated_catalogue_is_upgraded_and_fails_over(commit, tmp_path):
+    (tmp_path / "file").write_text("kept")
+    with ReleasedCluster(tmp_path / "cluster", commit=commit, ha=True) as cluster:
+        cluster.cli("upload", tmp_path / "file", "--to", "A", "--dataset", "demo:set")
+        cluster.upgrade()
+        assert_knows_its_catalogue(cluster)
+        assert not list(cluster.dir.glob("*/postgres.old"))
+        with (nodes := Nodes(cluster)).down(nodes.settle()[0]):
+            assert cluster.client.wait(cluster.client.add_rule("demo:set", where="B").id, timeout=120).state == "OK"
+            cluster.client.download("demo:set", to=tmp_path / "back")
+        assert [path.read_text() for path in (tmp_path / "back").rglob("file")] == ["kept"]
+        cluster.check()
+
+
+def test_its_folder_is_not_founded_anew_if_the_catalogues_disk_is_missing(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", grid="[stores.A]", commit=RELEASES[-1]) as cluster:
+        cluster.stop()
+        (cluster.dir / "catalogue").rename(tmp_path / "unmounted")
+        with pytest.raises(AssertionError, match="Is its disk mounted"):
+            cluster.upgrade()
+        (tmp_path / "unmounted").rename(cluster.dir / "catalogue")
+        cluster.start()
+        assert_knows_its_catalogue(cluster)
 
 
 def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_path):
@@ -59,6 +90,11 @@ def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(t
         assert cluster.json("recover")["attached"] == 1
         with psycopg.connect(with_database(cluster.database_url, replaced)) as old:
             assert old.execute("SELECT max(name) FROM migrations").fetchall() == [("0007_clock",)]
+
+
+def assert_knows_its_catalogue(cluster):
+    [row] = cluster.sql("SELECT system_identifier::text FROM pg_control_system()")
+    assert cluster.directory.catalogue_id.read_text().strip() == row["system_identifier"]
 
 
 def assert_whole(cluster, contents):

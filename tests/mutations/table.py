@@ -31,6 +31,11 @@ CANCELLED = "catalogue/test_standby_away.py::test_a_cancelled_write_is_not_ackno
 ENDING, KEEPS = "decisions/ending.py", "unit/test_ending.py::test_what_keeps_a_file"
 RIGHT = "unit/test_ending.py::test_no_order_outlives_the_right_to_give_it"
 OF_RESTORE = "launcher/test_after_restore.py::test_"
+DISK_CHECK = "launcher/ha/disk_check.py"
+STEPPED_BACK = (
+    "launcher/test_returning_disks.py::"
+    "test_a_disk_that_stepped_back_unnoticed_does_not_lead_while_the_other_holder_is_down"
+)
 
 MUTATIONS = {
     # Ending a file.
@@ -162,6 +167,26 @@ MUTATIONS = {
     "fence-of-commits": Mutation(DATABASE, "EXECUTE fence; COMMIT{reset}", "COMMIT{reset}", STANDBY),
     "fence-of-reads": Mutation(
         DATABASE, '(connection, "EXECUTE fence", tx.grid)', '(connection, "", tx.grid)', STANDBY
+    ),
+    # Which disk may lead, and which catalogue is served.
+    "fence-from-the-start": Mutation(
+        "launcher/ha/patient_patroni.py",
+        '_ANY_STANDBY = "*"',
+        "_ANY_STANDBY = None",
+        "launcher/test_stuck_processes.py::test_a_node_promoted_with_a_busy_checkpointer_waits_for_a_standby",
+    ),
+    "other-holder-silent": skipping(DISK_CHECK, "silent := sorted(others - answers.keys())", STEPPED_BACK),
+    "primary-behind": skipping(DISK_CHECK, "ahead and node.name == view.last_primary", STEPPED_BACK),
+    "founding-by-two": Mutation(
+        DISK_CHECK,
+        "        if missing:",
+        "        if False:",
+        "launcher/test_deploy.py::test_two_replacements_found_no_catalogue_and_the_third_does_not_guess",
+    ),
+    "another-catalogue": skipping(
+        "launcher/belonging.py",
+        "own != system",
+        "launcher/test_belonging.py::test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up",
     ),
     # Restoring and migrating.
     "restore-seal": Mutation(

@@ -73,6 +73,7 @@ class Cluster:
         if "client" in vars(self):
             self.client.close()
         self.stop()
+        self.directory.catalogue_id.unlink(missing_ok=True)
         for path in self.dir.iterdir():
             if path.is_dir() and path.name != "logs":
                 shutil.rmtree(path)

@@ -8,6 +8,8 @@ from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
+from kestrel.launcher.roster import find_postmaster
+from tests.support.cluster import wait_until
 
 
 class Nodes:
@@ -41,6 +43,29 @@ class Nodes:
                 await group.call("maintenance/transfer-leadership", {"targetID": str(member["id"])})
 
         asyncio.run(transfer())
+
+    def view(self):
+        return self._in_etcd(lambda group: group.view())
+
+    def forget_marks(self):
+        """As if no position had been recorded since the disks' copies were made."""
+        self._in_etcd(lambda group: group.note("status", b"{}"))
+
+    def _in_etcd(self, step):
+        async def take():
+            async with self._node.session() as session:
+                return await step(Consensus(session, self._node.group))
+
+        def answered():
+            with suppress(Unanswered):
+                return asyncio.run(take())
+
+        return wait_until(answered)
+
+    def child(self, name, title):
+        """The first process of that node's server with these words in its title."""
+        server = find_postmaster(self._cluster.directory.postgres_data(name))
+        return next(each for each in server.children() if title in " ".join(each.cmdline()))
 
     def down(self, *names):
         return self._cluster.held(*(part for name in names for part in self._cluster.node(name)))

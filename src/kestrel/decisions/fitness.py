@@ -52,6 +52,7 @@ class NodeReport(NamedTuple):
     replicating: bool  # It is a primary, or is fed by one.
     clock_ahead: float  # Of the asker's, in seconds.
     callers: Collection[str]  # As "role@machine": the processes that have just reached it.
+    has_room: bool = False  # On its disk, by the word of its watchdog.
 
 
 def can_carry_on(others: Sequence[NodeReport | None]) -> bool:

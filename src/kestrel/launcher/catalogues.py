@@ -8,8 +8,9 @@ from functools import partial
 
 import msgspec
 
-from kestrel.launcher import postgres
+from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha import etcd, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Address, Node, program_name, tls_url
@@ -34,6 +35,9 @@ class Catalogue(msgspec.Struct, tag=str.lower, kw_only=True):
 
     def ports(self) -> list[int]:
         return []
+
+    def check(self, directory: Directory) -> None:
+        """Refuses a folder in which a start would pass over the catalogue that it has had."""
 
     def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
         return []
@@ -65,11 +69,21 @@ class Single(Catalogue):
     def ports(self) -> list[int]:
         return [self.port]
 
-    def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
-        async def command(_: bool) -> list[str]:
-            return await asyncio.to_thread(self._server(directory).prepare, sizing)
+    def check(self, directory: Directory) -> None:
+        belonging.check_single_server(directory, "catalogue")
 
-        return [[Program("catalogue", "catalogue", command, stop_signal=signal.SIGINT, patience=_SHUTDOWN_SECONDS)]]
+    def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
+        server = self._server(directory)
+
+        def prepare() -> list[str]:
+            self.check(directory)
+            return server.prepare(sizing)
+
+        async def command(_: bool) -> list[str]:
+            return await asyncio.to_thread(prepare)
+
+        program = Program("catalogue", "catalogue", command, stop_signal=signal.SIGINT, patience=_SHUTDOWN_SECONDS)
+        return [[replace(program, tend=partial(stalls.tend, server.data))]]
 
     async def primary(self, directory: Directory) -> str:
         return "catalogue"
@@ -103,6 +117,14 @@ class Replicated(Catalogue):
         [address] = [each for each in self.group if each.name == name]
         return Node(directory, address, self.group, self.bind, self.admin_password)
 
+    def check(self, directory: Directory) -> None:
+        ran = [each.name for each in self.group if self.node(directory, each.name).file("joined").exists()]
+        if ran and self.hosted and not set(ran) & set(self.hosted):
+            raise LaunchError(
+                f"This machine has been {ran[0]}, but its plan now makes it {self.hosted[0]}. Deploy into a "
+                "folder that has the plans from before, or with the catalogue's hosts in their first order."
+            )
+
     def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
         members, managers, watchdogs = [], [], []
         for name in self.hosted:
@@ -113,7 +135,8 @@ class Replicated(Catalogue):
             # A member with an old disk fails until both others are there to replace it.
             relies_on_others = node.file("joined").exists() and len(self.hosted) < len(self.group)
             members.append(replace(member, outlasts_failures=relies_on_others))
-            managers.append(Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS))
+            manager = Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)
+            managers.append(replace(manager, outlasts_failures=node.file("joined").exists()))  # Two can serve.
             watchdogs.append(Program("watchdog", program_name(name, "watchdog"), watch))
         return [members, managers, watchdogs]
 

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from kestrel.client.private_files import write_private
+from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher.directory import Identity
 
 LOOPBACK = ("localhost", "127.0.0.1")
@@ -35,7 +35,7 @@ class Authority:
     def advance(self) -> int:
         """Takes the next step, and returns its number: trust a new key, sign with it, and distrust the old one."""
         if self._next.ca_file.exists():
-            self._current.folder.rename(self._previous.folder)
+            move_durably(self._current.folder, self._previous.folder)
             self._load()
             return 2
         if self._previous.folder.exists():
@@ -67,7 +67,7 @@ class Authority:
 
     def _load(self) -> None:
         if not self._current.folder.exists():
-            self._next.folder.rename(self._current.folder)
+            move_durably(self._next.folder, self._current.folder)
         self._certificate = x509.load_pem_x509_certificate(self._current.ca_file.read_bytes())
         key = serialization.load_pem_private_key(self._current.key_file.read_bytes(), None)
         assert isinstance(key, ec.EllipticCurvePrivateKey)

@@ -27,14 +27,15 @@ class Passwords(msgspec.Struct):
 
 
 def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
-    """Writing again into the same folder keeps the secrets, and leaves each stand-in store where it is."""
+    """Writing again into the same folder keeps the secrets, and leaves each node and stand-in where it is."""
     if home.plan.exists():
         raise LaunchError(f"{home.root} holds a cluster of its own. Choose another folder.")
     cluster = read_cluster_file(cluster_file)
     grid = parse_grid_file((cluster_file.parent / cluster.grid).read_bytes())
     saved = home.root / "passwords.json"
     passwords = msgspec.json.decode(saved.read_bytes(), type=Passwords) if saved.exists() else Passwords()
-    plans = {host: _plan(cluster, group, host, passwords) for group in cluster.machines for host in group.hosts}
+    nodes = _name_nodes(cluster, home)
+    plans = {host: _plan(cluster, group, host, nodes, passwords) for group in cluster.machines for host in group.hosts}
     _place_standins(cluster, grid, plans, home)
     api_urls = next(iter(plans.values())).api_urls
     settings = {TOKEN_ISSUER.key: api_urls[0]} | sort_settings(dict(flattened(cluster.settings)))[1]
@@ -51,15 +52,25 @@ def deploy(cluster_file: Path, home: Directory) -> list[Directory]:
     return [home.machine(host) for host in plans]
 
 
-def _plan(cluster: ClusterFile, group: Group, host: str, passwords: Passwords) -> Plan:
+def _name_nodes(cluster: ClusterFile, home: Directory) -> list[Address]:
+    """A node's disk goes by its name, so a host keeps the name that it was last given."""
+    hosts, ports = cluster.hosts("catalogue"), cluster.ports
+    named: dict[str, str] = {}
+    for machine in sorted(home.machines(), key=lambda machine: machine.plan.stat().st_mtime_ns):
+        if isinstance(earlier := Plan.load(machine).catalogue, Replicated):
+            named = {node.name: node.host for node in earlier.group if node.host in hosts}
+    newcomers = (host for host in hosts if host not in named.values())
+    return [
+        Address(name, named.get(name) or next(newcomers), ports.postgres, ports.patroni, ports.etcd, ports.etcd_peer)
+        for name in NODE_NAMES
+    ]
+
+
+def _plan(cluster: ClusterFile, group: Group, host: str, nodes: list[Address], passwords: Passwords) -> Plan:
     ports = cluster.ports
     own, shared = sort_settings(dict(flattened(group.settings)))
     if shared:
         raise InvalidObject(f"{min(shared)} is a setting of the whole cluster: move it to the top-level [settings].")
-    nodes = [
-        Address(name, node_host, ports.postgres, ports.patroni, ports.etcd, ports.etcd_peer)
-        for name, node_host in zip(NODE_NAMES, cluster.hosts("catalogue"), strict=True)
-    ]
     hosted = [node.name for node in nodes if node.host == host]
     catalogue = Replicated(
         group=nodes,

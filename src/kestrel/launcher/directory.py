@@ -41,6 +41,10 @@ class Directory:
         return self.root / "processes.json"
 
     @property
+    def catalogue_id(self) -> Path:
+        return self.root / "catalogue.id"
+
+    @property
     def lock(self) -> Path:
         return self.root / "supervisor.lock"
 

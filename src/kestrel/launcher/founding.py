@@ -8,7 +8,7 @@ import asyncpg
 
 from kestrel.catalogue.admin.apply import apply
 from kestrel.catalogue.admin.bootstrap import bootstrap
-from kestrel.catalogue.db.connections import CONNECTION_ERRORS
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS, SYSTEM
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Gate, Tx
@@ -18,6 +18,15 @@ from kestrel.launcher.postgres import OWNER, connect_when_accepting, connected
 from kestrel.storage.tokens import new_signing_key
 
 _FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
+
+
+async def system_of(url: str) -> str:
+    """Waits for a primary, and returns its system identifier."""
+    while True:
+        with suppress(asyncpg.InterfaceError, *CONNECTION_ERRORS):
+            async with connected(url) as connection:
+                return str(await connection.fetchval(SYSTEM, timeout=5))
+        await asyncio.sleep(0.05)
 
 
 async def create_database(admin_url: str, url: str) -> None:

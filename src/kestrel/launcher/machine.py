@@ -10,9 +10,9 @@ from contextlib import suppress
 import psutil
 
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
-from kestrel.launcher import founding, programs, roster
+from kestrel.launcher import belonging, founding, programs, roster
 from kestrel.launcher.archive import upkeep
-from kestrel.launcher.catalogues import Replicated
+from kestrel.launcher.catalogues import External, Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
@@ -35,6 +35,9 @@ class Machine:
     async def run(self, on_ready: Callable[[], None], owner: Running | None) -> None:
         """Runs until SIGTERM or SIGINT, or until `owner` has ended."""
         clear_leftovers(self._directory, self._plan)
+        if (catalogue := self._plan.catalogue) and not isinstance(catalogue, External):
+            belonging.note_earlier_release(self._directory)
+            catalogue.check(self._directory)
         require_free(self._plan.bind, self._plan.ports())
         shutil.rmtree(self._directory.holds, ignore_errors=True)
         stop = asyncio.Event()
@@ -96,11 +99,13 @@ class Machine:
         url, admin_url = catalogue.url(self._directory), catalogue.admin_url(self._directory)
         if not self._plan.founding:
             await founding.wait_until_founded(url)
+            belonging.require(self._directory, await founding.system_of(url), "the one that answers")
             return False
         while True:
             try:
                 if admin_url:
-                    await founding.create_database(admin_url, url)
+                    await founding.create_database(admin_url, url)  # Until this commit, a founding may begin again.
+                    belonging.require(self._directory, await founding.system_of(url), "the one that answers")
                 await founding.fill(url, self._plan.founding, self._changes)
                 return await upkeep.declare(self._plan, self._directory)
             except (*CONNECTION_ERRORS, ServiceUnavailable) as error:

@@ -3,6 +3,7 @@
 import msgspec
 
 from kestrel.client.private_files import write_private
+from kestrel.launcher import belonging
 from kestrel.launcher.catalogues import External, Replicated, Single
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -102,6 +103,7 @@ class Plan(msgspec.Struct, kw_only=True):
         """For the API and the daemons. Unlike arguments, it is hidden from other users."""
         return {
             "KESTREL_DATABASE_URL": self.database_url(directory),
+            "KESTREL_CATALOGUE_ID": belonging.recorded(directory) or "",
             "KESTREL_CA_FILE": str(directory.identity.ca_file),
             "KESTREL_TLS_CERT": str(directory.identity.cert_file),
             "KESTREL_TLS_KEY": str(directory.identity.key_file),

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -15,28 +16,36 @@ from kestrel.launcher.directory import Directory
 
 
 class Running(msgspec.Struct, frozen=True):
-    """Process ids are reused, so a process is known by its id and its start, in seconds since boot."""
+    """Process ids are reused, so a process is known by its id, its boot, and its start in seconds since then."""
 
     pid: int
     born: float
+    boot: str = ""  # Versions before 0.3 did not record it, and knew the start only roughly.
 
     @classmethod
     def of(cls, pid: int) -> "Running | None":
-        with suppress(psutil.Error):
-            return cls(pid, _born(psutil.Process(pid)))
+        with suppress(OSError):
+            return cls(pid, _born(pid), _boot())
         return None
 
     def find(self) -> psutil.Process | None:
-        with suppress(psutil.Error):
-            process = psutil.Process(self.pid)
-            if abs(_born(process) - self.born) < 2 and process.status() != psutil.STATUS_ZOMBIE:
+        with suppress(OSError, psutil.Error):
+            process, born = psutil.Process(self.pid), _born(self.pid)
+            same = (self.boot, self.born) == (_boot(), born) if self.boot else abs(born - self.born) < 2
+            if same and process.status() != psutil.STATUS_ZOMBIE:
                 return process
         return None
 
 
-def _born(process: psutil.Process) -> float:
-    boot = psutil.boot_time()  # Read first: it refreshes what create_time() builds on, should the clock have been set.
-    return process.create_time() - boot
+def _born(pid: int) -> float:
+    """As the kernel has it, so that setting the clock changes nothing."""
+    return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]) / os.sysconf("SC_CLK_TCK")
+
+
+@cache
+def _boot() -> str:
+    """A container's ids begin again with each of its starts."""
+    return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()} {os.readlink('/proc/self/ns/pid')}"
 
 
 class Entry(msgspec.Struct):
@@ -67,9 +76,15 @@ class Roster(msgspec.Struct):
     @classmethod
     def load(cls, directory: Directory) -> "Roster":
         try:
-            return msgspec.json.decode(directory.roster.read_bytes(), type=cls)
+            roster = msgspec.json.decode(directory.roster.read_bytes(), type=cls)
+            written = directory.roster.stat().st_mtime
         except (FileNotFoundError, msgspec.DecodeError):  # A power loss may leave it empty, and ends all it named.
             return cls()
+        if roster.supervisor and not roster.supervisor.boot and written < psutil.boot_time():
+            roster.supervisor = Running(0, 0)  # No process has that id.
+            for entry in roster.entries.values():
+                entry.running = None
+        return roster
 
     def save(self, directory: Directory) -> None:
         write_private(directory.roster, msgspec.json.encode(self), durable=False)
@@ -113,6 +128,14 @@ def end_orphans(data: Path) -> bool:
         kill(process)
     wait_until_gone(found)
     return bool(found)
+
+
+def clear_remains(data: Path) -> None:
+    """Removes what a dead server may have left that keeps the next from starting."""
+    end_orphans(data)
+    with suppress(OSError):
+        if not (lock := data / "postmaster.pid").read_bytes().strip(b"\0"):  # It had not reached the disk.
+            lock.unlink()
 
 
 def ask_to_stop(process: psutil.Process, how: signal.Signals = signal.SIGTERM) -> None:

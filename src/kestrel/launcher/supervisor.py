@@ -6,7 +6,7 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -33,6 +33,7 @@ class Program:
     patience: float = 5  # Seconds from the request to stop until it is killed.
     background: bool = False  # When cores are short, it gives way to the others.
     outlasts_failures: bool = False  # They may end when another machine returns, so they do not end a start.
+    tend: Callable[[], Coroutine[None, None, None]] | None = None  # Runs beside it.
 
 
 def kestrel_run(*arguments: str) -> Callable[[bool], Awaitable[list[str]]]:
@@ -98,7 +99,10 @@ class Supervisor:
                 await asyncio.sleep(0.05)
             started = time.monotonic()
             try:
-                code = await self._run(program, entry, await program.command(failures > 0))
+                argv = await program.command(failures > 0)
+                if (self._directory.holds / program.name).exists():  # Since the command began to wait.
+                    continue
+                code = await self._run(program, entry, argv)
                 trouble = f"{program.name} ended with status {code}."
             except Exception as error:  # Whatever went wrong, the program must not be forgotten.
                 code, trouble = 1, f"{program.name} could not start: {error}"
@@ -126,9 +130,12 @@ class Supervisor:
             _give_way(child.pid)
         entry.running = Running.of(child.pid)
         self._changed.set()
+        tending = asyncio.create_task(program.tend()) if program.tend else None
         try:
             return await child.wait()
         finally:
+            if tending:
+                tending.cancel()
             if child.returncode is None:
                 await asyncio.to_thread(entry.stop)
                 await child.wait()

@@ -30,6 +30,12 @@ class View:
     synchronous: str | None = None  # The one standby that may be promoted.
     marks: Mapping[str, int] = field(default_factory=dict)  # For each node, how much WAL it has had on its disk.
     revisions: Mapping[str, int] = field(default_factory=dict)  # For each key, when it last changed.
+    values: Mapping[str, bytes] = field(default_factory=dict)
+
+    @property
+    def system(self) -> str:
+        """The catalogue's system identifier. It is empty until one has been founded."""
+        return self.values.get("initialize", b"").decode()
 
 
 class Consensus:
@@ -51,7 +57,12 @@ class Consensus:
             synchronous=sync.get("sync_standby"),
             marks={slot.replace("_", "-"): position for slot, position in slots.items()},
             revisions={key: int(pair["mod_revision"]) for key, pair in pairs.items()},
+            values=values,
         )
+
+    async def note(self, key: str, value: bytes) -> int:
+        """Writes a key of our own beside Patroni's, and returns its revision."""
+        return int((await self.call("kv/put", _pair(key, value)))["header"]["revision"])
 
     async def end_lease(self, view: View, *, futile: bool) -> bool:
         """Does what the lease's expiry would do.
@@ -61,13 +72,22 @@ class Consensus:
         """
         requests: list[dict[str, Any]] = [{"request_delete_range": {"key": _encode(f"{_PREFIX}leader")}}]
         if futile and (member := f"members/{view.leader}") in view.revisions:
-            blank = {"key": _encode(_PREFIX + member), "value": _encode("{}"), "ignore_lease": True}
-            requests.append({"request_put": blank})
+            requests.append({"request_put": _pair(member, b"{}") | {"ignore_lease": True}})
         return await self._change(view, *requests)
 
-    async def name_synchronous(self, view: View, standby: str) -> bool:
-        value = msgspec.json.encode({"leader": view.last_primary, "quorum": 0, "sync_standby": standby}).decode()
-        return await self._change(view, {"request_put": {"key": _encode(f"{_PREFIX}sync"), "value": _encode(value)}})
+    async def name_successor(self, view: View, standby: str, timeline: int) -> bool:
+        """Patroni also wants it on the latest timeline, and among the members that the last primary knew.
+
+        So later timelines, which no disk has, are forgotten, and so is that list, which the next primary writes again.
+        """
+        sync = {"leader": view.last_primary, "quorum": 0, "sync_standby": standby}
+        ended = [line for line in msgspec.json.decode(view.values.get("history") or b"[]") if line[0] < timeline]
+        return await self._change(
+            view,
+            {"request_put": _pair("sync", msgspec.json.encode(sync))},
+            {"request_put": _pair("history", msgspec.json.encode(ended))},
+            {"request_delete_range": {"key": _encode(f"{_PREFIX}failsafe")}},
+        )
 
     async def _change(self, view: View, *requests: dict[str, Any]) -> bool:
         """Takes effect only if the lease and the synchronous standby are still as in `view`."""
@@ -110,6 +130,10 @@ class Consensus:
         finally:
             for task in attempts:
                 task.cancel()
+
+
+def _pair(key: str, value: bytes) -> dict[str, Any]:
+    return {"key": _encode(_PREFIX + key), "value": b64encode(value).decode()}
 
 
 def _encode(key: str) -> str:

@@ -1,21 +1,27 @@
-"""Patroni trusts whatever disk it finds. An old one that became primary would lose acknowledged writes."""
+"""Patroni trusts whatever disk it finds, and founds a catalogue whenever etcd knows of none. So it is started only
+once the group is known to be this machine's own, and the disk to be one that would lose no acknowledged write."""
 
+import asyncio
 import logging
-import os
-import re
-import subprocess
-from pathlib import Path
+from contextlib import suppress
 
-from kestrel.launcher import binaries
-from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import half_rewound
-from kestrel.launcher.ha.consensus import View
+from kestrel.launcher import belonging, data_folder
+from kestrel.launcher.data_folder import WalEnd
+from kestrel.launcher.ha import half_rewound, holders
+from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 
 log = logging.getLogger(__name__)
 
-_SEGMENT = 16 * 2**20
-_SEGMENTS_PER_NAME = 2**32 // _SEGMENT
+_EVERY = 0.2
+_LOOKS_A_QUESTION = 15  # An answer changes when its node turns out unable to start.
+_LOOKS_IN_SILENCE = 25
+
+
+async def wait_until_fit(node: Node, backed_up: bool) -> None:
+    """A disk that is not fit is set aside, and Patroni then clones the node."""
+    async with node.session() as session:
+        await _DiskCheck(node, Consensus(session, node.group), backed_up).run()
 
 
 def mark_of(node: Node, view: View, backed_up: bool) -> int:
@@ -29,46 +35,90 @@ def mark_of(node: Node, view: View, backed_up: bool) -> int:
     return 0 if backed_up and others_hold_all and view.last_primary == view.leader else view.marks.get(node.name, 0)
 
 
-def set_aside_if_unfit(node: Node, mark: int) -> None:
-    """`mark` is how much WAL this node once held."""
-    if half_rewound.is_spoilt(node.data):
-        flaw = "was being rewound"
-    elif node.data.exists() and any(node.data.iterdir()) and not holds_wal(node.data, mark):
-        flaw = "lacks writes that it once held"
-    else:
-        return
-    log.warning("The disk of %s %s. It is kept as %s.", node.name, flaw, half_rewound.set_aside(node.data))
+class _DiskCheck:
+    """Each step returns what it waits for, if anything."""
+
+    def __init__(self, node: Node, consensus: Consensus, backed_up: bool) -> None:
+        self._node, self._consensus, self._backed_up = node, consensus, backed_up
+        self._looks = 0
+        self._question = 0
+        self._held_mark = -1
+        self._end: WalEnd | None = None
+
+    async def run(self) -> None:
+        said = None
+        while True:
+            with suppress(Unanswered):
+                view = await self._consensus.view()
+                if not (awaited := await (self._join(view) if view.system else self._found(view))):
+                    return await holders.note_start(self._node, self._consensus)
+                if awaited != said and self._looks >= _LOOKS_IN_SILENCE:
+                    log.warning("%s does not start: %s.", self._node.name, said := awaited)
+            self._looks += 1
+            await asyncio.sleep(_EVERY)
+
+    async def _found(self, view: View) -> str | None:
+        """That takes the word of all three nodes that they have never had a catalogue."""
+        node = self._node
+        missing = [each.name for each in node.group if _consent(each.name) not in view.values]
+        has_disk = not await asyncio.to_thread(data_folder.is_empty, node.data)
+        if belonging.recorded(node.directory) is not None or (has_disk and node.name in missing):
+            return (
+                "it has had a catalogue, but etcd knows of none, as when the other two machines were both replaced. "
+                "Bring one of their disks back, or restore a backup into a new cluster"
+            )
+        if node.name in missing:
+            await self._consensus.note(_consent(node.name), b"yes")
+        if missing:
+            return f"a catalogue is founded only once {' and '.join(missing)} has said that it never had one"
+        if has_disk:
+            await self._set_aside("is from a founding that was cut short")
+        return None
+
+    async def _join(self, view: View) -> str | None:
+        node, system = self._node, view.system
+        found = await asyncio.to_thread(data_folder.control, node.data)
+        if found and not belonging.recorded(node.directory) and _consent(node.name) not in view.values:
+            belonging.require(node.directory, found.system, "its disk")  # It is from before such records were kept.
+        belonging.require(node.directory, system, "the one that the other nodes have")
+        if await asyncio.to_thread(data_folder.is_empty, node.data):
+            return None
+        if await asyncio.to_thread(half_rewound.is_spoilt, node.data):
+            return await self._set_aside("was being rewound")
+        if not found or found.system != system:
+            flaw = f"is that of another catalogue, {found.system}" if found else "cannot be read"
+            if view.leader in (None, node.name) or view.last_primary != view.leader:
+                return f"its disk {flaw}, and is left alone until another node leads"
+            return await self._set_aside(flaw, f"of-{found.system}" if found else "old")
+        if (mark := mark_of(node, view, self._backed_up)) > self._held_mark:
+            if not await asyncio.to_thread(data_folder.holds_wal, node.data, mark):
+                return await self._set_aside("lacks writes that it once held")
+            self._held_mark = mark
+        return await self._compare(view)
+
+    async def _compare(self, view: View) -> str | None:
+        node = self._node
+        if not (others := holders.other_holders(node, view)) or holders.is_sealed(node, view):
+            return None
+        if not self._question or self._looks % _LOOKS_A_QUESTION == 0:
+            latest = await holders.ask(self._consensus)
+            self._question = self._question or latest
+        self._end = self._end or await asyncio.to_thread(data_folder.end_of_wal, node.data) or WalEnd(0, 0)
+        answers = holders.answers(node, view, self._question)
+        ahead = {name for name, end in answers.items() if end and end > self._end}
+        if ahead and node.name == view.last_primary:
+            return await self._set_aside(f"lacks writes that {min(ahead)} holds")
+        if ahead & others:  # A primary is often ahead. Once it leads, this node is named again when it has caught up.
+            return f"{view.last_primary} has later writes, and must lead first"
+        if silent := sorted(others - answers.keys()):
+            return f"it was not stopped in good order, and must first compare its disk with {' and '.join(silent)}"
+        return None
+
+    async def _set_aside(self, flaw: str, suffix: str = "old") -> str | None:
+        aside = await asyncio.to_thread(half_rewound.set_aside, self._node.data, suffix)
+        log.warning("The disk of %s %s. It is kept as %s.", self._node.name, flaw, aside)
+        return None
 
 
-def holds_wal(data: Path, mark: int) -> bool:
-    """Whether the WAL in this data folder reaches `mark`, which may lie in the middle of a record."""
-    if not (data / "global" / "pg_control").exists():  # A clone that was cut short.
-        return False
-    control = _run("pg_controldata", str(data))
-    if control.returncode:  # Not knowing is no reason to discard a disk.
-        raise LaunchError(f"Cannot tell how old {data} is: {control.stderr.strip()}")
-    [(high, low)] = re.findall(r"Latest checkpoint location: +(\w+)/(\w+)", control.stdout)
-    checkpoint = int(high, 16) << 32 | int(low, 16)
-    if checkpoint >= mark:
-        return True
-    last = (mark - 1) // _SEGMENT
-    name = f"{last // _SEGMENTS_PER_NAME:08X}{last % _SEGMENTS_PER_NAME:08X}"
-    # Reading needs a record that begins before the mark. If none does in the last segment, start one earlier.
-    starts = dict.fromkeys(max(checkpoint, segment * _SEGMENT) for segment in (last, last - 1))
-    return any(
-        _run(
-            "pg_waldump", "-q", f"-p{file.parent}", f"-t0x{file.name[:8]}", f"-s{_lsn(start)}", f"-e{_lsn(mark)}"
-        ).returncode
-        == 0
-        for file in (data / "pg_wal").glob(f"????????{name}")
-        for start in starts
-    )
-
-
-def _lsn(position: int) -> str:
-    return f"{position >> 32:X}/{position & 0xFFFFFFFF:X}"
-
-
-def _run(program: str, *arguments: str) -> subprocess.CompletedProcess[str]:
-    environment = os.environ | {"LC_ALL": "C"}
-    return subprocess.run([binaries.program(program), *arguments], capture_output=True, text=True, env=environment)
+def _consent(name: str) -> str:
+    return f"founders/{name}"

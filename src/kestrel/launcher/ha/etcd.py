@@ -9,7 +9,7 @@ from typing import Any
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
-from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
+from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Node, program_name
 from kestrel.launcher.ha.stepping_out import wait_until_in
 
@@ -31,17 +31,16 @@ async def command(node: Node, gave_up: bool) -> list[str]:
     return [str(await asyncio.to_thread(binaries.program, "etcd")), *_options(node), f"--initial-cluster-state={state}"]
 
 
-async def wait_for_majority(node: Node) -> View:
+async def wait_for_majority(node: Node) -> None:
     """From then on, an empty disk at this node means a lost one, and never again a new cluster."""
     async with node.session() as session:
         while True:
             with suppress(Unanswered):
-                view = await Consensus(session, node.group).view()
+                await Consensus(session, node.group).view()
                 break
             await asyncio.sleep(0.1)
     if not node.file("joined").exists():
         write_private(node.file("joined"), "")
-    return view
 
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:

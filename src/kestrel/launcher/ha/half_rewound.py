@@ -43,8 +43,10 @@ def is_spoilt(data: Path) -> bool:
         raise LaunchError(f"{data} is still being rewound.") from None
 
 
-def set_aside(data: Path) -> Path:
+def set_aside(data: Path, suffix: str = "old") -> Path:
     """Patroni clones a node that has no data folder."""
-    aside = data.with_name("postgres.old")
+    aside = data.with_name(f"postgres.{suffix}")
     shutil.rmtree(aside, ignore_errors=True)
-    return data.rename(aside)
+    data.rename(aside)
+    sync(data.parent)
+    return aside

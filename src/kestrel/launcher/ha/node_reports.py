@@ -14,14 +14,15 @@ from kestrel.model.node import ROLES
 _EVERY = 0.5
 _PATIENCE = 2.0
 # A watchdog tells the others of its disk through the name of its connection to its own server.
-_NAMES = {True: "watchdog, quick disk", False: "watchdog"}
-_REPORT = f"""SELECT coalesce(bool_or(application_name = '{_NAMES[True]}'), false),
+_NAME, _QUICK, _ROOMY = "watchdog", ", quick disk", ", with room"
+_REPORT = f"""SELECT coalesce(bool_or(application_name LIKE '{_NAME}{_QUICK}%'), false),
     NOT pg_is_in_recovery() OR EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
     extract(epoch FROM now())::float8,
     coalesce(array_agg(DISTINCT application_name) FILTER (WHERE split_part(application_name, '@', 1) = ANY($1)
         AND (state_change BETWEEN now() - interval '1 s' AND clock_timestamp()  -- The clock may have been set back.
             OR state = 'active' AND wait_event_type IS DISTINCT FROM 'Client')
     ), '{{}}'),
+    coalesce(bool_or(application_name LIKE '{_NAME}%{_ROOMY}'), false),
     set_config('application_name', $2, false)
     FROM pg_stat_activity"""
 
@@ -48,6 +49,8 @@ class NodeReports:
             await asyncio.sleep(_EVERY)
 
     async def _ask(self, connection: asyncpg.Connection, address: Address) -> NodeReport:
-        name = _NAMES[address == self._node.address and self._quick_disk()]
-        [(quick_disk, replicating, now, callers, _)] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
-        return NodeReport(quick_disk, replicating, now - time.time(), callers)
+        name = _NAME
+        if address == self._node.address:
+            name += _QUICK * self._quick_disk() + _ROOMY * (not self._node.disk_is_full)
+        [(quick, replicating, now, callers, room, _)] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
+        return NodeReport(quick, replicating, now - time.time(), callers, room)

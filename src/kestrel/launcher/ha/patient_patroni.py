@@ -1,23 +1,63 @@
-"""Runs Patroni so that it leaves a silent etcd member after a second, however long it keeps trying them all.
+"""Runs Patroni with the changes for which it has no settings, and seals the disk when it has stopped."""
 
-Patroni divides `retry_timeout` among the members, and has no other setting. With a short one, a primary steps down
-because etcd is electing a leader. With a long one, a frozen member delays every failover.
-"""
-
+import sys
+from pathlib import Path
 from typing import Any
 
+import msgspec
 from patroni.__main__ import main  # type: ignore[import-untyped]
 from patroni.dcs.etcd import AbstractEtcdClientWithFailover as Client  # type: ignore[import-untyped]
+from patroni.ha import Ha  # type: ignore[import-untyped]
+from patroni.postgresql.config import ConfigHandler  # type: ignore[import-untyped]
+
+from kestrel.launcher.ha import holders
+from kestrel.launcher.roster import find_postmaster
 
 A_ROUND = 3.0  # Seconds, for three members.
+_ANY_STANDBY = "*"
 
 _divide = Client._calculate_timeouts
+_parameters, _name_standbys = ConfigHandler.get_server_parameters, ConfigHandler.set_synchronous_standby_names
+_is_healthiest = Ha.is_healthiest_node
 
 
 def _divide_a_round(client: Client, members: int, timeout: float | None = None) -> Any:
+    """So it leaves a silent etcd member after a second, however long it keeps trying them all.
+
+    Patroni divides `retry_timeout` among the members. With a short one, a primary steps down because etcd is electing
+    a leader. With a long one, a frozen member delays every failover.
+    """
     return _divide(client, members, min(timeout or client.read_timeout, A_ROUND))
+
+
+def _fenced_parameters(handler: ConfigHandler, config: dict[str, Any]) -> Any:
+    """Commits wait for a standby from the server's start.
+
+    Patroni would turn that on just before a promotion. But it takes effect only when the checkpointer has read the
+    setting, which a busy one may not do for minutes, and a promotion does not wait for that.
+    """
+    parameters = _parameters(handler, config)
+    parameters["synchronous_standby_names"] = parameters.get("synchronous_standby_names") or _ANY_STANDBY
+    return parameters
+
+
+def _name_some_standby(handler: ConfigHandler, names: str | None) -> Any:
+    return _name_standbys(handler, names or _ANY_STANDBY)
+
+
+def _may_lead(ha: Ha) -> bool:
+    """An etcd that has forgotten the catalogue has also forgotten which nodes hold every write."""
+    return bool(ha.cluster.initialize and _is_healthiest(ha))
 
 
 if __name__ == "__main__":
     Client._calculate_timeouts = _divide_a_round
-    main()
+    ConfigHandler.get_server_parameters = _fenced_parameters
+    ConfigHandler.set_synchronous_standby_names = _name_some_standby
+    Ha.is_healthiest_node = _may_lead
+    data = Path(msgspec.json.decode(Path(sys.argv[1]).read_bytes())["postgresql"]["data_dir"])
+    try:
+        main()
+    finally:
+        if not find_postmaster(data):
+            holders.seal(data)

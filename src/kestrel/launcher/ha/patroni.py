@@ -10,11 +10,11 @@ import msgspec
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries, postgres, unprivileged
-from kestrel.launcher.ha import catch_up, disk_check, etcd, rewind
+from kestrel.launcher.ha import catch_up, clone, disk_check, etcd, rewind
 from kestrel.launcher.ha.consensus import SCOPE
 from kestrel.launcher.ha.node import Node, ask_patroni
 from kestrel.launcher.ha.stepping_out import wait_until_in
-from kestrel.launcher.roster import end_orphans, find_postmaster
+from kestrel.launcher.roster import clear_remains, find_postmaster
 
 _REPLICATION = {
     "synchronous_commit": "on",
@@ -36,15 +36,15 @@ _PATIENCE = {
 async def command(node: Node, sizing: postgres.Sizing, gave_up: bool) -> list[str]:
     await wait_until_in(node)
     if not find_postmaster(node.data):  # If only Patroni died, it must be back at once, and the disk is the same.
-        await asyncio.to_thread(end_orphans, node.data)
-        view = await etcd.wait_for_majority(node)
-        await asyncio.to_thread(disk_check.set_aside_if_unfit, node, disk_check.mark_of(node, view, sizing.backed_up))
+        await asyncio.to_thread(clear_remains, node.data)
+        await etcd.wait_for_majority(node)
+        node.data.parent.mkdir(exist_ok=True)
+        await disk_check.wait_until_fit(node, sizing.backed_up)
     write_private(node.file("peers.pgpass"), f"*:*:*:{postgres.ADMIN}:{node.admin_password}\n")
     _write_script(node, "rewind", sys.executable, "-P", "-m", rewind.__name__, str(binaries.program("pg_rewind")))
-    _write_script(node, "clone", *clone_command())
+    _write_script(node, "clone", sys.executable, "-P", "-m", clone.__name__, *clone_command())
     path = node.file("patroni.yml")
     write_private(path, msgspec.json.format(msgspec.json.encode(_configuration(node, sizing))))
-    node.data.parent.mkdir(exist_ok=True)
     unprivileged.hand_over(node.data)
     return unprivileged.command(sys.executable, "-P", "-m", f"{__package__}.patient_patroni", path)
 

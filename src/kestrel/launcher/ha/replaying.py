@@ -1,16 +1,14 @@
 """Where a standby is in its replay. One that is not yet consistent cannot be asked, so its processes are looked at."""
 
 import re
-import struct
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
-from kestrel.decisions.backups import SEGMENT, segment_name, segment_number
+from kestrel.decisions.backups import segment_name, segment_number
+from kestrel.launcher.data_folder import holds_segment
 from kestrel.launcher.roster import family, find_postmaster
-
-_PAGE_ADDRESS = struct.Struct("=8xQ")  # In the header of each page of WAL.
 
 
 def unfed_segment(data: Path) -> str | None:
@@ -29,12 +27,8 @@ def has_more_to_replay(data: Path) -> bool:
 
 
 def holds_two(data: Path, name: str) -> bool:
-    """That segment and the next. A file that merely waits to be used again does not count."""
-    number, timeline = segment_number(name), int(name[:8], 16)
-    return all(_holds(data / "pg_wal" / segment_name(((timeline, 0),), each), each) for each in (number, number + 1))
-
-
-def _holds(file: Path, number: int) -> bool:
-    with suppress(OSError, struct.error), file.open("rb") as opened:
-        return _PAGE_ADDRESS.unpack(opened.read(_PAGE_ADDRESS.size)) == (number * SEGMENT,)
+    """That segment and the next."""
+    number, history = segment_number(name), ((int(name[:8], 16), 0),)
+    with suppress(OSError):
+        return all(holds_segment(data / "pg_wal" / segment_name(history, each)) for each in (number, number + 1))
     return False

@@ -3,7 +3,7 @@
 pg_rewind removes the segments that the new primary no longer has. It spares those from the last common checkpoint's
 record on, but replay starts where that checkpoint began, which under load is some segments earlier.
 
-Arguments: pg_rewind's path, and its arguments.
+Arguments: pg_rewind's path, and its arguments, of which the source is the last.
 """
 
 import os
@@ -16,9 +16,10 @@ from pathlib import Path
 
 from kestrel.client.private_files import sync
 from kestrel.decisions.backups import SEGMENT, parse_position, segment_name
+from kestrel.launcher.data_folder import SEGMENT_NAMES
 from kestrel.launcher.ha import half_rewound
+from kestrel.launcher.ha.copying import watchful
 
-_SEGMENTS = "[0-9A-F]" * 24
 _BEGINS = b"rewinding from last common checkpoint"  # It says so before it changes anything.
 
 
@@ -40,7 +41,7 @@ def _keeping_wal(command: list[str], data: Path) -> subprocess.CompletedProcess[
     shutil.rmtree(kept, ignore_errors=True)
     kept.mkdir()
     try:
-        for segment in wal.glob(_SEGMENTS):
+        for segment in wal.glob(SEGMENT_NAMES):
             os.link(segment, kept / segment.name)
         done = subprocess.run(command, stderr=subprocess.PIPE, env=os.environ | {"LC_ALL": "C"})
         if done.returncode == 0 and (label := data / "backup_label").exists():
@@ -79,4 +80,4 @@ def _cut_off_at_fork(wal: Path, said: str) -> None:
 if __name__ == "__main__":
     if "-D" not in sys.argv:  # Patroni also runs it just to see that it is there.
         os.execv(sys.argv[1], sys.argv[1:])
-    sys.exit(rewind(sys.argv[1:]))
+    sys.exit(rewind([*sys.argv[1:-1], watchful(sys.argv[-1])]))

@@ -45,13 +45,13 @@ class SteppingOut:
         self._node, self._consensus, self._view = node, consensus, view
         self._patience = max(_SECOND, int(patience.total_seconds() / BEAT))
         self._probe, self._disk = DiskProbe(node.data), DiskTrend(self._patience)
-        self._reports = NodeReports(node, lambda: self._disk.quick)
+        self.reports = NodeReports(node, lambda: self._disk.quick)
         self._processes: dict[str, psutil.Process | None] = {}
         self._beats = 0
         self._replicating_at = -math.inf  # Both others. A sick primary may have stopped feeding them by now.
 
     async def run(self) -> None:
-        await asyncio.gather(self._reports.run(), self._find_processes(), self._judge())
+        await asyncio.gather(self.reports.run(), self._find_processes(), self._judge())
 
     async def _find_processes(self) -> None:
         def find() -> dict[str, psutil.Process | None]:
@@ -90,7 +90,7 @@ class SteppingOut:
         await asyncio.sleep(BEAT)
         self._beats += 1
         self._disk.note(self._probe.sample())
-        others = [self._reports.latest.get(other.name) for other in self._node.others]
+        others = [self.reports.latest.get(other.name) for other in self._node.others]
         if all(other and other.replicating for other in others):
             self._replicating_at = self._beats
         return can_carry_on(others)
@@ -110,7 +110,7 @@ class SteppingOut:
                 return flaw
 
     def _flaw_as_primary(self, view: View) -> str | None:
-        reports = dict(self._reports.latest)
+        reports = dict(self.reports.latest)
         own, successor = reports.pop(self._node.name, None), reports.pop(view.synchronous or "", None)
         if view.leader == self._node.name and own and successor and reports:
             return flaw_of_primary(own, successor, *reports.values())

@@ -5,14 +5,17 @@ acknowledged commit is then on one of the two, so whichever is further ahead has
 know for certain that it will commit no more, so only it decides.
 """
 
+import asyncio
 import logging
 from contextlib import suppress
 
 import aiohttp
 import asyncpg
 
+from kestrel.launcher.ha import holders
 from kestrel.launcher.ha.consensus import Consensus, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
+from kestrel.launcher.roster import find_postmaster
 
 log = logging.getLogger(__name__)
 
@@ -20,13 +23,19 @@ _POSITION_AT_REST = """SELECT pg_last_wal_replay_lsn() FROM pg_stat_activity
     WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'"""
 
 
-async def name_successor_if_due(node: Node, session: aiohttp.ClientSession, consensus: Consensus, view: View) -> None:
-    if view.leader or view.synchronous or view.last_primary != node.name or (node.data / "PG_VERSION").exists():
+async def name_successor_if_due(
+    node: Node, session: aiohttp.ClientSession, consensus: Consensus, view: View, *, cannot_start: bool
+) -> None:
+    if view.leader or view.synchronous or view.last_primary != node.name:
         return
-    standings = {other.name: await _standing(node, session, other) for other in node.others}
-    if None not in standings.values():
-        successor = max(standings, key=lambda name: standings[name] or ())
-        if await consensus.name_synchronous(view, successor):
+    if not cannot_start and await asyncio.to_thread(
+        lambda: bool(find_postmaster(node.data) or holders.usable_end(node))
+    ):
+        return
+    standings = {other.name: found for other in node.others if (found := await _standing(node, session, other))}
+    if len(standings) == len(node.others):
+        successor = max(standings, key=standings.__getitem__)
+        if await consensus.name_successor(view, successor, standings[successor][0]):
             log.warning(
                 "%s has lost its disk, and names %s, which holds all that was acknowledged.", node.name, successor
             )
@@ -34,7 +43,7 @@ async def name_successor_if_due(node: Node, session: aiohttp.ClientSession, cons
 
 async def _standing(node: Node, session: aiohttp.ClientSession, standby: Address) -> tuple[int, int] | None:
     """Its timeline and position, once it has replayed all the WAL that it has."""
-    with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+    with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
         connection = await asyncpg.connect(node.admin_url(standby), timeout=2)
         try:
             position = await connection.fetchval(_POSITION_AT_REST, timeout=2)

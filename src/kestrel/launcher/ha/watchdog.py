@@ -3,12 +3,13 @@
 It ends the lease of a primary that has gone silent, long before the lease would run out. That can lose no write,
 for the same reason that an expiry cannot: the old primary commits nothing without this very standby.
 It has its standby cloned again when the WAL that it needs is gone, or it cannot start.
-It has a primary whose disk is full step down.
-It ends backends that outlive their server. It sees to the succession, and takes its own node out while that is sick.
+It has a primary whose disk is full step down, and ends those of its node's processes that are stuck.
+It speaks for its node's disk, sees to the succession, and takes its own node out while that is sick.
 """
 
 import asyncio
 import logging
+import subprocess
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any
@@ -17,10 +18,12 @@ import aiohttp
 import asyncpg
 
 from kestrel.decisions.fitness import BEAT
-from kestrel.launcher import roster
-from kestrel.launcher.ha import replaying
+from kestrel.launcher import belonging, data_folder, roster
+from kestrel.launcher.ha import holders, replaying, stuck
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
+from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
+from kestrel.launcher.ha.node_reports import NodeReports
 from kestrel.launcher.ha.stepping_out import SteppingOut
 from kestrel.launcher.ha.succession import name_successor_if_due
 
@@ -30,29 +33,23 @@ _REFUSAL = 1.0  # The seconds of silence for which a refused connection counts: 
 _STRANDED_LOOKS = 30  # A second apart.
 _SLOW_LOOKS = 1800  # If it has the WAL. A fresh clone on a slow disk may spend minutes on one segment.
 _FAILED_STARTS = 6  # In a row, some seconds apart.
+_LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
 
 
 async def watch(node: Node, silence: timedelta) -> None:
     async with node.session() as session:
         watchdog = _Watchdog(node, session)
+        stepping_out = SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view)
         await asyncio.gather(
             watchdog.follow_etcd(),
+            watchdog.speak_for_disk(),
             watchdog.depose_silent_primary(silence),
             watchdog.rescue_stranded_standby(),
             watchdog.rescue_broken_standby(),
-            watchdog.step_down_when_full(),
-            _end_orphans(node),
-            SteppingOut(node, silence, Consensus(session, node.others), lambda: watchdog.view).run(),
+            watchdog.step_down_when_full(stepping_out.reports),
+            stuck.end_stuck_processes(node, watchdog.leader_now),
+            stepping_out.run(),
         )
-
-
-async def _end_orphans(node: Node) -> None:
-    """Patroni starts a dead server again by itself, and would try for ever."""
-    while True:
-        await asyncio.sleep(1)
-        serving = await asyncio.to_thread(roster.find_postmaster, node.data)
-        if not serving and await asyncio.to_thread(roster.end_orphans, node.data):
-            log.warning("Backends of %s outlived their server, and were ended.", node.name)
 
 
 class _Watchdog:
@@ -61,20 +58,39 @@ class _Watchdog:
         self._session = session
         self._consensus = Consensus(session, node.group)
         self.view = View()
+        self._view_is_fresh = False
         self._silent_beats = self._refusals = 0
+        self._cannot_start = False
 
     async def follow_etcd(self) -> None:
         listening: asyncio.Task[None] | None = None
         while True:
-            with suppress(Unanswered):
+            try:
                 before, self.view = self.view, await self._consensus.view()
+            except Unanswered:
+                self._view_is_fresh = False
+            else:
+                self._view_is_fresh = True
                 if self.view.revisions.get("leader") != before.revisions.get("leader"):
                     if listening:
                         listening.cancel()
                     self._silent_beats = self._refusals = 0
                     listening = asyncio.create_task(self._listen(leader)) if (leader := self._leader()) else None
-                await name_successor_if_due(self._node, self._session, self._consensus, self.view)
             await asyncio.sleep(1)
+
+    async def speak_for_disk(self) -> None:
+        node, consensus = self._node, self._consensus
+        while True:
+            await asyncio.sleep(BEAT)
+            view, broken = self.view, self._cannot_start
+            try:
+                await holders.answer_if_asked(node, consensus, view, cannot_start=broken)
+                await name_successor_if_due(node, self._session, consensus, view, cannot_start=broken)
+            except Unanswered:
+                continue
+            except (OSError, subprocess.SubprocessError) as error:
+                log.warning("Cannot tell what the disk of %s holds: %s", node.name, error)
+            await asyncio.sleep(1 - BEAT)
 
     async def depose_silent_primary(self, silence: timedelta) -> None:
         asking: asyncio.Task[dict[str, Any]] | None = None
@@ -111,34 +127,51 @@ class _Watchdog:
     async def rescue_broken_standby(self) -> None:
         """One that was copied from a primary just before that was deposed can never become consistent."""
         starts: set[int] = set()
+        serverless, leader = 0, None
         while True:
             await asyncio.sleep(1)
-            status = await ask_patroni(self._session, self._node.address, "GET", "patroni")
-            if status.get("state") == "running" or not self._is_spare() or self._node.disk_is_full:
+            state = (await ask_patroni(self._session, self._node.address, "GET", "patroni")).get("state")
+            before, leader = leader, self.view.leader
+            # With a new leader to follow, or to be rewound from, it gets new tries.
+            if state in ("running", "creating replica") or (leader != before and self._leader()):
                 starts.clear()
-                continue
-            with suppress(OSError):  # PostgreSQL writes this file each time that it starts.
-                starts.add((self._node.data / "postmaster.opts").stat().st_mtime_ns)
-            if len(starts) > _FAILED_STARTS:
+                serverless = 0
+            elif not self._node.disk_is_full:
+                with suppress(OSError):  # PostgreSQL writes this file at each start, unless it fails early.
+                    starts.add((self._node.data / "postmaster.opts").stat().st_mtime_ns)
+                with suppress(OSError):
+                    serverless += await asyncio.to_thread(self._failed_to_start, state)
+            self._cannot_start = len(starts) > _FAILED_STARTS or serverless > _LOOKS_WITHOUT_SERVER
+            if self._cannot_start and self._is_spare():
                 await self._clone_again("fails each time that it starts")
                 starts.clear()
+                serverless = 0
+
+    def _failed_to_start(self, state: str | None) -> bool:
+        """Patroni does not even try a disk that it cannot read."""
+        data = self._node.data
+        if not state or data_folder.is_empty(data) or roster.find_postmaster(data) or copies_into(data):
+            return False
+        return state in ("starting", "start failed") or not data_folder.control(data)
 
     async def _clone_again(self, reason: str) -> None:
         log.warning("%s %s: cloning it again.", self._node.name, reason)
         await ask_patroni(self._session, self._node.address, "POST", "reinitialize", {"force": True})
 
     def _is_spare(self) -> bool:
-        """Whether another node leads and answers, and no commit depends on us."""
-        return bool(self._leader()) and self._silent_beats * BEAT <= 1 and self.view.synchronous != self._node.name
+        """Whether another node leads our own catalogue and answers, and no commit depends on us."""
+        view = self.view
+        if not self.leader_now() or self._silent_beats * BEAT > 1 or view.last_primary != view.leader:
+            return False
+        return view.synchronous != self._node.name and belonging.recorded(self._node.directory) == view.system
 
-    async def step_down_when_full(self) -> None:
-        """Once until there is room again, so that three full nodes do not pass the lead round."""
-        stepped_down = False
+    async def step_down_when_full(self, reports: NodeReports) -> None:
+        """Only for a standby that has room, so that three full nodes do not pass the lead round."""
         while True:
             await asyncio.sleep(1)
-            full, view = self._node.disk_is_full, self.view
-            stepped_down = full and (stepped_down or bool(self._leader()))
-            if full and not stepped_down and view.leader and view.synchronous:
+            view = self.view
+            successor = reports.latest.get(view.synchronous or "")
+            if view.leader == self._node.name and successor and successor.has_room and self._node.disk_is_full:
                 log.warning("The disk of %s is full, so it hands over to %s.", view.leader, view.synchronous)
                 roles = {"leader": view.leader, "candidate": view.synchronous}
                 await ask_patroni(self._session, self._node.address, "POST", "switchover", roles)
@@ -156,13 +189,17 @@ class _Watchdog:
         position: int | None = status.get("xlog", {}).get("replayed_location")
         return position
 
+    def leader_now(self) -> Address | None:
+        """The other node that leads, unless etcd is silent."""
+        return self._leader() if self._view_is_fresh else None
+
     def _leader(self) -> Address | None:
         """The holder of the lease, unless that is us."""
         return next((address for address in self._node.others if address.name == self.view.leader), None)
 
     async def _listen(self, primary: Address) -> None:
         while True:
-            with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError):
+            with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
                 connection = await self._connect(primary)
                 try:
                     while True:

@@ -1,0 +1,15 @@
+# A single server whose folder was missing served an empty catalogue
+
+**Found by** a model that followed the leads of other tests.
+
+**How it showed.** With the mount absent, `kestrel up` said that all was well, and an acknowledged dataset did not exist.
+
+**Cause.** `initdb` ran whenever the data folder was missing.
+
+**Fix.** `catalogue.id` records the catalogue, and a missing or other one is refused, at each start of the server. A folder of an
+earlier release counts as founded if its roster has an API process.
+
+**Cost.** After a lost disk, the operator removes that file before restoring.
+
+**Test.** `tests/launcher/test_belonging.py`, `test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up`, seen to
+fail without the comparison of identifiers. `test_last_release.py` covers old folders. The find's script is clean.

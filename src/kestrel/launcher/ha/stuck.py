@@ -1,0 +1,70 @@
+"""Ends those of a node's processes that will never get on, and that nothing else would end."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import datetime
+
+import asyncpg
+import psutil
+
+from kestrel.launcher import roster, stalls
+from kestrel.launcher.ha.copying import Copy, copies_into
+from kestrel.launcher.ha.node import Address, Node
+from kestrel.launcher.stalls import Stillness
+
+log = logging.getLogger(__name__)
+
+_SENDER_LOOKS = 10  # A second apart. A sender that works ends by itself once its standby has been silent for 5 s.
+_COPY_LOOKS = 900
+_DEPOSED_LOOKS = 3  # Patroni may know of a new leader before we do.
+_SENDERS = "SELECT pid, reply_time FROM pg_stat_replication WHERE application_name = ANY($1) AND state <> 'backup'"
+
+
+async def end_stuck_processes(node: Node, leader: Callable[[], Address | None]) -> None:
+    await asyncio.gather(stalls.tend(node.data), _end_orphans(node), _end_senders(node), _end_copies(node, leader))
+
+
+async def _end_orphans(node: Node) -> None:
+    """Patroni starts a dead server again by itself, and would try for ever."""
+    while True:
+        await asyncio.sleep(1)
+        serving = await asyncio.to_thread(roster.find_postmaster, node.data)
+        if not serving and await asyncio.to_thread(roster.end_orphans, node.data):
+            log.warning("Backends of %s outlived their server, and were ended.", node.name)
+
+
+async def _end_senders(node: Node) -> None:
+    """A stuck WAL sender keeps its standby's slot, and its place as the one that commits wait for.
+
+    Its server ends with it, which costs one failover. The standby cannot be the cause: for its silence, a sender ends.
+    """
+    standbys = [other.name for other in node.others]
+    while True:
+        await asyncio.sleep(1)
+        with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
+            connection = await asyncpg.connect(node.admin_url(node.address), timeout=10)
+            still = Stillness[tuple[int, datetime | None]](_SENDER_LOOKS)
+            try:
+                while not (found := still.among(map(tuple, await connection.fetch(_SENDERS, standbys, timeout=10)))):
+                    await asyncio.sleep(1)
+            finally:
+                connection.terminate()
+            if server := await asyncio.to_thread(roster.find_postmaster, node.data):
+                log.warning("The WAL sender %d of %s is stuck, so its server is ended.", found[0][0], node.name)
+                await asyncio.to_thread(roster.kill, server)
+
+
+async def _end_copies(node: Node, leader: Callable[[], Address | None]) -> None:
+    """Patroni then clones the node from the present leader."""
+    stalled, misled = Stillness[Copy](_COPY_LOOKS), Stillness[psutil.Process](_DEPOSED_LOOKS)
+    while True:
+        await asyncio.sleep(1)
+        serving = await asyncio.to_thread(roster.find_postmaster, node.data)
+        copies, now = [] if serving else await asyncio.to_thread(copies_into, node.data), leader()
+        deposed = misled.among(copy.process for copy in copies if now and copy.source != (now.host, now.postgres))
+        reasons = {copy.process: "has stalled" for copy in stalled.among(copies)}
+        for process, reason in (reasons | dict.fromkeys(deposed, "is from a node that no longer leads")).items():
+            log.warning("The copy to %s %s, and is ended.", node.name, reason)
+            roster.kill(process)

@@ -1,0 +1,90 @@
+"""A machine founds no second catalogue, serves no other than its own, and ends no process but its own."""
+
+import os
+import subprocess
+
+import msgspec
+import pytest
+
+from kestrel.catalogue.db.migrate import migrate
+from kestrel.launcher import founding, machine
+from kestrel.launcher.catalogues import External
+from kestrel.launcher.credentials import issue_certificates
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.roster import Entry, Roster, Running
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.node import NodeConfig
+from kestrel.runner.context import Context
+from tests.support.database import running_server
+
+
+def refusal(cluster):
+    result = cluster.cli("up", "--detach", f"--until-exit-of={os.getpid()}", check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up(start_cluster, tmp_path):
+    cluster = start_cluster(grid="[stores.ONE]")
+    cluster.sql("CREATE TABLE written ()")
+    cluster.stop()
+    data = cluster.directory.postgres_data("catalogue")
+    data.rename(own := tmp_path / "own")
+    assert "Is its disk mounted?" in refusal(cluster) and not data.exists()
+    with running_server(tmp_path) as other:
+        pass
+    other.data.rename(data)
+    assert "is another" in refusal(cluster)
+    data.rename(other.data)
+
+    own.rename(data)
+    (data / "postmaster.pid").write_text("")  # As a power loss may leave it.
+    cluster.start()
+    assert cluster.sql("SELECT FROM written") == []
+
+    with cluster.held("catalogue"):
+        data.rename(own)
+    cluster.wait_until(lambda: "Is its disk mounted?" in cluster.log("supervisor"))
+    cluster.directory.catalogue_id.unlink()
+    cluster.wait_until(lambda: cluster.processes("catalogue"))
+    cluster.stop()
+    cluster.start()
+    assert cluster.sql("SELECT to_regclass('written') AS found") == [{"found": None}]
+
+
+async def test_a_process_uses_no_other_catalogue_than_its_machines(database_url, tmp_path):
+    directory = Directory(tmp_path)
+    plan = Plan(api_urls=["https://127.0.0.1"], api_port=0, catalogue=External(address=database_url), roles=["api"])
+    await migrate(database_url)
+
+    async def connect(system):
+        directory.catalogue_id.write_text(system)
+        context = Context("api", NodeConfig.from_environment(plan.environment(directory)))
+        try:
+            await (await context.db.pool.connect()).close()
+        finally:
+            await context.close()
+
+    plan.save(directory)
+    issue_certificates(directory, renew=False)
+    await connect(await founding.system_of(database_url))
+    with pytest.raises(ServiceUnavailable, match="is not this machine's own"):
+        await connect("1")
+
+
+@pytest.mark.parametrize("which", ["own", "another boot's", "an earlier release's", "an earlier release's and boot's"])
+def test_what_was_left_is_ended_only_if_it_is_of_this_boot(tmp_path, which):
+    directory, plan = Directory(tmp_path), Plan(api_urls=[], api_port=0, catalogue=None, roles=[])
+    with subprocess.Popen(["sleep", "60"]) as process:
+        running = Running.of(process.pid)
+        if which != "own":
+            running = msgspec.structs.replace(running, boot="" if "release" in which else "another")
+        Roster(running, entries={"api-1": Entry("api", "api-1", 15, 5, running)}).save(directory)
+        if which == "an earlier release's and boot's":
+            os.utime(directory.roster, (0, 0))
+        ours = "boot" not in which
+        assert bool(Roster.load(directory).find_supervisor()) == ours
+        assert machine.clear_leftovers(directory, plan) == ours
+        assert (process.poll() is not None) == ours
+        process.kill()

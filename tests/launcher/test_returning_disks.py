@@ -1,0 +1,78 @@
+"""No disk leads that may lack an acknowledged write, and no single bad disk keeps the catalogue down."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from kestrel.launcher.ha.node import NODE_NAMES
+from tests.launcher.test_failover import CLUSTER, nodes, probe  # noqa: F401
+
+pytestmark = pytest.mark.slow
+
+
+def wait_for_words(cluster, words):
+    before = len(cluster.log("supervisor"))
+    return lambda: cluster.wait_until(lambda: words in cluster.log("supervisor")[before:], what=words)
+
+
+@pytest.mark.parametrize("which", [0, 1], ids=["primary", "synchronous standby"])
+def test_a_disk_that_stepped_back_unnoticed_does_not_lead_while_the_other_holder_is_down(cluster, nodes, probe, which):  # noqa: F811
+    *holders, spare = nodes.settle()
+    name, other = holders[which], holders[1 - which]
+    data, old = cluster.directory.postgres_data(name), cluster.dir / "snapshot"
+    with cluster.paused(*(f"{each}-{role}" for each in holders for role in ("patroni", "watchdog"))):
+        with cluster.paused(name):
+            shutil.copytree(data, old)
+        probe.wait_for_writes()
+        waited = wait_for_words(cluster, f"{name} does not start: it was not stopped in good order")
+        judged = wait_for_words(
+            cluster, [f"{name} lacks writes that {other} holds", f"{other} has later writes"][which]
+        )
+        with cluster.held(other), cluster.held(f"{spare}-watchdog"):  # The spare would give it away.
+            with cluster.held(f"{other}-watchdog"):
+                with cluster.held(name, f"{name}-watchdog"):
+                    shutil.rmtree(data)
+                    old.rename(data)
+                    nodes.forget_marks()
+                waited()
+            judged()
+            assert not cluster.processes(name)
+    assert nodes.settle()[0] == other
+
+
+def test_a_primary_that_was_stopped_in_good_order_needs_no_other_holder(cluster, nodes, probe):  # noqa: F811
+    primary, standby, _ = nodes.settle()
+    with cluster.paused(f"{standby}-patroni"), cluster.held(f"{standby}-watchdog"):
+        cluster.cli("stop", primary)
+        with cluster.held(standby):
+            assert nodes.view().synchronous == standby
+            cluster.cli("start", primary)
+            probe.wait_for_writes()
+            assert cluster.primary() == primary
+
+
+def test_the_old_primary_leads_again_if_the_new_one_loses_its_disk_before_any_standby_follows(cluster, nodes, probe):  # noqa: F811
+    first, second, third = nodes.settle()
+    history = nodes.view().values.get("history")
+    with ExitStack() as stack:
+        stack.enter_context(cluster.held(third))
+        stack.enter_context(cluster.held(first))
+        cluster.wait_until(lambda: (view := nodes.view()).leader == second and view.values.get("history") != history)
+        stack.enter_context(cluster.held(second))
+        shutil.rmtree(cluster.directory.postgres_data(second))
+    assert nodes.settle()[0] == first
+
+
+@pytest.mark.parametrize("which", [0, 2], ids=["primary", "spare"])
+def test_the_cluster_starts_although_one_disk_cannot_be_read(cluster, nodes, which):  # noqa: F811
+    nodes.settle()
+    cluster.sql("CREATE TABLE IF NOT EXISTS written AS SELECT 1 AS one")
+    cluster.stop()
+    roles = sorted(NODE_NAMES, key=lambda name: (cluster.directory.postgres_data(name) / "standby.signal").exists())
+    data = cluster.directory.postgres_data(roles[which])
+    (data / "global" / "pg_control").write_bytes(b"")
+    (cluster.directory.postgres_data(roles[1]) / "postmaster.pid").write_bytes(b"")
+    cluster.start()
+    assert (data.with_name("postgres.old") / "global" / "pg_control").read_bytes() == b""
+    assert cluster.sql("SELECT one FROM written") == [{"one": 1}]
