@@ -2,6 +2,7 @@
 
 import asyncio
 import csv
+import json
 import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -252,7 +253,12 @@ def test_without_the_replaced_catalogue_dark_files_go_to_the_owners_of_their_sco
     for store in cluster.stores:
         cluster.cli("audit", "collect", store)
     cluster.wait_until(lambda: len(cluster.sql("SELECT FROM dark_files WHERE state = 'suspected'")) == 5)
-    assert cluster.json("recover")["replicas"] == 5
+    cluster.cli("store", "set", "A", "--kind", "other")
+    with cluster.faulty("A", "server-away"):
+        hindered = cluster.cli("recover", "--json", check=False)
+    assert hindered.returncode and "may be away" in hindered.stdout
+    cluster.cli("store", "set", "A", "--kind", "standin")
+    assert json.loads(hindered.stdout)["replicas"] + cluster.json("recover")["replicas"] == 5
     assert_recovered_in_place(cluster)
 
 

@@ -100,3 +100,9 @@ def test_a_scratch_copy_is_doomed_only_with_a_witness(age, bad, goes):
     assert bool(granted(file, [intent(1, [2], age)._replace(scratch=scratch)])) == goes
     assert file.replicas[-1] == replace(scratch, **{"state": ReplicaState.DELETING} if goes else {"keep_until": None})
     assert file.replicas[1].read_at == (None if bad else NOW)
+
+
+@pytest.mark.parametrize("closing", [{"can_read": False}, {"downtimes": (Downtime(NOW),)}])
+def test_a_witness_whose_store_has_closed_since_its_check_is_none(closing):
+    assert granted(file_at(STORES), [intent(2, [1])])
+    assert not granted(file_at(STORES), [intent(2, [1])], grid(**closing))

@@ -102,8 +102,9 @@ def _decide(
         vouched = intent.witnesses and all(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses
         )
+        closed = any(not grid.stores[witness.store].readable(file.seen_at) for witness in intent.witnesses)
         stale = file.seen_at - intent.file.seen_at > WITNESS_VALIDITY
-        if not vouched or stale or (file.id, replica.incarnation) in witnessing:
+        if not vouched or stale or closed or (file.id, replica.incarnation) in witnessing:
             return Unvouched("Its witness must be checked again.", delay=0.2)
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
     doomed = file.change(replica, state=ReplicaState.DELETING)

@@ -19,18 +19,20 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.restoring import newer, refilling, reprieves, witnesses
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import with_database
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound
 from kestrel.model.files import ReplicaState
-from kestrel.model.names import Did, replica_path
+from kestrel.model.names import Did, incarnation_of, replica_path
 from kestrel.model.node import NodeConfig
 from kestrel.model.stores import Store
 from kestrel.model.units import format_duration
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt
+from kestrel.verification.looks import MAY_BE_AWAY
 
 
 @dataclass
@@ -152,12 +154,15 @@ class _Recovery:
 
     async def _name(self, store: Store, path: str) -> tuple[Did, int, int, str] | None:
         try:
-            facts = await self._context.driver.stat(store, path)
+            async with self._context.driver.mounts.shown(store):
+                facts = await self._context.driver.facts_of_stranger(store, path)
         except StorageError as error:
             self.result.failed[f"{path} at {store.name}"] = str(error)
             return None
         if facts and (did := did_in_path(path, facts.bytes, facts.adler32)):
             return did, facts.bytes, facts.adler32, path
+        if not facts and incarnation_of(path) and not trust_in(store).knows_absence:
+            self.result.failed[f"{path} at {store.name}"] = f"{MAY_BE_AWAY} If it is gone, a new dump will show that."
         self.result.unnamed += bool(facts)
         return None
 

@@ -109,7 +109,7 @@ def _short_of_a_claim(
     if one.error:
         return Change(file, file.state, note=one.error)
     if one.bytes is None:
-        return _not_found(file, grid.stores[store])
+        return _not_found(file, grid.stores[store], deleting=not grid[DELETION_PAUSED])
     if original and one.adler32 is None:
         return Change(file, file.state)  # The original has only just appeared. The next pass asks for the checksum.
     if file.state is DarkState.SIGHTED:
@@ -126,14 +126,15 @@ def _short_of_a_claim(
     return None
 
 
-def _not_found(file: DarkFile, store: Store) -> Change:
+def _not_found(file: DarkFile, store: Store, *, deleting: bool) -> Change:
     """Where a data server may be away, it stays in the count until a dump lacks it too.
 
-    One that Kestrel wrote and that was never seen has been deleted since the dump, as most have.
+    One that Kestrel wrote and that was never seen has been deleted since the dump, as most have, if Kestrel is
+    `deleting` at all. After a restore it is not, and such a file is one to recover.
     """
     if file.state is DarkState.DELETING:
         return Change(file, DarkState.DELETED)
-    if trust_in(store).knows_absence or file.unseen or (file.bytes is None and incarnation_of(file.path)):
+    if trust_in(store).knows_absence or file.unseen or (deleting and file.bytes is None and incarnation_of(file.path)):
         return Change(file, None)
     return Change(file, DarkState.SUSPECTED, note="it is not found, but a data server may be away")
 
