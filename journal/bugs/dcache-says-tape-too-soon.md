@@ -1,0 +1,15 @@
+# dCache's `TAPE` was believed of a file that was only on a write pool
+
+**Found by:** an independent test of earlier leads, by a model
+
+**How it showed:** Behind a proxy that answers as dCache's source does, a failed archival counted, and the disk copy was deleted.
+
+**Cause:** dCache says NEARLINE of any file that is in no read link.
+
+**Fix:** At that kind, a new or rescued replica that shows as `TAPE` is brought online, and counts only at `DISK_AND_TAPE`.
+Adopted files are still taken at its word, since each would need a recall. No real dCache was run.
+
+**Cost:** One recall for a file that left the buffer before the verifier looked.
+
+**Test:** `tests/audit/test_write_offs.py`, `test_a_dcache_that_says_tape_is_believed_only_of_a_file_that_is_online_too`. Seen to
+fail without the fix. The find's script is clean.
