@@ -37,7 +37,7 @@ STORES = {"A": {}, "B": {}, "C": {}}
 async def running_rig(database_url, folder, stores=STORES):
     await migrate(database_url)
     with Issuer(folder) as issuer, Standins(folder, issuer, stores) as sites:
-        rig = Rig(NodeConfig(database_url, str(issuer.identity.ca_file)), sites)
+        rig = Rig(NodeConfig(database_url, ca_file=str(issuer.identity.ca_file)), sites)
         try:
             await rig.db.run(partial(_populate, issuer, sites))
             await rig.set_quota("*", None)
