@@ -1,6 +1,7 @@
 """Restores that have no catalogue to ask what was undone or revoked since the backup."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -16,22 +17,32 @@ def keys(cluster):
     return {row["id"] for row in cluster.sql("SELECT id FROM signing_keys")}
 
 
-@pytest.mark.parametrize("loss", ["tables", "database", "cluster"])
+@pytest.mark.parametrize("loss", ["tables", "database", "cluster", "disk"])
 def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_path, loss):
     cluster = start_cluster(SETTINGS, grid=GRID)
-    for name in ("erased", "dated"):
-        upload(cluster.client, tmp_path, f"demo:{name}-set", name)
-    cluster.client.post("/v1/erasures/demo/erased-set")
+    if loss == "disk":
+        cluster.stop()
+        subprocess.run(["cp", "-a", cluster.dir / "catalogue", tmp_path / "snapshot"], check=True)
+        cluster.start()
+    upload(cluster.client, tmp_path, "demo:dated-set", "dated")
+    with cluster.client_as("ada", "first") as ada:
+        upload(ada, tmp_path, "ada:erased-set", "erased")
+        ada.post("/v1/erasures/ada/erased-set")
     dated = cluster.json("rule", "add", "demo:dated-set", "one copy at B, delete after 1 day")["id"]
     cluster.cli("backup", tmp_path / "backup")
     leaked = keys(cluster)
-    cluster.cli("erase", "demo:erased-set", "--undo")
+    cluster.cli("erase", "ada:erased-set", "--undo")
     cluster.cli("rotate", "keys", "--leaked")
     cluster.client.put("/v1/password", {"username": "ada", "password": "second"})
     if loss == "tables":
         cluster.sql("DROP TABLE identities, erasures CASCADE")
     elif loss == "database":
         as_admin(cluster, "DROP DATABASE kestrel WITH (FORCE)")
+    elif loss == "disk":
+        cluster.stop()
+        shutil.rmtree(cluster.dir / "catalogue")
+        (tmp_path / "snapshot").rename(cluster.dir / "catalogue")
+        cluster.start()
     else:
         old, cluster = cluster, start_cluster(SETTINGS, grid=GRID)
         for store in old.stores:
@@ -39,14 +50,15 @@ def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_pat
     restored = cluster.json("restore", tmp_path / "backup", "--yes")
 
     assert cluster.json("erase", "--list") == [] and not cluster.json("rule", "show", dated)["erases"]
-    assert [row[1] for row in listed(restored) if row[0] == "erasure"] == ["demo:dated-set", "demo:erased-set"]
+    assert [row[1] for row in listed(restored) if row[0] == "erasure"] == ["ada:erased-set", "demo:dated-set"]
+    assert len(cluster.json("rule", "list", "ada:erased-set", "--all")) == 1
     assert keys(cluster) and not keys(cluster) & leaked
     assert cluster.sql("SELECT name FROM accounts WHERE status = 'active'") == [{"name": "root"}]
     cluster.cli("account", "suspend", "ada", "--undo")
     with pytest.raises(CannotAuthenticate):
         cluster.client_as("ada", "first").whoami()
     assert (restored["replaced"] is None) == (loss == "database")
-    assert ("new password" in restored["notes"][1]) == (loss != "cluster")
+    assert ("new password" in "".join(restored["notes"])) == (loss in ("tables", "database"))
     (tmp_path / "after").write_text("The stores take the new key.")
     cluster.cli("upload", tmp_path / "after", "--to", "B", "--dataset", "demo:after-set")
     cluster.cli("recover")

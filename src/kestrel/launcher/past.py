@@ -14,6 +14,9 @@ from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
 from kestrel.storage.tokens import new_signing_key
 
+_NEWEST_NAME = "SELECT id, created_at FROM dids WHERE state = 'registered' ORDER BY id DESC LIMIT 1"
+_HAS_NAME = "SELECT true FROM dids WHERE id = $1 AND created_at = $2"
+
 
 class Past:
     def __init__(self, retired: str, on_server: list[Earlier], trusted: bool, unseen: bool) -> None:
@@ -35,11 +38,13 @@ class Past:
         """Those that were replaced since the backup. They can no longer change, so the cluster need not wait."""
         async with replaced.opened(staged_url) as backup:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
-            horizon = await backup.read(ledger.horizon)
+            horizon, newest = await backup.read(ledger.horizon), await backup.read(lambda tx: tx.row(_NEWEST_NAME))
         found = {one.name: one for one in self._on_server if one.at > horizon}
         with suppress(Unreadable):
             async with replaced.opened(live_url) as live:
-                found |= {one.name: one for one in await live.read(ledger.handed_on)}
+                found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
+                if newest and found.keys() <= done:  # With no restore since, only a disk that was put back lacks it.
+                    self._unseen |= not await live.read(lambda tx: tx.value(_HAS_NAME, *newest))
         for one in sorted((one for one in found.values() if one.name not in done), key=lambda one: one.at):
             self._earlier[one.name] = one
             with suppress(Unreadable):
