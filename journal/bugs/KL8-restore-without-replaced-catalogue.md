@@ -16,4 +16,5 @@ listing takes a pass over the metadata and memberships of both catalogues, befor
 be listed, and a rule's extension that was lost with it is not known.
 
 **Test:** `tests/launcher/test_restoring_blind.py`, `test_what_no_catalogue_can_confirm_does_not_come_back`, and
-`tests/launcher/test_restoring_again.py`, `test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed`.
+`tests/launcher/test_restoring_again.py`, `test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed`. It failed
+without the fix.

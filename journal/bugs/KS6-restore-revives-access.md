@@ -11,4 +11,5 @@ root. `--trust-backup` keeps them.
 
 **Cost:** After a disaster an administrator must let each account in again, and set its passwords. Sites must fetch a new key.
 
-**Test:** `tests/launcher/test_restoring_blind.py`, `test_what_no_catalogue_can_confirm_does_not_come_back`.
+**Test:** `tests/launcher/test_restoring_blind.py`, `test_what_no_catalogue_can_confirm_does_not_come_back`. It failed without the
+fixes, at an earlier step than this bug's.

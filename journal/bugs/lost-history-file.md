@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/launcher/test_backup_of_three.py`, which now removes them.
+**Test:** `tests/launcher/test_backup_of_three.py`, which now removes them. It failed without the fix. The find's script is clean
+afterwards.

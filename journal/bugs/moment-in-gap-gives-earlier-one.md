@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/launcher/test_backup_folder.py`, `test_a_moment_in_a_gap_is_refused_however_short_that_is`.
+**Test:** `tests/launcher/test_backup_folder.py`, `test_a_moment_in_a_gap_is_refused_however_short_that_is`. It failed without the
+fix.

@@ -13,6 +13,7 @@ restore that needs more is refused. The backup takes a new base when a tablespac
 that is made and dropped within ten seconds causes no new base, so that gap lasts until the regular one, and the status does not
 show it.
 
-**Test:** `tests/launcher/test_backup_faults.py`, `test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores`.
+**Test:** `tests/launcher/test_backup_faults.py`, `test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores`. It
+failed without the fixes, at an earlier step than this bug's. The find's script is clean afterwards.
 
 **Not built:** A mount namespace was considered. Containers forbid it.

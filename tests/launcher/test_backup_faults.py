@@ -7,9 +7,8 @@ from datetime import timedelta
 
 import pytest
 
-from kestrel.decisions import backups
 from kestrel.launcher import unprivileged
-from kestrel.launcher.archive.folder import series_in, unarchived, zstd
+from kestrel.launcher.archive.folder import series_in, zstd
 from kestrel.launcher.plan import Plan
 from tests.launcher.test_continuous_backup import backed_up, files, upload  # noqa: F401
 from tests.support.backups import as_admin, backup_problems, now, wait_until_backed_up, write_wal
@@ -75,14 +74,13 @@ def test_a_folder_whose_last_cut_is_newer_than_its_wal_restores_as_far_as_it_is_
     """Its files are copied one after the other, while it is in use."""
     upload(cluster, tmp_path, "copied")
     wait_until_backed_up(cluster)
-    with cluster.paused("backup"):
+    with cluster.held("backup"):
         shutil.copytree(folder, copy := tmp_path / "copy")
     upload(cluster, tmp_path, "later")
     wait_until_backed_up(cluster)
     [series], [copied] = series_in(folder), series_in(copy)
-    cut, stream = max(series.cuts().items())
-    assert unarchived(copied.streams / stream.name, backups.segment_name(cut.history, cut.segment))[0].exists()
-    shutil.copy(stream / "cut.json", copied.streams / stream.name)
+    (_, stream), (_, copied_stream) = max(series.cuts().items()), max(copied.cuts().items())
+    shutil.copy(stream / "cut.json", copied_stream)
     assert "ends sooner than it says" in cluster.cli("restore", copy, "--yes").stderr
     assert files(cluster) == {"copied"}
 

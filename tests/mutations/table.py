@@ -223,6 +223,12 @@ MUTATIONS = {
         "elif False:",
         "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
     ),
+    "restore-unconfirmed-access": Mutation(
+        "launcher/past.py",
+        "if not self._trusted and (missing or not self._live_is_read):",
+        "if False:",
+        "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
+    ),
     "recover-once": Mutation(
         "catalogue/restoring/refilling.py",
         "set(files) - await detached(tx, dataset, files)",
