@@ -30,6 +30,7 @@ class Rule:
     erases: bool
     by_upload: bool
     order: "Order | None" = None  # Of its "delete after", as it was given.
+    gained: int = 0  # The moment at which it was inherited.
 
 
 @dataclass
@@ -138,7 +139,12 @@ class Model:
         order.begun = True
         for uuid, rule in list(self.rules.items()):
             named = order.cause in ("erase", "lifetime") or (order.cause == "delete after" and rule.by_upload)
-            if named and (rule.on, rule.account) == (name, order.owner) and not rule.locked:
+            if (
+                named
+                and (rule.on, rule.account) == (name, order.owner)
+                and not rule.locked
+                and rule.gained < order.given
+            ):
                 order.ended[uuid] = self.rules.pop(uuid)
 
     def watch_windows(self):
@@ -220,4 +226,4 @@ class Model:
                 thing.maker, thing.inherited = heir, next(MOMENTS)
         for rule in self.rules.values():
             if rule.account == leaver:
-                rule.account, rule.erases = heir, False
+                rule.account, rule.erases, rule.gained = heir, False, next(MOMENTS)

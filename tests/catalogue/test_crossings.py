@@ -17,7 +17,7 @@ from kestrel.model.files import DidKind
 from kestrel.verification.adoption import adopt
 from tests.support.audit import Audit
 from tests.support.rig import did, only
-from tests.support.rule_steps import add_as, change_store, expire, new_account, sql
+from tests.support.rule_steps import END_WINDOWS, add_as, change_store, expire, new_account, sql
 
 
 async def is_live(rig, name):
@@ -49,12 +49,12 @@ async def test_a_rule_that_comes_and_goes_within_the_window_starts_it_anew(rig, 
     assert (await rig.db.run(lambda tx: erasures.erase(tx, did("set"), rig.author))).stage == "window"
     rule = await rig.add_rule("all", "A")
     await (rig.remove_rule(rule) if ending == "removed" else rig.detach("all", "set"))
-    await sql(rig, "UPDATE erasures SET due = watched_now()")
+    await sql(rig, END_WINDOWS)
     await expire(rig)
     assert await is_live(rig, "set")
     assert await sql(rig, "SELECT due - now() BETWEEN '55 min' AND '1h' FROM erasures") == [(True,)]
     await sql(rig, "UPDATE event_batches SET at = at - '1h'::interval")
-    await sql(rig, "UPDATE erasures SET due = watched_now()")
+    await sql(rig, END_WINDOWS)
     await expire(rig)
     assert not await is_live(rig, "set")
 

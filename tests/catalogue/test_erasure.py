@@ -18,7 +18,7 @@ from kestrel.model.files import DidKind
 from kestrel.standin.faults import set_fault
 from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import did, eventually, only
-from tests.support.rule_steps import add_as, expire, new_account, pass_time, sql
+from tests.support.rule_steps import END_WINDOWS, add_as, expire, new_account, pass_time, sql
 
 
 @pytest.fixture
@@ -103,11 +103,11 @@ async def test_erasure_waits_for_locked_rules_and_those_above_and_says_so(rig):
     assert asked.waits_for == [f"locked rule {locked.hex} of ada on t:set", f"rule {above.hex} of ada on t:top"]
     await sql(rig, "UPDATE rules SET locked = false")
     await rig.remove_rule(locked)
-    await sql(rig, "UPDATE erasures SET due = watched_now()")
+    await sql(rig, END_WINDOWS)
     await expire(rig)
     assert "set" in await live(rig)
     await rig.remove_rule(above)
-    await sql(rig, "UPDATE erasures SET due = watched_now()")
+    await sql(rig, END_WINDOWS)
     await expire(rig)
     await rig.evaluate()
     assert await live(rig) == {"top"}
@@ -153,7 +153,7 @@ async def test_delete_after_ends_the_uploads_rule_and_waits_for_the_owners_other
     await expire(rig)
     assert await live_rules(rig) == {deliberate} and await live(rig) == {"set", "f"}
     await rig.remove_rule(deliberate)
-    await sql(rig, "UPDATE erasures SET due = watched_now()")
+    await sql(rig, END_WINDOWS)
     await expire(rig)
     assert await live(rig) == set()
 
@@ -340,6 +340,7 @@ async def test_failure_2_the_reaper_does_not_outrun_a_stalled_evaluator(rig):
 async def test_a_clock_that_jumps_ahead_does_not_end_an_undo_window(rig):
     async def jump(span):
         await sql(rig, f"UPDATE erasures SET due = due - interval '{span}', asked_at = asked_at - interval '{span}'")
+        await sql(rig, f"UPDATE erasures SET window_from = window_from - interval '{span}'")
         await sql(rig, f"UPDATE event_batches SET at = at - interval '{span}'")
         await sql(rig, f"UPDATE clock SET reading = reading - interval '{span}'")
 

@@ -176,3 +176,15 @@ async def test_a_restore_revives_no_order_whose_lapse_the_expirer_had_yet_to_see
     async with restored_beside(rig, postgres_server, tmp_path / "backup") as restored:
         await wait_months(restored)
     assert list(rig.on_disk("f")) == ["A"]
+
+
+@pytest.mark.parametrize("asked_again", [False, True])
+async def test_an_order_does_not_end_a_rule_that_its_owner_has_inherited_since(rig, bob, asked_again):
+    await rig.upload("f", "A")
+    await add_as(rig, bob.account, "f", "A")
+    await give_lifetime(rig, "f", rig.author)
+    await retire(rig, "bob", "ada")
+    if asked_again:
+        await give_lifetime(rig, "f", rig.author)
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ([] if asked_again else ["A"])

@@ -11,7 +11,7 @@ from kestrel.model.files import DidKind
 from kestrel.model.names import Did
 from tests.support.orders import DAY, attach_as, erase, second_account, under_way
 from tests.support.rig import did, only
-from tests.support.rule_steps import expire, new_account, pass_time, retire, sql
+from tests.support.rule_steps import END_WINDOWS, expire, new_account, pass_time, retire, sql
 
 
 @pytest.fixture(autouse=True)
@@ -77,7 +77,7 @@ async def test_a_file_gets_a_window_when_another_accounts_dataset_ends_at_the_sa
     await put_in_bobs_dataset(rig, bob)
     await rig.db.run(lambda tx: erasures.erase(tx, BOBS, bob))
     if order == "f":  # His goes just before her window would have ended.
-        await sql(rig, "UPDATE erasures SET due = watched_now() WHERE account = $1", bob.account)
+        await sql(rig, f"{END_WINDOWS} WHERE account = $1", bob.account)
         await pass_time(rig, 3 * DAY - 10)
         await expire(rig)
     else:
@@ -127,3 +127,14 @@ async def test_a_restore_starts_every_window_anew(rig):
     await pass_time(rig, 20)
     await rig.db.run(erasing.make_final)
     assert await under_way(rig) == []
+
+
+@pytest.mark.parametrize(("window", "days"), [("9d", 9), ("1d", 3)])
+async def test_an_open_window_grows_with_the_setting_and_ends_when_it_is_shown_to(rig, window, days):
+    await rig.upload("f", "A")
+    await erase(rig, "f", rig.author)
+    await rig.set("erasure.window", window)
+    left = only(await under_way(rig)).due - only(await sql(rig, "SELECT now()"))[0]
+    assert abs(left - timedelta(days=days)) < timedelta(minutes=5)
+    assert await after(rig, days * DAY - 10) == {"f"}
+    assert await after(rig, 20) == set()

@@ -78,13 +78,13 @@ def test_files_that_were_saved_from_an_erasure_outlive_a_restore(cluster, tmp_pa
     for did in ("demo:new", "demo:ruled"):
         cluster.client.add_rule(did, where="A")
     if finished:
-        cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
         cluster.cli("settings", "set", "erasure.window=0s")
+        cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
         cluster.wait_until(lambda: not on_disk(cluster, "unwanted"))
 
     [note] = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
-    cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
     cluster.cli("settings", "set", "erasure.window=0s")
+    cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM erasures") and not on_disk(cluster, "unwanted"))
 

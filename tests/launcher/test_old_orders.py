@@ -45,3 +45,25 @@ def test_an_administrators_old_orders_lapse_with_that_account_and_the_owners_do_
         cluster.cli("account", "suspend", "adam")
         cluster.wait_until(lambda: threatened() == {"ada:erased.ada", "ada:dated.ada"})
         cluster.check()
+
+
+def test_an_inherited_delete_after_lapses_and_a_file_that_was_released_late_gets_its_window(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster") as cluster:
+        with cluster.client_as("ada", "ada's password") as ada:
+            ada.post("/dids/ada/left", {"type": "DATASET"})
+            ada.add_rule("ada:left", sentence="one copy at A, delete after 1 seconds")
+            cluster.wait_until(lambda: ada.get("/v1/erasures", did="ada:left"))
+        cluster.cli("account", "retire", "ada", "--heir", "root")
+        (file := tmp_path / "late").write_bytes(b"physics")
+        cluster.cli("upload", file, "--to", "A", "--dataset", "demo:set")
+        rule = cluster.client.add_rule("demo:late", where="A")
+        cluster.cli("erase", "demo:set")
+        cluster.cli("rule", "remove", rule.id)
+        cluster.upgrade()
+        cluster.wait_until(lambda: [one["did"] for one in cluster.json("erase", "--list")] == ["demo:set"])
+        cluster.sql("DELETE FROM window_restarts WHERE did IN (SELECT did FROM erasures)")  # Its own rule's end.
+        cluster.sql("UPDATE erasures SET due = watched_now(), window_from = window_from - interval '3 days'")
+        cluster.wait_until(lambda: "demo:set" not in [one["did"] for one in cluster.json("erase", "--list")])
+        assert [(one["did"], one["cause"]) for one in cluster.json("erase", "--list")] == [
+            ("demo:late", "with its dataset")
+        ]

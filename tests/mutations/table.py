@@ -72,8 +72,8 @@ MUTATIONS = {
     ),
     "tape-for-undo": Mutation(
         "decisions/sparing.py",
-        "if not store.tape or store.draining:\n        return None",
-        "if True:\n        return None",
+        "elif wanting:",
+        "elif False:",
         "catalogue/test_tape_for_undo.py::test_delete_after_keeps_its_tape_copies_while_it_waits",
     ),
     "kept-by-rule": Mutation(ENDING, "return not rule.draining", "return False", KEEPS),

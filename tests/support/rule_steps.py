@@ -79,6 +79,13 @@ async def pass_time(rig, minutes):
     await sql(rig, f"UPDATE erasures SET displaced = displaced || {due}", timedelta(minutes=minutes))
 
 
+# Makes every erasure due, as if its undo window had begun long ago. What has restarted one since then still counts.
+END_WINDOWS = """
+WITH earlier AS (DELETE FROM window_restarts WHERE at <= (SELECT max(window_from) FROM erasures))
+UPDATE erasures SET due = watched_now(), window_from = window_from - interval '1 year'
+"""
+
+
 async def retire(rig, leaver, heir):
     """Returns what was done."""
     who = await rig.db.read(lambda tx: handover.parties(tx, leaver, heir))

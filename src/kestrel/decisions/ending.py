@@ -59,6 +59,7 @@ class Cover(NamedTuple):
     locked: bool = False
     by_upload: bool = False
     draining: bool = False  # A drain's own rule only carries the file away, and ends by itself with the file.
+    since: int = 0  # When it passed to its account, in the sequence of orders and rights.
 
     def __str__(self) -> str:
         return f"{'locked ' * self.locked}rule {self.uuid.hex} of {self.account_name} on {self.target}"
@@ -150,7 +151,9 @@ def rules_ended(subject: Subject, order: Order) -> list[Cover]:
     if judge(subject, order).void:
         return []
     own = [
-        rule for rule in subject.rules if (rule.did, rule.account) == (subject.id, order.account) and not rule.locked
+        rule
+        for rule in subject.rules
+        if (rule.did, rule.account) == (subject.id, order.account) and not rule.locked and rule.since <= order.serial
     ]
     if order.cause is Cause.DELETE_AFTER:
         return [rule for rule in own if rule.by_upload]
@@ -193,6 +196,8 @@ def will_take(file: Subject, orders: Mapping[int, Collection[Order]]) -> list[Pa
 def _lost_right(subject: Subject, order: Order) -> str | None:
     """Anyone may put anyone's file in a dataset, so the right is tested for each file too."""
     giver, owners = order.giver, subject.owners(order.serial)
+    if not giver.account:
+        return "an earlier version of Kestrel did not record who asked for it"
     if not giver.active:
         return f"the account {giver.name}, which asked for it, is no longer active"
     if not giver.admin and giver.account not in owners:

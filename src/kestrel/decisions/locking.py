@@ -87,6 +87,11 @@ class Relocking:
         """The stores at which the rule's account already pays for the files."""
         return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == rule.account}
 
+    def used_by_others(self, rule: Rule, file: File) -> set[int]:
+        """The stores at which other rules lock the file, as far as they have been applied."""
+        by_rule = self._old | self._for_all | self._for_one.get(file.id, {})
+        return {lock.store for id_, locks in by_rule.items() if id_ != rule.id for lock in locks}
+
     def apply(
         self,
         files: list[File],

@@ -55,20 +55,31 @@ def _owed_to_stuck_rules(file: File) -> int:
     return max(asked.values(), default=0)
 
 
-def kept_for_undo(store: Store, erasures: Iterable[Undoable], grid: Grid, now: datetime) -> datetime | None:
-    """Until when a spare copy stays because of these erasures, at least. A tape copy is too dear to make again.
+def kept_for_undo(file: File, store: Store, erasures: Iterable[Undoable], grid: Grid) -> datetime | None:
+    """Until when a spare copy stays because of these erasures, at least.
 
+    A tape copy is too dear to make again, and one on disk stays only if its rule might have no source for it.
     An erasure can wait for years, and then keeps only what an undo would want back. A drain waits for none.
     """
-    if not store.tape or store.draining:
+    if store.draining:
         return None
     dates = []
     for stage, due, ended in erasures:
+        wanting = [rule for rule in ended if store.id in grid.index.matching(rule.terms.expression) | {*rule.leaving}]
+        if not store.tape and all(_keeps_a_source(file, rule.terms.source_expression, grid) for rule in wanting):
+            continue
         if stage != "waiting":
             dates.append(due)
-        elif any(store.id in grid.index.matching(rule.terms.expression) for rule in ended):
-            dates.append(now + grid[ERASURE_WINDOW])
-    return max(now + SOON, *dates) if dates else None
+        elif wanting:
+            dates.append(file.seen_at + grid[ERASURE_WINDOW])
+    return max(file.seen_at + SOON, *dates) if dates else None
+
+
+def _keeps_a_source(file: File, expression: str | None, grid: Grid) -> bool:
+    if expression is None:
+        return True
+    locked = {lock.store for lock in file.locks}
+    return any(id_ in locked or grid.stores[id_].tape for id_ in grid.index.matching(expression) & {*file.holders})
 
 
 def waiting_rules(file: File) -> set[int]:

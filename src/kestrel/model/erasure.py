@@ -21,10 +21,11 @@ class EndedRule(msgspec.Struct):
     by_upload: bool
     clause_ends: tuple[datetime | None, ...] | None = None
     stores: tuple[int, ...] | None = None
+    leaving: tuple[int, ...] = ()  # As in `CameBack`.
 
     @classmethod
-    def of(cls, rule: Rule, *, by_upload: bool = False) -> "EndedRule":
-        kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores
+    def of(cls, rule: Rule, *, by_upload: bool = False, leaving: tuple[int, ...] = ()) -> "EndedRule":
+        kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, leaving
         return cls(rule.uuid, rule.account, rule.terms, *kept)
 
 

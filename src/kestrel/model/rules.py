@@ -1,5 +1,6 @@
 """A rule: an account's wish for copies of everything beneath a DID."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field, fields, replace
 from datetime import datetime, timedelta
 from enum import StrEnum
@@ -103,6 +104,13 @@ SAME_END = timedelta(hours=1)  # Rules of one lifetime, made one after the other
 OPTIONS = tuple(one.name for one in fields(Terms) if one.name != "clauses")  # They are columns of `rules` too.
 
 
+class CameBack(Struct, frozen=True):
+    """What is known of the locks that a rule had before an erasure ended it, besides its chosen stores."""
+
+    leaving: tuple[int, ...] = ()  # Where it may have kept old copies until its new ones were made.
+    taken: tuple[int, ...] = ()  # The chosen stores of the other rules that were ended with it.
+
+
 @dataclass(frozen=True, slots=True)
 class RuleRequest:
     did: Did
@@ -116,7 +124,10 @@ class RuleRequest:
     by_upload: bool = False  # Such an erasure ends this rule too.
     clause_lifetimes: ClauseLifetimes = None
     sentence: str | None = None  # If one was given. Its "until" gives another lifetime each time that it is read.
-    stores: tuple[int, ...] | None = None  # For a rule that comes back: those that it had for all its files.
+    came_back: CameBack | None = None
+    # For a rule that comes back: the stores that it had for all its files, or else for each dataset.
+    stores: tuple[int, ...] | None = None
+    placements: Mapping[int, tuple[int, ...]] | None = None
     giver: int | None = None  # The account that asks, which may be an administrator's. By default the rule's own.
 
 
@@ -137,6 +148,7 @@ class Rule:
     avoid: tuple[int, ...] = ()  # Stores that get new copies only if nothing else fits.
     erases: bool = False
     clause_ends: tuple[datetime | None, ...] | None = None  # When the clause lifetimes are over.
+    came_back: CameBack | None = None
 
     @property
     def wish(self) -> str:

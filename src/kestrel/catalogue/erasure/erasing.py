@@ -91,10 +91,10 @@ async def make_final(tx: Tx) -> bool:
             raise Retry("it joined another collection meanwhile")
         cases = await orders.cases(tx, ids)
         clear = set(await erasures.reconsider(tx, cases))
-        for id_, still_open in await tx.rows(SQL.restart_windows, list(clear), tx.grid[ERASURE_WINDOW]):
-            if still_open:
-                clear.remove(id_)
-                tx.events.append(Event("erasure.postponed", id_, detail="it changed, so its window started anew"))
+        for id_, restarted in await tx.rows(SQL.extend_windows, list(clear), tx.grid[ERASURE_WINDOW]):
+            clear.remove(id_)
+            why = "it changed, so its window started anew" if restarted else "the window was made longer"
+            tx.events.append(Event("erasure.postponed", id_, detail=why))
         for row in due:
             subject, order = cases[row["did"]]
             if row["did"] in clear and row["did"] in held:

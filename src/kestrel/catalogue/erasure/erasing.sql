@@ -11,15 +11,17 @@ RETURNING true;
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
 JOIN collections c ON c.id = up.ancestor;
 
--- name: restart_windows
-UPDATE erasures e SET window_from = restarted, due = greatest(e.due, restarted + $2::interval)
-FROM erasures asked, window_restart(asked.did, asked.account) restarted
-WHERE asked.did = ANY($1::bigint[]) AND e.did = ANY($1) AND e.did = asked.did AND restarted > e.window_from
-RETURNING e.did, e.due > (SELECT watched_now());
+-- name: extend_windows
+UPDATE erasures e SET due = later.due, window_from = greatest(e.window_from, later.restart)
+FROM (SELECT did, window_from, window_restart(did, account) AS restart, window_end(asked, $2) AS due
+      FROM erasures asked WHERE did = ANY($1::bigint[]) OFFSET 0) later
+WHERE e.did = later.did AND e.did = ANY($1) AND later.due > (SELECT watched_now())
+RETURNING e.did, later.restart > later.window_from;
 
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
 final AS (UPDATE erasures SET stage = 'final', due = now(), ended = '[]' WHERE did = ANY($1)),
+placed AS (DELETE FROM ended_placements WHERE did = ANY($1)),
 from_parents AS (DELETE FROM links WHERE child = ANY($1) AND parent <> ALL($1))
 DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM collections WHERE id = parent);
 

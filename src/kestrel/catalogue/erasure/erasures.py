@@ -3,7 +3,6 @@
 scheduled -> waiting (for other rules) <-> window (in which to undo it) -> final
 """
 
-from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
@@ -14,18 +13,17 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.erasure import orders, subjects
+from kestrel.catalogue.erasure import ended_rules, orders, subjects
 from kestrel.catalogue.erasure.orders import Case
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import rules, twins
+from kestrel.catalogue.policy import rules
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Cause, Giver, Order
-from kestrel.model.erasure import EndedRule, Stage
-from kestrel.model.errors import KestrelError, UnsupportedOperation
+from kestrel.model.erasure import Stage
+from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import Did
-from kestrel.model.rules import RuleRequest
 from kestrel.model.settings import DELETION_PAUSED, ERASURE_WINDOW
 
 SQL = statements_beside(__file__)
@@ -99,15 +97,9 @@ async def begin(tx: Tx, taken: Mapping[int, Case]) -> None:
     own = [rule.id for subject, _ in taken.values() if subject for rule in subject.rules if rule.did == subject.id]
     # Judged again once the rules are taken, since one may just have been locked or given away.
     rows = {row["id"]: row for row in await tx.rows(SQL.take_rules, own)}
-    ended: dict[int, list[EndedRule]] = defaultdict(list)
-    ids = []
-    for subject, order in (await orders.cases(tx, taken)).values():
-        for cover in ending.rules_ended(subject, order) if subject else ():
-            if cover.id in rows:
-                rule = rules.from_row(rows[cover.id])
-                ended[rule.did].append(EndedRule.of(rule, by_upload=cover.by_upload))
-                ids.append(rule.id)
-    await rules.end(tx, ids, "rule.erased")
+    cases = (await orders.cases(tx, taken)).values()
+    covers = [cover for subject, order in cases if subject for cover in ending.rules_ended(subject, order)]
+    ended = await ended_rules.end(tx, [rows[cover.id] for cover in covers if cover.id in rows])
     await tx.for_all(SQL.begin, ((id_, msgspec.json.encode(ended[id_]).decode()) for id_ in taken))
     await reconsider(tx, await orders.cases(tx, taken))
 
@@ -171,7 +163,8 @@ async def undo(tx: Tx, did: Did, author: Author) -> Undone:
 
 async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
     entry.check_author(author)
-    undone = await _restate(tx, await tx.rows(SQL.cancel, [entry.id]), author.person)
+    cancelled = await tx.rows(SQL.cancel, [entry.id])
+    undone = Undone(bool(cancelled), *await ended_rules.restate(tx, cancelled, author.person))
     if entry.did not in await dids.find(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
     if undone.cancelled:
@@ -182,45 +175,9 @@ async def _undo(tx: Tx, entry: Entry, author: Author) -> Undone:
 async def take_back(tx: Tx, ids: Collection[int], person: str | None) -> None:
     """Calls off these orders and no others, so a lifetime whose place one took is in force again."""
     rows = await tx.rows(SQL.cancel, list(ids))
-    await _restate(tx, rows, person)
+    await ended_rules.restate(tx, rows, person)
     if displaced := [row["displaced"] for row in rows if row["displaced"]]:
         await lapse(tx, await orders.cases(tx, await tx.column(SQL.put_back, displaced)))
-
-
-async def _restate(tx: Tx, rows: Sequence[asyncpg.Record], person: str | None) -> Undone:
-    """States again the rules that these cancelled erasures ended."""
-    wanted = [
-        (
-            id_,
-            RuleRequest(
-                Did(*name),
-                one.account,
-                one.terms,
-                one.expires_at - now if one.expires_at else None,
-                one.uuid,
-                one.subscription,
-                person,
-                by_upload=one.by_upload,
-                clause_lifetimes=tuple(end - now if end else None for end in one.clause_ends or ()) or None,
-                stores=one.stores,
-            ),
-        )
-        for id_, ended, now, name, _ in rows
-        for one in msgspec.convert(ended, list[EndedRule])
-        if name and (not one.expires_at or one.expires_at > now)
-    ]
-    undone = Undone(cancelled=bool(rows))
-    if not (requests := [request for _, request in wanted]):
-        return undone
-    await tx.execute(SQL.free_rule_ids, [request.uuid for request in requests])
-    # A refusal would cost the copies that were kept for this. And the ended rules' locks may still use the quota.
-    for (id_, request), outcome in zip(wanted, await twins.bring_back(tx, requests), strict=True):
-        if not isinstance(outcome, KestrelError):
-            undone.restored_rules.append(outcome.uuid.hex)
-        else:
-            undone.refused_rules.append(f"{request.terms.wish}: {outcome.message}")
-            tx.events.append(Event("rule.refused", id_, request.uuid, detail=undone.refused_rules[-1]))
-    return undone
 
 
 async def call_off_for_leaver(tx: Tx, account: int, most: int) -> int:

@@ -35,11 +35,6 @@ RETURNING did, ended, now(), (SELECT ARRAY[scope, name] FROM names WHERE id = e.
 INSERT INTO erasures SELECT (jsonb_populate_record(NULL::erasures, displaced::jsonb)).* FROM unnest($1::text[]) displaced
 RETURNING did;
 
--- name: free_rule_ids
--- An ended rule's row lingers until its locks have gone.
-WITH forgotten AS (DELETE FROM stated_rules WHERE uuid = ANY($1::uuid[]))
-UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended IS TRUE;
-
 -- name: was_erased
 SELECT state = 'erased' FROM dids WHERE (scope, name) = ($1, $2) AND state <> 'abandoned';
 
@@ -59,8 +54,7 @@ WHERE r.uuid = ANY($1::uuid[]) AND r.expires_at IS NOT NULL ORDER BY r.expires_a
 
 -- name: of_dids
 SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause, e.stage, e.ended,
-    CASE e.stage WHEN 'window' THEN greatest(e.due, window_restart(e.did, e.account) + $2::interval) + (SELECT unwatched())
-        ELSE e.due END AS due
+    CASE e.stage WHEN 'window' THEN window_end(e, $2) + (SELECT unwatched()) ELSE e.due END AS due
 FROM erasures e JOIN dids d ON d.id = e.did JOIN accounts a ON a.id = e.account
 WHERE e.did = ANY($1::bigint[]) ORDER BY d.id;
 

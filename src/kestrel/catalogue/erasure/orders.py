@@ -92,15 +92,17 @@ async def doomed(tx: Tx, file_ids: Collection[int]) -> set[int]:
 
 
 async def kept_for_undo(tx: Tx, replicas: Iterable[tuple[File, int]]) -> dict[int, dict[int, datetime]]:
-    """Until when these spare replicas must stay, by file and store. Only those on tape cost a statement."""
+    """Until when these spare replicas must stay, by file and store. Those on disk seldom need looking up."""
     stores = tx.grid.stores
-    asked = [(file, stores[store]) for file, store in replicas if stores[store].tape and file.available]
+    asked = [(file, stores[store]) for file, store in replicas if len(file.available) > 1]
+    if not all(store.tape for _, store in asked) and not await tx.value(SQL.any_with_sources):
+        asked = [(file, store) for file, store in asked if store.tape]
     erasures: dict[int, list[Undoable]] = defaultdict(list)
     for row in await tx.for_all(SQL.begun_above, {(file.id,) for file, _ in asked}):
         ended = msgspec.convert(row["ended"], list[EndedRule])
         erasures[row["file"]].append(Undoable(row["stage"], row["due"], ended))
     kept: dict[int, dict[int, datetime]] = {}
     for file, store in asked:
-        if until := sparing.kept_for_undo(store, erasures[file.id], tx.grid, file.seen_at):
+        if until := sparing.kept_for_undo(file, store, erasures[file.id], tx.grid):
             kept.setdefault(file.id, {})[store.id] = until
     return kept

@@ -1,6 +1,6 @@
 -- name: orders
 -- Those of the erasures of the DIDs $1, or of the rules $2. A right that was given, or given back, later does not count.
-SELECT e.key, e.cause, e.account, e.serial, e.giver, coalesce(g.name, e.person, ''),
+SELECT e.key, e.cause, e.account, e.serial, e.giver, coalesce(g.name, ''),
     g.admin IS TRUE AND 'admin' <> ALL(since), g.status IS NOT DISTINCT FROM 'active' AND 'active' <> ALL(since)
 FROM (SELECT did AS key, cause, account, serial, giver, person FROM erasures WHERE did = ANY($1::bigint[])
       UNION ALL SELECT id, 'delete after', account, order_serial, order_giver, order_person FROM rules
@@ -19,3 +19,6 @@ FROM unnest($1::bigint[]) asked (file),
     LATERAL (SELECT DISTINCT ancestor FROM above(asked.file || ARRAY(SELECT dataset FROM contents c WHERE c.file = asked.file))) up,
     LATERAL (SELECT * FROM erasures WHERE did = up.ancestor OFFSET 0) e
 WHERE e.stage <> 'scheduled' OR e.due <= now();
+
+-- name: any_with_sources
+SELECT true FROM erasures WHERE ended @? '$[*].terms.source_expression ? (@ != null)' ORDER BY did LIMIT 1;

@@ -15,6 +15,6 @@ FROM names d JOIN collections c USING (id) WHERE d.id = ANY($1::bigint[]);
 
 -- name: covers
 SELECT up.did, r.id, r.uuid, r.did, d.scope || ':' || d.name, r.account, a.name, r.locked, r.by_upload,
-    EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id))
+    EXISTS (SELECT FROM drain_moves m WHERE (m.file, m.rule) = (r.did, r.id)), coalesce(r.gained, 0)
 FROM above($1::bigint[]) up JOIN rules r ON r.did = up.ancestor AND NOT r.ended
 JOIN accounts a ON a.id = r.account JOIN dids d ON d.id = r.did;

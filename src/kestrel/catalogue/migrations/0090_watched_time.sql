@@ -33,3 +33,10 @@ CREATE FUNCTION window_restart(bigint, integer) RETURNS timestamptz LANGUAGE plp
 BEGIN
     RETURN greatest(window_restart($1), (SELECT max(at) FROM rights_given WHERE account = $2), (SELECT restarted FROM clock));
 END $$;
+
+-- Migration 0008 took from the history what had restarted the windows of 0.1, but not the releases of their files.
+INSERT INTO window_restarts (did, at)
+SELECT did, at FROM events
+WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window' AND serial = 0)
+    AND at > (SELECT min(asked_at) FROM erasures WHERE stage >= 'window' AND serial = 0)
+    AND kind IN ('rule.removed', 'rule.expired', 'content.detached') AND (SELECT kind FROM dids WHERE id = did) = 'file';

@@ -28,6 +28,9 @@ $$;
 -- Both keep the serial 0, which is older than every right that has been given.
 UPDATE erasures SET giver = giver_of(person, account) WHERE serial = 0 AND giver = account AND person IS NOT NULL;
 
+-- A retirement under 0.1 put the leaver's orders in the heir's name, and left no sure trace of which they were.
+UPDATE erasures SET giver = 0 WHERE serial = 0 AND (giver <> account OR person IS NULL) AND EXISTS (SELECT FROM leavers);
+
 UPDATE rules r SET order_serial = 0, (order_person, order_giver) = (
     SELECT person, giver_of(person, r.account) FROM (SELECT (
         SELECT actor FROM events_of(r.did)

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Set
+from collections.abc import Collection, Hashable, Iterable, Set
 from contextlib import suppress
 from operator import itemgetter
 
@@ -16,6 +16,7 @@ from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.decisions.plans import Plan
 from kestrel.decisions.portions import Portion
+from kestrel.decisions.returning import likeliest
 from kestrel.model.errors import KestrelError
 from kestrel.model.files import LIVE, File
 from kestrel.model.rules import Grouping, Rule
@@ -113,7 +114,8 @@ class _Coverage:
         left = {account: self._purse.budgets[account].copy() for account in {rule.account for rule, _ in unplaced}}
         awaited = {dataset: set[int]().union(*filter(None, self._above[dataset].values())) for dataset in units}
         for rule, dataset in sorted(unplaced, key=lambda pair: -units[pair[1]][0].bytes):
-            units[dataset][0].awaited = awaited[dataset]
+            complete = filter(units[dataset][0].complete_at, units[dataset][0].present)
+            units[dataset][0].awaited = self._as_before(rule, complete, awaited[dataset]) or awaited[dataset]
             if stores := self._choose_beside_others(rule, units[dataset][0], left[rule.account]):
                 awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
@@ -123,6 +125,9 @@ class _Coverage:
         if rule.id not in self._placers:
             self._placers[rule.id] = planning.placer_for(rule.terms, self._grid, self._free, rule.avoid)
         return self._placers[rule.id]
+
+    def _as_before(self, rule: Rule, holders: Iterable[int], used: Collection[int]) -> set[int]:
+        return likeliest(holders, used, rule.came_back, self._placer(rule)) if rule.came_back else set()
 
     def _choose_beside_others(self, rule: Rule, unit: Unit, left: Budget) -> Stores:
         """Prefers room that no earlier choice counts on. That is only a preference, since datasets may share files."""
@@ -146,14 +151,25 @@ class _Coverage:
         held = relocking.paid_at(rule)
         for (run, present), same in kinds.items():
             for lot in self._purse.lots(rule, same):
-                stores = self._choose_for_lot(rule, lot, present, held, reserved_at=runs[run - 1][1] if run else ())
+                awaited = (
+                    self._as_before(rule, present, relocking.used_by_others(rule, lot[0])) if rule.came_back else ()
+                )
+                stores = self._choose_for_lot(rule, lot, present, held, runs[run - 1][1] if run else (), awaited)
                 relocking.apply(lot, rule, stores)
 
     def _choose_for_lot(
-        self, rule: Rule, lot: list[File], present: Stores, held: set[int], reserved_at: Stores
+        self,
+        rule: Rule,
+        lot: list[File],
+        present: Stores,
+        held: set[int],
+        reserved_at: Stores,
+        awaited: Collection[int],
     ) -> Stores:
         size = sum([file.bytes for file in lot])
-        unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), held, dict.fromkeys(held, size))
+        unit = Unit(
+            lot[0].id, len(lot), size, dict.fromkeys(present, size), held, dict.fromkeys(held, size), awaited=awaited
+        )
         if kept := self._placer(rule).keeps(unit):
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)

@@ -16,9 +16,9 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import pending, planning, quotas, rule_ids
+from kestrel.catalogue.policy import pending, planning, quotas, returning, rule_ids
 from kestrel.decisions import plans
-from kestrel.decisions.placement import Unit, weight_of
+from kestrel.decisions.placement import weight_of
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import (
     AccessDenied,
@@ -34,7 +34,7 @@ from kestrel.model.errors import (
 from kestrel.model.events import Event
 from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.rules import OPTIONS, Clause, ClauseLifetimes, Grouping, Rule, RuleRequest, Terms
+from kestrel.model.rules import OPTIONS, CameBack, Clause, ClauseLifetimes, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
 
 SQL = statements_beside(__file__)
@@ -57,6 +57,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
     columns = {name: row[name] for name in (*same, "stuck_since", "erases")}
     columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
+    columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
     return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
 
 
@@ -153,8 +154,6 @@ async def add(
             if not anyhow:
                 check_terms(request.terms, tx.grid, Terms(request.terms.clauses) if reworded else None)
                 check_lifetime(request.lifetime)
-            if target.id in too_wide and request.stores:
-                units[target.id] = [Unit(target.id, 0, 0, current=request.stores)]
             if target.id in too_wide and not anyhow:
                 raise (Lengthy if briefly else RequestTooLarge)(
                     f"{request.did} holds over {planning.MOST_UNITS:,} collections. State a rule for each part."
@@ -163,7 +162,7 @@ async def add(
                 request = replace(request, by_upload=True)
             placer = planning.placer_for(request.terms, tx.grid, free, seed=target.id)
             subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
-            planner = planning.plan_anyhow if anyhow else partial(planning.plan, briefly=briefly)
+            planner = partial(returning.plan, request=request) if anyhow else partial(planning.plan, briefly=briefly)
             plan = await planner(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
             outcomes.append(refusal)
@@ -209,6 +208,8 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     for request, _, _ in accepted:
         if request.clause_lifetimes:
             await set_clause_lifetimes(tx, ids[request.uuid], request.clause_lifetimes)
+    back = ((ids[one.uuid], msgspec.json.encode(one.came_back).decode()) for one, _, _ in accepted if one.came_back)
+    await tx.for_all(SQL.note_return, back)
     await tx.for_all(
         SQL.note_shortfall, ((ids[one.uuid], plan.shortfall) for one, _, plan in accepted if plan.shortfall)
     )

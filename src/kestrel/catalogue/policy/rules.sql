@@ -31,6 +31,10 @@ ON CONFLICT DO NOTHING RETURNING id, uuid;
 UPDATE rules r SET shortfall = new.shortfall FROM unnest($1::bigint[], $2::text[]) new (id, shortfall)
 WHERE r.id = new.id AND r.id = ANY($1);
 
+-- name: note_return
+UPDATE rules r SET came_back = new.came_back::jsonb FROM unnest($1::bigint[], $2::text[]) new (id, came_back)
+WHERE r.id = new.id AND r.id = ANY($1);
+
 -- name: place
 INSERT INTO placements (rule, dataset, stores)
 SELECT rule, dataset, stores::int[] FROM unnest($1::bigint[], $2::bigint[], $3::text[]) new (rule, dataset, stores)

@@ -1,0 +1,15 @@
+-- name: paying_at
+SELECT account, ARRAY(SELECT part FROM totals WHERE kind = 'usage' AND subject = account AND files > 0)
+FROM unnest($1::int[]) account;
+
+-- name: keep_placements
+INSERT INTO ended_placements SELECT r.did, r.uuid, p.dataset, p.stores FROM rules r JOIN placements p ON p.rule = r.id
+WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' LIMIT $2;
+
+-- name: take_placements
+DELETE FROM ended_placements WHERE did = ANY($1::bigint[]) RETURNING rule, dataset, stores;
+
+-- name: free_rule_ids
+-- An ended rule's row lingers until its locks have gone.
+WITH forgotten AS (DELETE FROM stated_rules WHERE uuid = ANY($1::uuid[]))
+UPDATE rules SET uuid = gen_random_uuid() WHERE uuid = ANY($1::uuid[]) AND ended IS TRUE;
