@@ -6,10 +6,12 @@
 
 **Cause:** A subscription keeps its sentence, and the grammar had changed.
 
-**Fix:** A migration rewords each sentence that has not been changed since 0.1 with "plus" and "anywhere", so it means what it
+**Fix:** A migration rewords each sentence in an upgrade straight from 0.1 with "plus" and "anywhere", so it means what it
 did. No code for the old grammar is kept.
 
-**Cost:** A match that was half served at the upgrade may make its rule once more. A subscription that was changed under 0.2 keeps
+**Cost:** A match that was half served at the upgrade may make its rule once more. A catalogue that has run under 0.2 keeps
 that release's reading.
 
 **Test:** `tests/catalogue/test_old_sentences.py`. It failed without the fix. The find's script now exits with 0.
+
+**Tried and failed:** Rewording every subscription that was older than 0.2 changed what some had meant throughout that release.

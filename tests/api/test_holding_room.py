@@ -13,7 +13,8 @@ import psutil
 import psycopg
 import pytest
 
-from tests.support.api import running_api
+from tests.support.api import ROOT_PASSWORD, running_api
+from tests.support.cluster import wait_until
 from tests.support.database import fresh_database
 
 PRELUDE = """
@@ -129,3 +130,29 @@ def test_a_sign_in_is_refused_at_once_while_the_catalogue_cannot_commit(postgres
 def resume(process):
     with suppress(psutil.NoSuchProcess):
         process.resume()
+
+
+@pytest.fixture
+def little_room(root):
+    root.ok("PUT", "/v1/settings", {"api.calls_at_once": "100"})
+    root.ok("GET", "/ready")
+    yield
+    wait_until(lambda: root("PUT", "/v1/settings", {"api.calls_at_once": "10000"}).ok)
+    root.ok("GET", "/ready")
+
+
+def test_unread_answers_count_only_against_their_own_account(root, little_room):
+    ann = root.acting_as("ann")
+    with closing(begun(ann, "POST", "/large", b"[]", X_Rucio_Auth_Token=ann.token)) as paused:
+        assert paused.getresponse().status == 200
+        assert (ann("GET", "/scopes").status_code, root("GET", "/scopes").status_code) == (429, 200)
+
+
+def test_a_sign_in_takes_its_room_only_once_it_has_come(root, little_room):
+    with ExitStack() as idle:
+        for number in range(6):
+            idle.enter_context(
+                closing(begun(root, "POST", "/v1/login", source=f"127.0.2.{number + 1}", Content_Length=9))
+            )
+        time.sleep(0.5)
+        assert root.log_in("root", ROOT_PASSWORD)

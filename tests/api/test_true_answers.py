@@ -42,6 +42,7 @@ def test_a_long_pattern_is_refused(root):
 def test_a_long_text_is_not_worked_on_once_for_each_item(root):
     reply = root("POST", "/replicas/bad/dids", {"rse": "x" * 20_000, "dids": [FILE] * 200})
     assert reply.status_code == 400 and len(reply.content) < 1000
+    assert root("POST", "/v1/downloads", {"dids": ["s:d"], "where": "|".join("A" * 2000)}).ok
 
 
 @pytest.mark.parametrize("condition", [{"charge.gt": "0"}, {"charge.gte": "+1"}, {"field.lt": "2"}])

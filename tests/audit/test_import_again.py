@@ -90,7 +90,7 @@ class SmallRucio(ThreadingHTTPServer):
             case ["accounts", _, "attr"]:
                 return [self.attributes]
             case ["accounts", _, "identities"]:
-                return []
+                return [{"type": "OIDC", "identity": f"SUB={self.name}, ISS=https://iam.example.org/"}]
             case ["accounts", _, "limits", "local"]:
                 return [dict.fromkeys("AB", self.limit)]
             case ["scopes", "owner"]:
@@ -217,3 +217,20 @@ def test_a_store_has_its_switches_as_soon_as_it_has_an_address(rucio, monkeypatc
         GridImport(rucio, client, Ledger(lambda *_: None)).run()
     store = client.get("/rses/SHUT")
     assert store["protocols"] and not (store["availability_write"] or store["availability_delete"])
+
+
+def test_a_repeat_takes_back_no_hand_over_and_lets_nobody_in_again(rucio):
+    rule, client = rucio.add_rule(), rucio.cluster.client
+    assert rucio.run() == {}
+    rucio.cluster.cli("quota", "set", "root", "*", "1GB")
+    client.put(f"/v1/rules/{rule['id']}", {"account": "root"})
+    [member] = client.get(members := f"/accounts/{rucio.name}/identities")
+    client.delete(members, {"identity": member["identity"]})
+    assert rucio.run().keys() == {f"rule {rule['id']}", f"identity {member['identity']} of {rucio.name}"}
+    assert ours(rucio, rule)["account"] == "root" and client.get(members) == []
+
+
+def test_a_repeat_does_not_check_again_what_kestrel_lists(rucio):
+    assert rucio.run() == {}
+    (rucio.cluster.store_root("A") / rucio.name / "old-first").unlink()
+    assert rucio.run() == {}

@@ -42,7 +42,7 @@ class Call:
     signed_in: SignIn | None = None
     # What `admission` has given it.
     party: Hashable = ""  # Its account, or its address on a public route.
-    room = 0
+    room = unread = 0
     turn: tuple[Turns, Turn] | None = None
     overran = False
     tried_to_write = committed = False

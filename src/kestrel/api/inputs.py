@@ -1,5 +1,6 @@
 """Turns a request into a handler's typed arguments, and refuses what is past a limit before any work is done."""
 
+import re
 from collections import Counter
 from collections.abc import Callable
 from functools import cache
@@ -19,6 +20,7 @@ LARGEST_PUBLIC_BODY = 100_000
 MOST_ITEMS = 25_000  # Files, DIDs, rules or keys in one call, however they are nested.
 MOST_VALUES = 500_000  # In a body. Decoded, each takes up to twenty times its text.
 LONGEST_SHARED = 2000  # Characters. Expressions have a limit of their own.
+_EXPRESSION = re.compile("expression|where")
 _NUL = b"\\u0000"
 MANY = msgspec.Meta(max_length=MOST_ITEMS)
 
@@ -80,7 +82,7 @@ def _check_shared_texts(body: msgspec.Struct) -> None:
     """A text that stands beside a list is worked on, and may be quoted, once for each item."""
     values = msgspec.structs.asdict(body)
     for name, text in values.items() if any(isinstance(one, list) for one in values.values()) else ():
-        if isinstance(text, str) and len(text) > LONGEST_SHARED and "expression" not in name:
+        if isinstance(text, str) and len(text) > LONGEST_SHARED and not _EXPRESSION.search(name):
             raise InvalidObject(f"`{name}` may have {LONGEST_SHARED:,} characters. Nothing was changed.")
 
 

@@ -41,7 +41,9 @@ END $$;
 
 -- A membership's time does not say whether the person or the account was revoked, so it counts for the person.
 INSERT INTO revoked_people
-SELECT i.name, max(m.revoked_at) FROM identities i JOIN memberships m ON m.identity = i.id
-WHERE i.name LIKE 'SUB=%' AND m.revoked_at IS NOT NULL GROUP BY 1;
+SELECT name, max(at) FROM (
+    SELECT i.name, m.revoked_at FROM identities i JOIN memberships m ON m.identity = i.id
+    UNION ALL SELECT identity, at FROM departures) revoked (name, at)
+WHERE name LIKE 'SUB=%' AND at IS NOT NULL GROUP BY 1;
 
 SELECT revoke_lapsed_tokens();

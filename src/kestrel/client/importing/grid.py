@@ -108,10 +108,14 @@ class GridImport:
             elif str(attribute["value"]).lower() in ("true", "1") and not self._kestrel.get(path)["admin"]:
                 # The right may have been taken away here since an earlier run.
                 self._ledger.problems[f"rights of {name}"] = "It is an administrator in Rucio, and not in Kestrel."
-        for identity in self._rucio.values(f"{path}/identities"):
-            if identity["type"] == "OIDC":
-                with self._ledger.trying(f"identity {identity['identity']}"), suppress(Duplicate):
-                    self._kestrel.post(f"{path}/identities", {"identity": identity["identity"], "authtype": "OIDC"})
+        theirs = {one["identity"] for one in self._rucio.values(f"{path}/identities") if one["type"] == "OIDC"}
+        for identity in sorted(theirs - {one["identity"] for one in self._kestrel.get(f"{path}/identities")}):
+            with self._ledger.trying(f"identity {identity} of {name}"):
+                if not new:  # It may have been removed here since an earlier run.
+                    raise UnsupportedOperation(
+                        "It is a member in Rucio, and not in Kestrel. Add it, or remove it there."
+                    )
+                self._kestrel.post(f"{path}/identities", {"identity": identity, "authtype": "OIDC"})
         limits = self._rucio.get(f"{path}/limits/local")
         for expression, limit in self._rucio.get(f"{path}/limits/global").items():
             limits[expression] = min(limit["limit"], limits.get(expression, math.inf))

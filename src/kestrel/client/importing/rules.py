@@ -67,16 +67,16 @@ class RuleImport:
         self._add(reworded)
 
     def _follow(self, rule: dict[str, Any], ours: Rule) -> None:
-        """Since an earlier run it may have been extended, locked or handed over. Nothing is shortened or unlocked."""
+        """Since an earlier run it may have been extended or locked. Nothing is shortened or unlocked."""
         wanted, end, change = _request(rule), _end(rule), {}
         if ours.expires_at and (end is None or end > ours.expires_at + SAME_TIME):
             change["lifetime"] = wanted["lifetime"]
         if rule["locked"] and not ours.locked:
             change["locked"] = True
-        if rule["account"] != ours.account:
-            change["account"] = rule["account"]
         if change:
             self._kestrel.put(route("v1", "rules", rule["id"]), change)
+        if rule["account"] != ours.account:  # Either side may have handed it over.
+            self._report(rule, f"It is {rule['account']}'s in Rucio, and {ours.account}'s in Kestrel.")
         if ours.copies < rule["copies"]:
             self._report(rule, f"It asks for {rule['copies']} copies in Rucio, and for {ours.copies} in Kestrel.")
 

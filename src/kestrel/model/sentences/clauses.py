@@ -79,6 +79,10 @@ class Wish:
         return any(one.settles_medium or one.follows_or for one in (*self.wanted, *self.unwanted))
 
     @property
+    def medium_in_a_name(self) -> bool:
+        return any(place.medium_apart for one in self.wanted for place in one.places)
+
+    @property
     def says_where(self) -> bool:
         return bool(self.wanted or self.unwanted or self.apart_by)
 
@@ -119,7 +123,7 @@ class ClauseReader:
 
     def read(self, joint: str, *, first: bool) -> Wish:
         start = self._words.position
-        if first and self._words.take(*_SEND):
+        if verb := first and self._words.take(*_SEND):
             self._included(wish := Wish(1, says_copies=True))
         else:
             wish = self._count(joint, first=first)
@@ -144,6 +148,8 @@ class ClauseReader:
             else:
                 break
         wish.said = self._words.since(start)
+        if verb == "archive to" and not wish.settles_medium:
+            raise ambiguous(wish.said, 'Add "on tape" or "on disk".')
         self._check_alternatives(wish)
         return wish
 

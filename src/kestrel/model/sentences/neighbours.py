@@ -139,7 +139,7 @@ def _borrow(before: Wish, wish: Wish, index: StoreIndex, *, medium_given: bool) 
         raise ambiguous(said, "Give the second in full.")
     named_store = any(one.settles_medium for one in before.locations)
     if not before.media:
-        if wish.another and named_store:
+        if (wish.another and named_store) or before.medium_in_a_name:
             raise ambiguous(said, 'Say "on disk", "on tape" or "anywhere" for the second.')
         return
     if not placed and not wish.another:  # "One on tape and one in Asia" sets a medium against a place.
@@ -165,6 +165,7 @@ def _check_reach(before: Wish, wish: Wish, index: StoreIndex) -> None:
         elif close and before.copies == wish.copies and before.wanted == before.media and not before.unwanted:
             shared = index.matching(expression_of(before.wanted + wish.locations, []))
             reaches |= bool(before.media) and not before.apart_by and len(shared) >= before.copies
+    reaches |= wish.medium_in_a_name and bool(before.locations) and not before.settles_medium
     reaches |= close and bool(wish.apart_by) and not before.apart_by and before.copies > 1
     if reaches:
         raise ambiguous(
