@@ -87,7 +87,8 @@ class Ledger:
         for change in evidence.changes:
             if change.op != "delete":
                 written[change.path] = change.time
-                paths[name_in(change.path)].append(change.path)
+                if change.op != "put":  # Only Kestrel's copy of an upload is a replica.
+                    paths[name_in(change.path)].append(change.path)
             elif synthetic.name_in(change.path) is None:
                 deleted[change.path] = change.time
             else:

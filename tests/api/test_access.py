@@ -55,7 +55,8 @@ def things_of(mei):
     mei.ok("POST", "/v1/uploads/finish", {"attempts": [ticket["attempt"] for ticket in tickets]})
     unfinished = start_upload(mei, loose, "A")
     things = {"account": "mei", "scope": "mei", "rse": "A", "key": "colour", "rule_id": rule["id"]}
-    things |= {"name": name, "file": file, "loose": loose, "unused": unused, "url": tickets[1]["url"]}
+    (listed,) = mei.ok("POST", "/v1/downloads", {"dids": [f"mei:{file}"], "where": "B"})
+    things |= {"name": name, "file": file, "loose": loose, "unused": unused, "url": listed["sources"][0]["url"]}
     return World(None, things, attempt=unfinished["attempt"], open_url=unfinished["url"])
 
 

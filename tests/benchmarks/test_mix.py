@@ -71,7 +71,11 @@ class Story:
                 ]
                 if rule.source:
                     self.seen.uploads.append(Upload(name, rule.id, rule.complete, rule.complete + 0.2))
-                    self.stores[rule.source].changes.append(Change(rule.complete + 0.1, "put", f"{path[:-1]}f"))
+                    self.stores[rule.source].changes += [
+                        Change(rule.complete + 0.1, "put", f"{path[:-5]}fffff"),
+                        Change(rule.complete + 0.15, "copy", f"{path[:-1]}f"),
+                        Change(rule.complete + 1, "delete", f"{path[:-5]}fffff"),
+                    ]
         self.path, self.changes = self.paths[self.rule.id], self.stores[self.rule.store].changes
 
     def change(self, op):

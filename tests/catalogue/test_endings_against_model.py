@@ -98,8 +98,7 @@ class History:
         name, thing = self.new_name("file")
         upload = uploads.Upload(self.dids[name], 1, zlib.adler32(b"x"), "A", self.author(thing.maker))
         file, replica = only(await self.run(lambda tx: uploads.start(tx, [upload])))
-        self.rig.sites["A"].plant(file.path(replica), b"x")
-        await self.rig.checker.claimed(file, replica, None)
+        await self.rig.arrive(file, replica, b"x")
         self.model.things[name] = thing
         for _ in range(self.chance.choice([0, 1, 1, 2])):
             await self.attach(name)

@@ -5,12 +5,13 @@ import random
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
+from datetime import timedelta
 from functools import partial
 
 import pytest
 
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.lifecycle import collections, uploads
+from kestrel.catalogue.lifecycle import collections, replicas, uploads
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, keepers, limits, rules
 from kestrel.model.errors import DuplicateRule, InsufficientAccountLimit
@@ -76,9 +77,10 @@ class World:
         file = self.files[did := self.chance.choice(unfinished)]
         store, attempts = file.open.popitem()
         fault = self.chance.choice([None, None, "it is missing"])
-        await self.rig.db.run(
-            partial(uploads.conclude, findings=[uploads.Finding(file.id, x, fault) for x in attempts])
-        )
+        scratch = replicas.Scratch(file.id, store, timedelta(hours=1), rescue=True)
+        [copy] = [None] if fault else await self.rig.db.run(partial(replicas.begin_scratch, wanted=[scratch]))
+        findings = [uploads.Finding(file.id, x, fault, copy=copy) for x in attempts]
+        await self.rig.db.run(partial(uploads.conclude, findings=findings))
         if not fault:
             file.arrived.add(store)
         elif not file.open and not file.arrived:

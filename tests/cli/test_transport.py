@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from kestrel.client import Client, Profile, read_rucio_config, route, transport
-from kestrel.client.stores import HASTY, PATIENT, StoreFailure, Stores
+from kestrel.client.stores import HASTY, PATIENT, StoreFailure, Stores, sum_up
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import (
     CannotAuthenticate,
@@ -154,7 +154,7 @@ def test_a_store_may_redirect_an_upload_to_its_data_server(server, tmp_path):
     (tmp_path / "file").write_bytes(b"events")
     server.script = [b"HTTP/1.1 307 X\r\nLocation: /pool\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", (201, "")]
     moved = []
-    Stores(None).put(f"{server.url}/door", tmp_path / "file", 6, moved.append)
+    Stores(None).put(f"{server.url}/door", tmp_path / "file", sum_up(tmp_path / "file", int), moved.append)
     assert (server.seen, sum(moved)) == ([("/door", b"events"), ("/pool", b"events")], 6)
 
 
@@ -163,7 +163,7 @@ def test_a_busy_store_is_waited_for_unless_another_has_the_file(server, tmp_path
     whole = b"HTTP/1.1 200 OK\r\nContent-Length: 6\r\nConnection: close\r\n\r\nevents"
     server.script = [(429, ""), (429, ""), (201, ""), (429, "x" * 2_000_000), whole, (429, "")]
     sent, received = [], []
-    Stores(None).put(server.url, file, 6, sent.append)
+    Stores(None).put(server.url, file, sum_up(file, int), sent.append)
     with file.open("wb") as into:
         assert Stores(None).get(server.url, into, 3_000_000, received.append, PATIENT).size == 6
         with pytest.raises(StoreFailure, match="429"):

@@ -153,7 +153,7 @@ def test_dumps_on_any_server_lead_to_repair_and_to_cleaning(cluster, servers, tm
     wait_until(lambda: not dark.exists(), LONG)
 
 
-def test_an_upload_url_writes_one_file_at_one_server(cluster, servers):
+def test_an_upload_url_writes_at_one_server_and_cannot_hide_the_replica(cluster, servers):
     """A refused overwrite makes XRootD's redirector forget the file, and send the next try to another server."""
 
     def put(url, data):
@@ -165,5 +165,9 @@ def test_an_upload_url_writes_one_file_at_one_server(cluster, servers):
     finish = partial(cluster.client.post, "/v1/uploads/finish", {"attempts": [ticket["attempt"]]})
     wait_until(lambda: finish()[0]["state"] == "available", LONG, every=0.5)
     through_redirector = servers[0].site.store.url + ticket["url"].partition("/data/")[2]
-    assert [put(url, b"other") for url in (ticket["url"], *[through_redirector] * 3)] == [403] * 4
-    assert [path.read_bytes() for root in roots(servers) for path in root.glob("demo/*/once.*")] == [b"first"]
+    assert 403 in [put(ticket["url"], b"other") for _ in range(3)]  # The path is free again once it is deleted.
+    assert [put(through_redirector, b"other") for _ in range(3)] == [403] * 3
+    url = cluster.cli("replica", "urls", "demo:once").stdout.strip()
+    assert [requests.get(url, verify=cluster.ca_file, timeout=60).content for _ in range(3)] == [b"first"] * 3
+    own = [path for root in roots(servers) for path in root.glob("demo/*/once.*") if path.name not in ticket["url"]]
+    assert [path.read_bytes() for path in own] == [b"first"]

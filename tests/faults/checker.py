@@ -117,10 +117,10 @@ def rules_come_true(h):
             yield "P1 what is listed in the end is on the disk", copy not in _sound_at_the_end(file) and f"{copy}"
 
 
-def _deletions(h):
+def _deletions(h, *, sent_too=False):
     """Those of good copies of files."""
     for file in h.files.values():
-        for copy in file.copies:
+        for copy in file.copies + file.sent * sent_too:
             if -NEVER < copy.written <= copy.deleted < copy.damaged:
                 yield file, copy
 
@@ -178,13 +178,14 @@ def last_copies_stay(h):
     windows = {
         call.answer[0].get("url"): h.soonest(call.sent, UPLOAD_WINDOW) for call in h.calls["upload"] if call.done
     }
-    for file, copy in _deletions(h):
+    for file, copy in _deletions(h, sent_too=True):
         late = (copy.store, copy.path) in given_up or windows.get(copy.path, NEVER) < copy.written
         if late and copy.deleted + h.slack < file.verified:
             continue
         if file.verified < NEVER and _protected(h, file, copy.deleted):
             moment = copy.deleted
-            others = [c for c in file.copies if c.written <= moment + h.slack and moment < min(c.deleted, c.damaged)]
+            peers = file.copies + file.sent * (copy in file.sent)
+            others = [c for c in peers if c.written <= moment + h.slack and moment < min(c.deleted, c.damaged)]
             yield "P4 the last good copy stays", not others and f"{copy} was the last of {file}"
     for file in h.files.values():
         if file.verified < NEVER and not any(d in h.erasures and not h.surely_undone(d) for d in h.parents[file.name]):
@@ -244,7 +245,12 @@ def what_should_go_goes(h):
         once_listed.add((store, path))
         if call.about.get("final") and file.name not in h.postponed:
             listed[file.name].add((store, path))
-    uploaded = {(call.about["store"], call.about["path"]) for call in h.calls["put"]}  # These may wait for a lock.
+    uploaded = set()  # These may wait for a lock: for each PUT, the first copy after it that was listed at its store.
+    for file in h.files.values():
+        shown = sorted((c for c in file.copies if (c.store, c.path) in once_listed), key=lambda c: c.written)
+        for put in file.sent:
+            made = [c for c in shown if c.store == put.store and put.written <= c.written <= put.deleted]
+            uploaded.update((c.store, c.path) for c in made[:1])
     for name, replicas in listed.items():
         rules = [rule for did, _, _ in h.above(name) for rule in h.rules_on[did] if rule.id in live]
         spare = {(store, path) for store, path in replicas - uploaded if all(store not in r.stores for r in rules)}

@@ -167,7 +167,7 @@ def replica_events_match_the_stores(h):
         elif event.op != "delete" and event.outcome in ("ok", "partial"):
             swept.discard((event.store, event.path))
     places = defaultdict(list)
-    for copy in (copy for file in h.files.values() for copy in file.copies):
+    for copy in (copy for file in h.files.values() for copy in file.copies + file.sent):
         places[file_of(copy.path), copy.store].append(copy)
     for reader, events, read_until in feeds(h):
         seen = defaultdict(Counter)
@@ -178,7 +178,7 @@ def replica_events_match_the_stores(h):
             arrivals = heard["uploaded"] + heard["copied"]
             right = (
                 sum(copy.written < read_until for copy in surely) <= arrivals + heard["recovered"]
-                and arrivals <= sum(copy.written < NEVER for copy in copies)
+                and arrivals <= sum(copy.written < NEVER for copy in copies if copy not in h.files[place[0]].sent)
                 and sum(copy.deleted < read_until for copy in surely) <= heard["deleted"]
                 and heard["deleted"] <= sum(deletions[copy.store, copy.path] for copy in copies)
             )

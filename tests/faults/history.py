@@ -44,7 +44,8 @@ class File:
     name: str
     facts: tuple[int, int]
     verified: float = NEVER  # When a client first heard that it was available.
-    copies: list[Copy] = field(default_factory=list)
+    copies: list[Copy] = field(default_factory=list)  # Kestrel's own. Only these may be listed, or count for a rule.
+    sent: list[Copy] = field(default_factory=list)  # At paths that a client had a URL for.
 
 
 @dataclass
@@ -87,6 +88,7 @@ class History:
             for call in self.calls["upload"]
         }
         self.copies = {}
+        self._given = {(call.about["store"], call.about["path"]) for call in self.calls["put"]}
         self.rules = {}
         self.rules_on = defaultdict(list)
         self.children = defaultdict(dict)
@@ -190,7 +192,7 @@ class History:
         if not (copy := self.copies.get((store, path))):
             copy = self.copies[store, path] = Copy(store, path)
             if file := self.files.get(file_of(path)):
-                file.copies.append(copy)
+                (file.sent if (store, path) in self._given else file.copies).append(copy)
         return copy
 
     def _follow_stores(self, on_disk):

@@ -109,7 +109,8 @@ class SideStories(Workload):
         name, store, content = self._name("sole"), self._rng.choice(list(self._roots)), os.urandom(1000)
         if not (path := await self._upload_sole_copy(name, store, content)):
             return
-        (self._roots[store] / path).unlink(missing_ok=True)
+        for written in (self._roots[store] / path).parent.glob(f"{name}.*"):  # The client's, and Kestrel's copy of it.
+            written.unlink(missing_ok=True)
         for _ in range(15):
             report = {"replicas": [{"did": f"{SCOPE}:{name}", "store": store}]}
             await self._call("report loss", "POST", "/v1/suspects", report, account=FRIEND)

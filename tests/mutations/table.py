@@ -158,6 +158,35 @@ MUTATIONS = {
         "not (await self._locality(file, witness)).on_tape",
         "catalogue/test_last_look.py::test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness",
     ),
+    # Listing an upload.
+    "clients-path-rescued-in-place": Mutation(
+        "daemons/verifier.py",
+        "unsafe = replica.state is ReplicaState.DELETING or replica.signed",
+        "unsafe = replica.state is ReplicaState.DELETING",
+        "transfers/test_upload_copies.py::test_a_lost_file_is_rescued_from_the_clients_path_by_a_copy",
+    ),
+    "upload-settles": skipping(
+        "decisions/transitions.py",
+        "not file.available and store.settling",
+        "transfers/test_upload_copies.py::test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read",
+    ),
+    "settled-upload-is-read": Mutation(
+        "daemons/verifier.py",
+        "await self._fault_in_bytes(file, replica) if worth_reading(file, facts) else ",
+        "",
+        "transfers/test_upload_copies.py::test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read",
+    ),
+    "upload-md5": skipping(
+        "verification/upload_copies.py",
+        "not trusted",
+        "transfers/test_upload_copies.py::test_other_bytes_with_the_same_adler32_are_never_listed",
+    ),
+    "loose-path-outlasts-its-token": Mutation(
+        "catalogue/copies/loose_paths.sql",
+        "until - seen_at <= '0'",
+        "true",
+        "transfers/test_loose_paths.py::test_a_clients_path_is_watched_until_its_token_has_ended",
+    ),
     # Answering only what a standby has.
     "cancelled-commit": Mutation(CONNECTIONS, "connection.add_log_listener(_drop_if_unreplicated)", "pass", CANCELLED),
     "cancelled-commit-returns": Mutation(

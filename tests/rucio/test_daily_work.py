@@ -137,6 +137,28 @@ def test_repeating_a_half_finished_upload_finishes_it(cluster, mei, new_file, da
     assert all(one.name.endswith(known) for one in cluster.store_files("GENEVA_DISK") if one.name.startswith(path.name))
 
 
+@pytest.mark.parametrize("claimed", [False, True])
+def test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it(cluster, mei, new_file, dataset, claimed):
+    path = new_file()
+    mei.upload([item(path, f"{dataset}-first", rse="CHICAGO_DISK")])
+    (url,) = mei.lfns2pfns("GENEVA_DISK", [f"mei:{path.name}"]).values()
+    signed = mei.get_signed_url("GENEVA_DISK", "kestrel", "write", url)
+    assert requests.put(signed, path.read_bytes(), verify=cluster.ca_file).ok
+    if claimed:
+        mei.update_replicas_states("GENEVA_DISK", [did(path) | {"state": "A"}])
+    mei.upload([item(path, dataset) | {"register_after_upload": True}])
+    assert [one["name"] for one in mei.list_content("mei", dataset)] == [path.name]
+
+
+def test_an_edit_that_keeps_the_adler32_is_refused_when_it_is_registered_after_its_upload(mei, new_file):
+    path = new_file(b"cut=121\n")
+    mei.upload([item(path)])
+    path.write_bytes(b"cut=202\n")
+    with pytest.raises(RucioError, match="another MD5"):
+        mei.upload([item(path, rse="CHICAGO_DISK") | {"register_after_upload": True}])
+    assert replicas(mei, path)["rses"].keys() == {"GENEVA_DISK"}
+
+
 def test_a_checksum_without_its_leading_zeros_is_the_same_checksum(cluster, mei, new_file):
     path = new_file(b"a")
     mei.add_replicas("GENEVA_DISK", [did(path) | {"bytes": 1, "adler32": "620062", "state": "C"}])
@@ -167,7 +189,8 @@ def test_a_claim_at_a_silent_store_is_accepted_and_listed_only_once_checked(clus
         mei.update_replicas_states("CHICAGO_DISK", [file | {"state": "A"}])
         listed = replicas(mei, file["name"], all_states=True)
         assert (listed["states"], listed["rses"]) == ({"CHICAGO_DISK": "COPYING"}, {})
-    cluster.wait_until(lambda: replicas(mei, file["name"])["rses"] == {"CHICAGO_DISK": [url]})
+    listed = cluster.wait_until(lambda: replicas(mei, file["name"], signature_lifetime=60)["rses"])
+    assert requests.get(*listed["CHICAGO_DISK"], verify=cluster.ca_file).content == b"a"
 
 
 @pytest.fixture

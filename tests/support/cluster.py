@@ -27,6 +27,13 @@ from kestrel.launcher.plan import Plan
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
 
+_CLIENTS_PATHS = """
+    SELECT FROM replicas r JOIN replicas copy USING (file, store) JOIN stores s ON s.id = store
+    WHERE file = ANY(%s::bigint[]) AND s.name = %s AND r.incarnation & 1048575 = 1048575
+        AND r.state IN ('leftover', 'deleting') AND r.read_at IS NOT NULL AND copy.state = 'available'
+        AND (r.keep_until IS NULL OR r.keep_until < now() + '30s')
+"""
+
 
 def wait_until(condition, timeout=60, *, every=0.05, what=None):
     """Returns the condition's first true value."""
@@ -150,7 +157,19 @@ class Cluster:
         return list(Plan.load(self.directory).standins)
 
     def store_root(self, store):
-        return self.directory.store_root(store)
+        """It first lets the reaper delete what clients wrote there, which stays for a moment beside Kestrel's copy."""
+        root = self.directory.store_root(store)
+        if written := set(root.glob("*/*/*fffff")) - self._lingering:
+            ids = [int(path.name.rpartition(".")[2].partition("-")[0], 16) for path in written]
+            try:
+                wait_until(lambda: not self.sql(_CLIENTS_PATHS, [ids, store]), 40)
+            except (AssertionError, psycopg.OperationalError):  # The test has stopped deletion, or the catalogue.
+                self._lingering |= written
+        return root
+
+    @cached_property
+    def _lingering(self):
+        return set()
 
     def store_files(self, store):
         return sorted(path for path in self.store_root(store).rglob("*") if path.is_file())

@@ -53,8 +53,7 @@ async def under_way(rig):
 async def upload_as(rig, author, name):
     upload = uploads.Upload(name, 7, zlib.adler32(b"results"), "A", author)
     file, replica = only(await rig.db.run(lambda tx: uploads.start(tx, [upload])))
-    rig.sites["A"].plant(file.path(replica), b"results")
-    await rig.checker.claimed(file, replica, None)
+    await rig.arrive(file, replica, b"results")
 
 
 async def attach_as(rig, author, parent, child):

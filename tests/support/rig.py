@@ -18,12 +18,15 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
-from kestrel.model.files import DidKind
+from kestrel.decisions import transitions
+from kestrel.decisions.sparing import spare
+from kestrel.model.files import DidKind, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.node import NodeConfig
 from kestrel.model.rules import Clause, RuleRequest, Terms
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
+from kestrel.verification.checks import fault_of
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.remains import remains_of
 from kestrel.verification.uploads import UploadChecker
@@ -57,6 +60,21 @@ async def _populate(issuer, sites, tx):
     for name, site in sites.sites.items():
         statement = "INSERT INTO stores (name, url, tape, settling, kind) VALUES ($1, $2, $3, '0', $4)"
         await tx.execute(statement, name, site.store.url, site.store.tape, site.store.kind or "standin")
+
+
+async def _begin_copy(id_, upload, tx):
+    async with files.hold(tx, [id_]) as held:
+        return transitions.begin(held[id_], upload.store, ReplicaState.LEFTOVER, folder=held[id_].folder_of(upload))
+
+
+async def _forget_clients_path(id_, incarnation, tx):
+    """As the reaper would, so that a test begins with the one replica and no work."""
+    async with files.hold(tx, [id_]) as held:
+        file = held[id_]
+        file.replicas = tuple(one for one in file.replicas if one.incarnation != incarnation)
+    if not spare(file):
+        await tx.execute("DELETE FROM tasks WHERE job = 'reap' AND files = ARRAY[$1::bigint] AND holder IS NULL", id_)
+    return file
 
 
 def did(name):
@@ -112,8 +130,18 @@ class Rig:
 
     async def upload(self, name, store, data=b"physics", dataset=None):
         file, replica = await self.start_upload(name, store, data, dataset)
-        self.sites[store].plant(file.path(replica), data)
-        return await self.checker.claimed(file, replica, None)
+        return await self.arrive(file, replica, data)
+
+    async def arrive(self, file, upload, data):
+        """Leaves what a finished upload leaves in the end, with no write or deletion in the store's log."""
+        if upload.state is not ReplicaState.UPLOADING:
+            return file
+        copy = await self.db.run(partial(_begin_copy, file.id, upload))
+        self.sites[self.db.grid.stores[upload.store].name].plant(file.path(copy), data)
+        assert not await fault_of(self.context, file, copy)
+        finding = uploads.Finding(file.id, upload, None, copy=copy, claimed=True)
+        await self.db.run(lambda tx: uploads.conclude(tx, [finding]))
+        return await self.db.run(partial(_forget_clients_path, file.id, upload.incarnation))
 
     def attaching(self, parent, *children):
         request = collections.Attachment(did(parent), [did(child) for child in children], self.author)

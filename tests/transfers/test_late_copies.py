@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 from msgspec import structs
 
-from kestrel.catalogue.lifecycle import adoption, replicas
+from kestrel.catalogue.lifecycle import adoption, late_bytes, replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.daemons.mover import strays
@@ -71,5 +71,5 @@ async def test_a_late_copy_is_not_listed_for_another_file_that_has_its_id_since_
     file = await rig.upload("f", "A")
     written = structs.replace(file, name="undone")
     attempt = transitions.begin(written, rig.store("B").id, ReplicaState.COPYING, folder=folder)
-    await rig.db.run(lambda tx: replicas.delete_again(tx, written, attempt))
+    await rig.db.run(lambda tx: late_bytes.hand_over(tx, attempt.store, [written.path(attempt)]))
     assert (await rig.file("f")).replicas == file.replicas

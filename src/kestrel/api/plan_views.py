@@ -12,7 +12,7 @@ from kestrel.model.grid import Grid
 
 class Placed(msgspec.Struct):
     id: str | None = None
-    stores: list[str] = []  # This and the figures are empty if nothing had to be planned, as for a repeat.
+    stores: list[str] = []  # This and the figures are empty if a change needed no planning.
     files: int = 0
     bytes: int = 0
     bytes_to_move: int = 0

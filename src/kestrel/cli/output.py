@@ -115,9 +115,14 @@ def inline(text: object) -> str:
     return plain(str(text)).replace("\n", "\\n")
 
 
+def _as_text(value: object) -> str:
+    """A path may have bytes that are not UTF-8, which JSON cannot hold."""
+    return str(value).encode(errors="surrogateescape").decode(errors="backslashreplace")
+
+
 def as_json(value: object) -> str:
     """JSON lets some of what a terminal obeys stand unescaped. The escapes mean the same to a program."""
-    text = msgspec.json.encode(value, enc_hook=str).decode()
+    text = msgspec.json.encode(value, enc_hook=_as_text).decode()
     return text if text.isprintable() else _CONTROL.sub(lambda match: f"\\u{ord(match[0]):04x}", text)
 
 

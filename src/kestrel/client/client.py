@@ -31,6 +31,7 @@ from kestrel.model.errors import (
     DataIdentifierNotFound,
     DuplicateRule,
     InvalidObject,
+    KestrelError,
     RuleNotFound,
 )
 from kestrel.model.names import Did, parse_did
@@ -85,7 +86,7 @@ class Client(Transport):
         rename: bool = False,
         rule: bool = True,
         workers: int = WORKERS,
-        patience: float = 60,
+        patience: float | None = None,
         watcher: Watcher | None = None,
     ) -> Uploaded:
         """Puts files and folders into the dataset, which is made if need be and gets a one-copy rule at the store."""
@@ -182,8 +183,28 @@ class Client(Transport):
 
         _in_calls(children, "attached", send)
 
-    def detach(self, parent: Name, children: Name | Iterable[Name]) -> None:
-        _in_calls(children, "detached", lambda some: self.delete(route("dids", *_did(parent), "dids"), {"dids": some}))
+    def detach(self, parent: Name, children: Name | Iterable[Name]) -> int:
+        """Returns how many it detached. A repeat passes over those that an earlier run got through."""
+        refusals: list[KestrelError] = []
+        detached = 0
+
+        def send(some: list[dict[str, str]]) -> None:
+            nonlocal detached
+            doubts = self.doubts
+            try:
+                self.delete(route("dids", *_did(parent), "dids"), {"dids": some})
+            except DataIdentifierNotFound as refusal:
+                own = self.doubts > doubts  # A try whose answer was lost has done it.
+                if refusal.details.get("members") != 0 or (detached and not own):
+                    raise
+                if not own:
+                    return refusals.append(refusal)
+            detached += len(some)
+
+        _in_calls(children, "detached", send)
+        if refusals and not detached:
+            raise refusals[0]
+        return detached
 
     def files(self, did: Name) -> Iterator[File]:
         for file in self.stream("GET", route("dids", *_did(did), "files")):

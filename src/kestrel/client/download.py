@@ -1,19 +1,22 @@
-"""Fetches files into a local folder. A file gets its final name only when it is whole and its checksum is right."""
+"""Fetches files into a local folder. A file gets its final name only when it is whole, right and synced."""
 
+import errno
+import os
 import secrets
 import threading
 import time
 from collections import Counter
-from collections.abc import Mapping
-from contextlib import ExitStack, closing
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
 from kestrel.client.crew import Crew, Meter
 from kestrel.client.naming import local_paths
+from kestrel.client.private_files import sync
 from kestrel.client.records import Downloaded, File
-from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, facts_of
+from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, sum_up
 from kestrel.client.transport import Transport
 from kestrel.model.errors import KestrelError
 from kestrel.model.names import Did
@@ -25,6 +28,10 @@ SHARED = "Another of these files has the same place on this disk, as through a l
 
 class _Taken(Exception):
     """Another file has the name."""
+
+
+class _OtherMd5(Exception):
+    """Either the replica or the catalogue is wrong, and no store's check can tell which."""
 
 
 class Source(msgspec.Struct):
@@ -55,23 +62,47 @@ class Download:
         self._silences: Counter[str] = Counter()  # By store.
         self._naming = threading.Lock()
         self._delivered: set[tuple[int, int]] = set()  # Local files that have been reported as right.
+        self._disk_full: OSError | None = None
 
     def run(self) -> Downloaded:
         with closing(self._stores):
             self._crew.run({did: facts.size for did, facts in self._files.items()}, self._download)
+        for folder in self._folders:
+            with suppress(OSError):  # Not every file system syncs a folder. A name that is lost is fetched again.
+                sync(folder)
         self._result.size = sum(self._files[did].size for did in self._result.fetched)
         return self._result
 
     def _download(self, batch: list[Did]) -> None:
-        wanted = [did for did in batch if self._is_wanted(did)]
+        wanted = []
+        for did in batch:
+            with self._saving(did):
+                wanted += [did] if self._is_wanted(did) else []
         for attempt in range(TRIES):
             if not wanted:
                 break
             time.sleep(0.5 * attempt)
             wanted = self._try(wanted)
 
+    @contextmanager
+    def _saving(self, did: Did) -> Iterator[None]:
+        """What is wrong with one local file fails that file alone."""
+        try:
+            yield
+        except OSError as error:
+            self._result.failed[did] = f"Cannot save it: {error.strerror}."
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self._disk_full = error
+        except _Taken:
+            self._result.failed[did] = SHARED if self._overwrite else TAKEN
+        else:
+            return
+        self._result.unanswered.discard(did)
+
     def _is_wanted(self, did: Did) -> bool:
         path, facts = self._result.paths[did], self._files[did]
+        if self._overwrite and path.is_symlink():  # What it leads to may be replaced as another of these files.
+            return True
         try:
             if path.stat().st_size == facts.size and self._is_there(did, path):
                 self._delivered.add(_identity(path))
@@ -83,48 +114,47 @@ class Download:
                 self._result.failed[did] = TAKEN
         except FileNotFoundError:
             return True
-        except OSError as error:
-            self._result.failed[did] = f"Cannot save it: {error.strerror}."
         return False
 
     def _is_there(self, did: Did, path: Path) -> bool:
-        facts, md5 = facts_of(path, lambda _: self._crew.advance())
+        facts, md5, _ = sum_up(path, lambda _: self._crew.advance())
         return facts == self._files[did] and self._md5s[did] in (None, md5)
 
     def _try(self, wanted: list[Did]) -> list[Did]:
         """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""
         listed = self._api.post("/v1/downloads", {"dids": [str(did) for did in wanted], **self._preference})
         found = {entry["did"]: msgspec.convert(entry["sources"], list[Source]) for entry in listed}
+        away = {entry["did"]: entry.get("away", []) for entry in listed}
         self._result.unanswered.difference_update(wanted)
         suspects: list[tuple[Did, str]] = []
         again = []
         for did in wanted:
-            sources = found.get(str(did), [])
-            try:
-                failures = self._fetch_from_any(did, [source for source in sources if not source.tape], suspects)
-            except _Taken:
-                self._result.failed[did] = SHARED if self._overwrite else TAKEN
-                self._result.unanswered.discard(did)
-                continue
-            if failures is None:
-                self._result.fetched.append(did)
-                self._result.failed.pop(did, None)
-                self._result.on_tape.discard(did)
-                self._result.unanswered.discard(did)
-                self._crew.advance(1)
-                continue
-            if any(source.tape for source in sources):
-                self._result.on_tape.add(did)
-            if failures:
-                self._result.failed[did] = f"{'; '.join(failures)}."
-                if any(self._silences[source.store] < SILENCES for source in sources if not source.tape):
-                    again.append(did)
-            else:
-                reason = "It is only on tape" if sources else "It has no available replica"
-                among = f" among {self._preference['where']}" if self._preference["where"] else ""
-                self._result.failed.setdefault(did, f"{reason}{among}.")
+            with self._saving(did):
+                again += [did] if self._try_one(did, found.get(str(did), []), away.get(str(did), []), suspects) else []
         self._report(suspects)
         return again
+
+    def _try_one(self, did: Did, sources: list[Source], away: list[str], suspects: list[tuple[Did, str]]) -> bool:
+        """`away` says which stores that have it are in downtime. Returns whether it is worth another try."""
+        disks = [source for source in sources if not source.tape]
+        if (failures := self._fetch_from_any(did, disks, suspects)) is None:
+            self._result.fetched.append(did)
+            self._result.failed.pop(did, None)
+            self._result.on_tape.discard(did)
+            self._result.unanswered.discard(did)
+            self._crew.advance(1)
+            return False
+        if any(source.tape for source in sources):
+            self._result.on_tape.add(did)
+        if away:
+            self._result.unanswered.add(did)
+        if failures or away:
+            self._result.failed[did] = f"{'; '.join(failures + away)}."
+        else:
+            reason = "It is only on tape" if sources else "It has no available replica"
+            among = f" among {self._preference['where']}" if self._preference["where"] else ""
+            self._result.failed.setdefault(did, f"{reason}{among}.")
+        return any(self._silences[source.store] < SILENCES for source in disks)
 
     def _fetch_from_any(self, did: Did, sources: list[Source], suspects: list[tuple[Did, str]]) -> list[str] | None:
         """None on success, or else what went wrong at each store."""
@@ -143,6 +173,8 @@ class Download:
                     return None
                 failures.append(f"{source.store} sent the wrong bytes")
                 suspects.append((did, source.store))
+            except _OtherMd5:
+                failures.append(f"{source.store} sent the right size and adler32, but not the MD5 that is registered")
             except StoreFailure as failure:
                 failures.append(f"{source.store}{'' if failure.status else ' is not answering'}: {failure}")
                 if failure.passing:
@@ -156,6 +188,8 @@ class Download:
 
     def _fetch(self, did: Did, url: str, meter: Meter, patience: int) -> bool:
         path, facts = self._result.paths[did], self._files[did]
+        if self._disk_full:
+            raise OSError(*self._disk_full.args)
         if path.parent not in self._folders:
             path.parent.mkdir(parents=True, exist_ok=True)
             self._folders.add(path.parent)
@@ -165,6 +199,10 @@ class Download:
                 unless_saved.callback(partial.unlink)
                 if self._stores.get(url, file, facts.size, meter, patience) != facts:
                     return False
+                file.flush()
+                if self._md5s[did] and not self._is_there(did, partial):
+                    raise _OtherMd5
+                os.fsync(file.fileno())
             with self._naming:
                 if not path.exists() or (self._overwrite and _identity(path) not in self._delivered):
                     self._delivered.add(_identity(partial.replace(path)))

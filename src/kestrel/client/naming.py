@@ -1,5 +1,6 @@
 """The names that local files get in Kestrel, and the paths that Kestrel's files get in a local folder."""
 
+import glob
 import os
 import re
 import unicodedata
@@ -36,17 +37,22 @@ def name_files(
     """A file is named by its base name, and a folder's files by their paths within it.
 
     Raises with every problem at once. Within folders, names that start with a dot are left out unless `hidden`.
-    The patterns in `exclude` are tried on every base name, and on every path within a folder. One may also be
-    the path of a file or folder itself.
+    The patterns in `exclude` are tried on every base name, and on every path within a folder. One with a slash
+    is also tried on the path of each file or folder itself.
     """
     _check_prefix(scope, prefix)
     named = Named({}, [], [], {})
     patterns = [pattern.removeprefix("./").rstrip("/") for pattern in exclude]
     unwanted = {os.path.abspath(pattern) for pattern in patterns if "/" in pattern}
+    here = glob.escape(os.getcwd())
+    rooted = [os.path.normpath(os.path.join(here, pattern)) for pattern in patterns if "/" in pattern]
+
+    def is_named(path: str) -> bool:
+        return path in unwanted or any(fnmatchcase(path, pattern) for pattern in rooted)
 
     def wanted(path: Path, within: str | None = None) -> bool:
         matches = (fnmatchcase(name, pattern) for pattern in patterns for name in (path.name, within or path.name))
-        if any(matches) or (unwanted and os.path.abspath(path) in unwanted):
+        if any(matches) or (unwanted and is_named(os.path.abspath(path))):
             named.excluded.append(path)
         elif within and path.name.startswith(".") and not hidden:
             named.left_out.append(path)
@@ -111,7 +117,7 @@ def _files_in(
         yield folder, within
         return
     with os.scandir(folder) as entries:
-        found = sorted((entry.name, entry.is_dir()) for entry in entries)
+        found = sorted((entry.name, os.path.isdir(entry)) for entry in entries)
     for name, is_folder in found:
         if not wanted(path := folder / name, within + name):
             continue

@@ -99,7 +99,7 @@ class Rule(Struct):
 class Uploaded(Struct):
     sent: list[Did] = field(default_factory=list)  # Verified at the store.
     skipped: list[Did] = field(default_factory=list)  # Already there.
-    pending: list[Did] = field(default_factory=list)  # Written, and not yet verified or not yet on tape.
+    pending: list[Did] = field(default_factory=list)  # Written, and not yet verified, settled or on tape.
     failed: dict[Did, str] = field(default_factory=dict)
     names_taken: list[Did] = field(default_factory=list)  # Those of the failed that a new name would mend.
     unanswered: set[Did] = field(default_factory=set)  # Those of the failed for which the store was away.

@@ -4,6 +4,7 @@ It uses libcurl, which works outside Python's global lock, so that threads reall
 """
 
 import hashlib
+import os
 import random
 import ssl
 import threading
@@ -67,14 +68,28 @@ class _Tally:
         self._moved(len(chunk))
 
 
-def facts_of(path: Path, read: Moved) -> tuple[Facts, str]:
-    """With the MD5, which tells apart two versions of a file that have the same adler32."""
+class Summed(NamedTuple):
+    facts: Facts
+    md5: str  # It tells apart two versions of a file that have the same adler32.
+    version: tuple[int, ...]  # Of the local file, from before it was read.
+
+
+class Changed(Exception):
+    """A local file is no longer the one that was summed."""
+
+
+def _version(status: os.stat_result) -> tuple[int, ...]:
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def sum_up(path: Path, read: Moved) -> Summed:
     tally, md5 = _Tally(read), hashlib.md5(usedforsecurity=False)
     with path.open("rb", buffering=0) as file:
+        version = _version(os.fstat(file.fileno()))
         while chunk := file.read(CHUNK):
             tally.add(chunk)
             md5.update(chunk)
-    return tally.facts, md5.hexdigest()
+    return Summed(tally.facts, md5.hexdigest(), version)
 
 
 class _Exchange:
@@ -128,8 +143,9 @@ class Stores:
         self._options = OPTIONS | {option: path for option, path in trust.items() if path}
         self._handles: dict[int, pycurl.Curl] = {}  # By thread. Each keeps its connections.
 
-    def put(self, url: str, path: Path, size: int, moved: Moved) -> None:
-        _outlasting_busy(partial(self._put, url, path, size), moved)
+    def put(self, url: str, path: Path, summed: Summed, moved: Moved) -> None:
+        """Withholds the last bytes if the file has changed, so the store never has a whole file that is not it."""
+        _outlasting_busy(partial(self._put, url, path, summed), moved)
 
     def get(self, url: str, into: IO[bytes], most: int, moved: Moved, patience: int) -> Facts:
         """Stops reading once more than `most` bytes have come. A busy store is waited for, unless we are HASTY."""
@@ -142,11 +158,20 @@ class Stores:
 
         return attempt(moved) if patience == HASTY else _outlasting_busy(attempt, moved)
 
-    def _put(self, url: str, path: Path, size: int, moved: Moved) -> None:
+    def _put(self, url: str, path: Path, summed: Summed, moved: Moved) -> None:
+        size = summed.facts.size
+
+        def require_same() -> None:
+            if _version(path.stat()) != summed.version:
+                raise Changed
+
+        require_same()
         with path.open("rb", buffering=0) as file:
 
             def send(most: int) -> bytes:
                 chunk = file.read(most)
+                if not chunk or file.tell() >= size:
+                    require_same()
                 moved(len(chunk))
                 return chunk
 

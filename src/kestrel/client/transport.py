@@ -55,6 +55,7 @@ class Transport:
             raise InvalidObject("That is not a token: a token is one line of ASCII.")
         self.profile = profile
         self.patience = patience
+        self.doubts = 0  # Calls whose answer came from a repeat, after a try that may have taken effect.
         self._session_file = session_file
         self._session = load_session(session_file, profile)
         self._logging_in = threading.Lock()
@@ -151,6 +152,7 @@ class Transport:
             response = self._persist(method, path, content, {"X-Rucio-Auth-Token": token}, timeout, streaming, call)
             if response.status != 401:
                 break
+        self.doubts += bool(response.doubt)
         if response.status >= 300:
             raise amended(_refusal(response), response.doubt)
         return response

@@ -1,20 +1,22 @@
 """Sends local files to a store. Repeating an upload sends only what is missing."""
 
 import time
-from collections.abc import Mapping
-from contextlib import closing
+from collections.abc import Iterator, Mapping
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
 from kestrel.client.batches import batches
 from kestrel.client.crew import BATCH_FILES, Crew, Meter
 from kestrel.client.records import Uploaded
-from kestrel.client.stores import SILENCES, Facts, StoreFailure, Stores, facts_of
+from kestrel.client.stores import SILENCES, Changed, StoreFailure, Stores, Summed, sum_up
 from kestrel.client.transport import Transport
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.names import Did
 
 TRIES = 3
+PATIENCE = 60.0  # Seconds, beyond the time that the store needs to settle.
+CHANGED = "It changed while it was being uploaded. Send it when its writer has finished."
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 
 
@@ -25,15 +27,22 @@ class Upload:
         self._result = Uploaded()
         self._pending: dict[Any, Did] = {}  # By attempt.
         self._silences = 0
+        self._settled_at = 0.0  # No answer will change before then for the last file written.
 
-    def run(self, patience: float) -> Uploaded:
-        """Waits up to `patience` seconds for the files that the store is slow to confirm."""
-        sizes = {did: path.stat().st_size for did, path in self._files.items()}
+    def run(self, patience: float | None) -> Uploaded:
+        """Waits up to `patience` seconds for the files that the store is slow to confirm. See PATIENCE."""
+        sizes = {}
+        for did, path in self._files.items():
+            with self._reading(did):
+                sizes[did] = path.stat().st_size
         with closing(self._stores):
             self._crew.run(sizes, self._upload)
-        give_up = time.monotonic() + patience
-        while self._pending and time.monotonic() < give_up:
-            time.sleep(0.3)
+        written_at = time.monotonic()
+        while self._pending:
+            give_up = max(written_at, self._settled_at) + PATIENCE if patience is None else written_at + patience
+            if (now := time.monotonic()) >= give_up:
+                break
+            time.sleep(max(0.3, min(10, self._settled_at - now, give_up - now)))
             waiting, self._pending = list(self._pending.items()), {}
             for some in batches(waiting, BATCH_FILES):
                 self._result.failed |= self._finish(dict(some))
@@ -41,58 +50,69 @@ class Upload:
         self._result.size = sum(sizes[did] for did in self._result.sent)
         return self._result
 
+    @contextmanager
+    def _reading(self, did: Did) -> Iterator[None]:
+        """What is wrong with one local file fails that file alone."""
+        try:
+            yield
+        except OSError as error:
+            self._result.failed[did] = f"Cannot read it: {error.strerror}."
+        except Changed:
+            self._result.failed[did] = CHANGED
+
     def _upload(self, batch: list[Did]) -> None:
-        facts, md5s = {}, {}
+        sums = {}
         for did in batch:
-            try:
-                facts[did], md5s[did] = facts_of(self._files[did], lambda _: self._crew.advance())
-            except OSError as error:
-                self._result.failed[did] = f"Cannot read it: {error.strerror}."
+            with self._reading(did):
+                sums[did] = sum_up(self._files[did], lambda _: self._crew.advance())
         failures: dict[Did, str] = {}
         for attempt in range(TRIES):
-            if not facts:
+            if not sums:
                 break
             time.sleep(0.5 * attempt)
-            failures = self._try(facts, md5s)
-            facts = {did: facts[did] for did in failures}
+            failures = self._try(sums)
+            sums = {did: sums[did] for did in failures}
         self._result.failed |= failures
 
-    def _try(self, facts: Mapping[Did, Facts], md5s: Mapping[Did, str]) -> dict[Did, str]:
+    def _try(self, sums: Mapping[Did, Summed]) -> dict[Did, str]:
         """Returns the failures that another try might mend."""
-        self._result.unanswered.difference_update(facts)
+        self._result.unanswered.difference_update(sums)
         wanted = [
-            {"did": str(did), "bytes": size, "adler32": f"{sum_:08x}", "md5": md5s[did]}
-            for did, (size, sum_) in facts.items()
+            {"did": str(did), "bytes": size, "adler32": f"{sum_:08x}", "md5": md5}
+            for did, ((size, sum_), md5, _) in sums.items()
         ]
         tickets = self._api.post("/v1/uploads", {"store": self._store, "dataset": str(self._dataset), "files": wanted})
         written, failures, meters = {}, {}, {}
-        for did, ticket in zip(facts, tickets, strict=True):
+        for did, ticket in zip(sums, tickets, strict=True):
             if ticket["error"]:
                 self._result.failed[did] = ticket["error"]["ExceptionMessage"]
                 if ticket["error"]["ExceptionClass"] in NAME_TAKEN:
                     self._result.names_taken.append(did)
+                elif ticket["error"]["ExceptionClass"] == ServiceUnavailable.__name__:
+                    self._result.unanswered.add(did)
             elif not ticket["url"]:
                 if ticket["pending"]:
                     self._pending[ticket["attempt"]] = did
                 else:
                     self._result.skipped.append(did)
-                self._crew.advance(1, facts[did].size)
+                self._crew.advance(1, sums[did].facts.size)
             else:
                 meters[did] = Meter(self._crew)
-                if failure := self._write(did, ticket["url"], facts[did].size, meters[did]):
-                    failures[did] = failure
-                else:
-                    written[ticket["attempt"]] = did
-                    self._crew.advance(1)
+                with self._reading(did):
+                    if failure := self._write(did, ticket["url"], sums[did], meters[did]):
+                        failures[did] = failure
+                    else:
+                        written[ticket["attempt"]] = did
+                        self._crew.advance(1)
         rejected = self._finish(written)
         self._crew.advance(-len(rejected))
         for did in failures | rejected:
             meters[did].undo()
         return failures | rejected
 
-    def _write(self, did: Did, url: str, size: int, meter: Meter) -> str | None:
+    def _write(self, did: Did, url: str, summed: Summed, meter: Meter) -> str | None:
         try:
-            self._stores.put(url, self._files[did], size, meter)
+            self._stores.put(url, self._files[did], summed, meter)
         except StoreFailure as failure:
             if failure.passing:
                 self._result.unanswered.add(did)
@@ -118,6 +138,8 @@ class Upload:
                 self._result.sent.append(did)
             elif outcome["state"] == "pending":
                 self._pending[outcome["attempt"]] = did
+                if settling := outcome.get("settling"):
+                    self._settled_at = max(self._settled_at, time.monotonic() + settling)
             else:
                 failures[did] = outcome["error"]["ExceptionMessage"]
         return failures

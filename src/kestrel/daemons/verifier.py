@@ -1,11 +1,13 @@
-"""The verifier: checks uploads, confirms arrival on tape, probes suspects, scrubs, and rescues lost files."""
+"""The verifier: checks uploads, confirms that they are safe, probes suspects, scrubs, and rescues lost files."""
 
 from collections import Counter
 
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
+from kestrel.decisions import upload_copies
 from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.transitions import goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task, Urgency
@@ -51,6 +53,9 @@ class Verifier:
         if not (file := await self._look(id_)):
             return
         for replica in file.at(task.store, ReplicaState.ARCHIVING):
+            if not goes_to_tape(file, self._context.db.grid.stores[task.store]):
+                await self._confirm_settled(task, file, replica)
+                continue
             locality = await self._proven_locality(file, replica)
             if locality is Locality.STRANDED:
                 await self._write_again(task, file, replica, "the store could not write it to tape")
@@ -65,6 +70,15 @@ class Verifier:
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
+
+    async def _confirm_settled(self, task: Task, file: File, replica: Replica) -> None:
+        """Real stores give a checksum before they sync, and still give it after a power cut. So the bytes are read."""
+        store = self._context.db.grid.stores[replica.store]
+        if left := left_to_settle(file, replica, store).total_seconds():
+            raise Later("It is settling.", delay=min(left, _patience(task, file)))
+        facts = await self._looks.facts(file, replica)
+        fault = await self._fault_in_bytes(file, replica) if worth_reading(file, facts) else fault_in(file, facts)
+        await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
 
     async def _proven_locality(self, file: File, replica: Replica) -> Locality:
         """Where `TAPE` may only mean a disk that readers cannot use, the file is brought online and asked for again."""
@@ -121,7 +135,7 @@ class Verifier:
             return
         remains = [replica for replica in file.replicas if replica.store == task.store and replica.state in DISCARDED]
         doubts: list[Later | StorageError] = []
-        for replica in sorted(remains, key=lambda replica: replica.state is ReplicaState.DELETING):
+        for replica in sorted(remains, key=lambda replica: replica.state is ReplicaState.DELETING or replica.signed):
             try:
                 if await self._recover(file, replica):
                     return
@@ -135,22 +149,22 @@ class Verifier:
     async def _recover(self, file: File, replica: Replica) -> bool:
         if not (facts := await self._sifter.promising(file, replica)):
             return False
+        unsafe = replica.state is ReplicaState.DELETING or replica.signed
         if self._context.db.grid.stores[replica.store].tape:
-            deleting = replica.state is ReplicaState.DELETING
-            locality = await (self._locality if deleting else self._proven_locality)(file, replica)
-            if not deleting and locality.on_tape:
+            locality = await (self._locality if unsafe else self._proven_locality)(file, replica)
+            if not unsafe and locality.on_tape:
                 await self._record(Observation(file.id, replica, Verdict.ON_TAPE, "it was found on tape"))
                 return True
             await self._recalls.require_on_disk(file, replica, locality)
         if sound := await self._sifter.is_sound(file, replica, facts):
-            found = await self._moved(file, replica) if replica.state is ReplicaState.DELETING else replica
+            found = await self._moved(file, replica) if unsafe else replica
             await self._record(Observation(file.id, found, Verdict.READ, "its bytes were found and verified"))
         await self._recalls.end(replica)
         return sound
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
-        """A late DELETE may still land on a path that was handed to deletion, so those bytes get a new one."""
-        for earlier in file.at(replica.store, ReplicaState.LEFTOVER)[1:]:  # None goes while the file is lost.
+        """A late DELETE may still land on a path that was handed to deletion, and a write on a client's."""
+        for earlier in upload_copies.tries(file, replica.store)[1:]:  # None goes while the file is lost.
             _rest_between_writes(file, earlier, "Its good bytes will be copied to a new path again.")
         copy = await self._scratches.rescue(file, replica)
         if fault := await fault_of(self._context, file, copy, read=True):
@@ -183,7 +197,7 @@ class Verifier:
 
 
 def _rest_between_writes(file: File, last: Replica, why: str) -> None:
-    earlier = len(file.at(last.store, ReplicaState.LEFTOVER))  # Tries that still take room there.
+    earlier = len(upload_copies.tries(file, last.store))  # Tries that still take room there.
     rest = min(LONGEST_REWRITE_REST, REWRITE_REST * 4**earlier)
     if last.read_at and 0 <= (waited := (file.seen_at - last.read_at).total_seconds()) < rest:
         raise Later(why, delay=min(LONGEST_RETRY, rest - waited))

@@ -71,9 +71,10 @@ class Room:
         if budget.room(store.id) < size:
             raise budget.refusal(store, size)
         if store.id in self._free:
-            if self._free[store.id] < size:
-                left = format_size(max(0, self._free[store.id]))
-                raise UnsupportedOperation(f"{store.name} has {left} free, and {did} needs {format_size(size)}.")
-            self._free[store.id] -= size
+            if self._free[store.id] < 2 * size:
+                left, needed = format_size(max(0, self._free[store.id])), format_size(2 * size)
+                why = "an upload is copied within its store before the first copy goes"
+                raise UnsupportedOperation(f"{store.name} has {left} free, and {did} needs {needed}: {why}.")
+            self._free[store.id] -= 2 * size
         budget.charge(store.id, size)
         self.charged.add((account, store.id))

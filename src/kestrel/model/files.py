@@ -5,7 +5,7 @@ from enum import StrEnum
 
 from msgspec import Struct, structs
 
-from kestrel.model.names import Did, incarnation_of, replica_path
+from kestrel.model.names import SIGNED, Did, incarnation_of, replica_path
 
 
 class DidKind(StrEnum):
@@ -24,7 +24,7 @@ class DidState(StrEnum):
 class ReplicaState(StrEnum):
     UPLOADING = "uploading"
     COPYING = "copying"
-    ARCHIVING = "archiving"  # Verified in a tape store's buffer, but not yet on tape.
+    ARCHIVING = "archiving"  # Verified, but not yet safe: in a tape store's buffer, or a sole upload that is settling.
     AVAILABLE = "available"
     BAD = "bad"  # Was available, and was found missing or wrong.
     LEFTOVER = "leftover"  # Of an attempt that failed or is not needed.
@@ -44,6 +44,11 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     keep_until: datetime | None = None  # Not deleted before this. For an open upload, when its time runs out.
     cached_at: datetime | None = None  # Set while a cache keeps it without a lock: its last use.
     path: str | None = None  # Unless it is `replica_path`: one that was adopted, or in a dataset's folder on tape.
+
+    @property
+    def signed(self) -> bool:
+        """A client may have a token that writes its path. So it is never listed: its bytes are copied to another."""
+        return self.incarnation & SIGNED == SIGNED and not self.verified_at
 
 
 class Lock(Struct, frozen=True, array_like=True, gc=False):
@@ -102,7 +107,7 @@ class File(Struct, array_like=True, gc=False):
         return [replica for replica in self.replicas if replica.store == store and replica.state is state]
 
     def verified(self, store: int) -> list[Replica]:
-        """What is available there, or else on its way to tape."""
+        """What is available there, or else settling or on its way to tape."""
         return self.at(store, ReplicaState.AVAILABLE) or self.at(store, ReplicaState.ARCHIVING)
 
     def still(self, earlier: Replica) -> Replica | None:

@@ -10,6 +10,7 @@ _STORE_WORD = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,254}")
 _NAME = re.compile(r"[A-Za-z0-9/][A-Za-z0-9_./-]{0,249}")
 _ADLER32 = re.compile(r"[0-9a-fA-F]{1,8}")
 _PRIME_OF_20_BITS = 1_048_573
+SIGNED = (1 << 20) - 1  # The last 20 bits of a path that is given to a client. No seal has that value.
 INCARNATION_SUFFIX = re.compile(r"\.([0-9a-f]{1,15})-([0-7][0-9a-f]{15})$")
 
 

@@ -8,6 +8,7 @@ from itertools import count
 from typing import NamedTuple
 
 from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.transitions import COPY_TOKEN_LIFE
 from kestrel.model.stores import Store
 from kestrel.net.client import LINE, Body, Http, Reply
 from kestrel.net.clock import clock
@@ -16,7 +17,7 @@ from kestrel.storage.busy import TOO_MANY, Busy
 from kestrel.storage.errors import Failure, StorageError, failure_of
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, url_of
 
-TOKEN_LIFE = 3600
+TOKEN_LIFE = int(COPY_TOKEN_LIFE.total_seconds())
 _TOKEN_REUSE = 300
 _SHARED_LENGTH = 1200  # Of the paths in one token, which keeps its header far under what servers take.
 _SCOPE_LENGTH = len(" storage.modify:/")

@@ -18,6 +18,7 @@ from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.checks import fault_in, worth_reading
 from kestrel.verification.looks import Looks
+from kestrel.verification.md5s import Md5s
 from kestrel.verification.tape import Localities
 
 AT_ONCE = 50  # For each store.
@@ -29,6 +30,7 @@ class Sifter:
 
     def __init__(self, context: Context) -> None:
         self._context, self._looks, self._locality = context, Looks(context), Localities(context)
+        self._md5s = Md5s(context)
         self._note_rot = batched_writes(context.db, absences.note_rot)
         self._known_rotten = batched_reads(context.db, absences.known_rotten)
 
@@ -46,7 +48,10 @@ class Sifter:
     async def is_sound(self, file: File, replica: Replica, facts: Facts) -> bool:
         """Reads it. A fault is recorded, since a write-off cannot wait for the reading of a large file."""
         described = await self._described(file, replica, facts)
-        if fault := await self._looks.reading(file, replica):
+        fault = await self._looks.reading(file, replica)
+        if not fault and replica.signed:
+            fault = await self._md5s.fault(file, replica)
+        if fault:
             await self._note_rot(described)
         return not fault
 

@@ -13,7 +13,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import File, Replica
-from kestrel.model.names import incarnation_of
+from kestrel.model.names import SIGNED, incarnation_of
 from kestrel.model.settings import DELETE_TOKEN_LIFE
 
 SQL = statements_beside(__file__)
@@ -80,9 +80,16 @@ async def writers(tx: Tx, paths: Iterable[str]) -> dict[str, Writer]:
 
 
 async def just_deleted(tx: Tx, store: int, paths: Iterable[str]) -> list[str]:
-    """Those that Kestrel wrote, and on which a late DELETE may yet land. They have no claim to say so."""
+    """Those that Kestrel wrote, and on which a late DELETE may yet land. They have no claim to say so.
+
+    A client's path counts for as long as it is loose: its deletion has no event, and its token may still write it.
+    """
     life = tx.grid[DELETE_TOKEN_LIFE] + trust_in(tx.grid.stores[store]).token_overrun
-    rows = [(store, path, suffix[0], life) for path in paths if (suffix := incarnation_of(path))]
+    rows = [
+        (store, path, suffix[0], life, suffix[1] & SIGNED == SIGNED)
+        for path in paths
+        if (suffix := incarnation_of(path))
+    ]
     return [row[0] for row in await tx.for_all(SQL.just_deleted, rows)]
 
 

@@ -33,6 +33,7 @@ WHERE (c.store, c.key) = (new.store, md5(new.path)::uuid);
 SELECT files_at_like_paths(path) FROM unnest($1::text[]) WITH ORDINALITY wanted (path, place) ORDER BY place;
 
 -- name: just_deleted
-SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::interval[]) p (store, path, file, lately)
-WHERE EXISTS (
+SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::interval[], $5::bool[])
+    p (store, path, file, lately, signed)
+WHERE signed AND EXISTS (SELECT FROM loose_paths l WHERE (l.store, l.path) = (p.store, p.path)) OR EXISTS (
     SELECT FROM events_of(p.file) e WHERE e.store = p.store AND kind = 'replica.deleted' AND at > now() - lately);

@@ -162,7 +162,7 @@ async def detach(tx: Tx, did: Did, names: Sequence[Did], author: Author) -> None
                 file.datasets -= {parent.id}
         await pending.add_files(tx, {parent.id: ids}, releasing=True)
     if outside := [member.did for member in members if member.id not in removed]:
-        raise DataIdentifierNotFound(f"{outside[0]} is not in {did}. Nothing was detached.")
+        raise DataIdentifierNotFound(f"{outside[0]} is not in {did}. Nothing was detached.", members=len(removed))
     windows.note_release(tx, ids)
     tx.events += [Event("content.detached", id_, detail=f"from {did}", actor=author.person) for id_ in ids]
 

@@ -13,7 +13,7 @@ DELETE FROM early_paths WHERE (file, incarnation) IN (
 
 -- name: find
 UPDATE early_paths SET signed = signed OR $4 WHERE (file, incarnation) = ($1, $2) AND store = $3 AND expires_at > now()
-RETURNING scope, name;
+RETURNING scope, name, expires_at;
 
 -- name: take
 WITH taken AS (DELETE FROM early_paths WHERE (scope, name, store) = ($1, $2, $3) RETURNING *)

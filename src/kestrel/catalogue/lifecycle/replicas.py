@@ -6,10 +6,10 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from kestrel.catalogue.audit import losses, probes
-from kestrel.catalogue.copies import files, paths, space
+from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
-from kestrel.decisions import ending, transitions
+from kestrel.decisions import ending, transitions, upload_copies
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
@@ -40,6 +40,7 @@ class Scratch(NamedTuple):
     keep_for: timedelta
     rescue: bool = False  # It may hold a lost file's only bytes, and so needs no room.
     folder: str | None = None  # At tape it may take its original's place, so it goes into the same folder.
+    upload: Replica | None = None  # What it is to replace. That took room for both, and has one try at a time.
 
 
 async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
@@ -72,7 +73,11 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         if verdict is Verdict.NOT_FOUND and not transitions.miss(file, replica, tx.grid[PATIENCE]):
             return None
         file.forget(replica)
-        return "replica.deleted"
+        loose_paths.watch_forgotten(
+            tx, file, replica, tx.grid[PATIENCE] if verdict is Verdict.NOT_FOUND else timedelta()
+        )
+        # The client's path goes after every upload, and that must not read as the end of the replica.
+        return None if replica.signed and file.verified(replica.store) else "replica.deleted"
     if replica.state is ReplicaState.AVAILABLE:
         if verdict is Verdict.FAULTY:
             transitions.condemn(file, replica)
@@ -88,7 +93,8 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
     store = tx.grid.stores[replica.store]
     transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
-    kinds = {ReplicaState.COPYING: "replica.copied", ReplicaState.ARCHIVING: "replica.archived"}
+    safe = "replica.archived" if verdict is Verdict.ON_TAPE else "replica.uploaded"
+    kinds = {ReplicaState.COPYING: "replica.copied", ReplicaState.ARCHIVING: safe}
     return kinds.get(replica.state, "replica.recovered")
 
 
@@ -120,30 +126,18 @@ async def suspect(tx: Tx, pairs: Sequence[tuple[int, int]], *, afresh: bool = Tr
     return [None] * len(pairs)
 
 
-async def delete_again(tx: Tx, written: File, attempt: Replica) -> None:
-    """Lists a forgotten path at which bytes have landed since. An earlier DELETE may yet land too, so it is doomed.
-
-    Invariant: never a path that a replica has. An operator or the audit may have adopted it, under another incarnation.
-    """
-    async with files.hold(tx, [written.id]) as held:
-        file, store, path = held.get(written.id), attempt.store, written.path(attempt)
-        if not file or file.did != written.did or store not in tx.grid.stores:  # A restore may have reused its id.
-            return
-        if (await paths.claim(tx, store, [paths.Claim(path)]))[path] is not paths.Standing.IN_USE:
-            folder = file.folder_of(attempt)
-            transitions.begin(file, store, ReplicaState.DELETING, incarnation=attempt.incarnation, folder=folder)
-
-
 async def begin_scratch(tx: Tx, wanted: list[Scratch]) -> list[Replica | None]:
     """Records paths for copies that no lock asks for. Each is a leftover from birth, so a crash leaves nothing dark.
 
-    None means that the file is gone, or that its store has no room for the copy.
+    None means that the file is gone, its store has no room for the copy, or it is not the upload's turn.
     """
     begun: list[Replica | None] = []
     async with files.hold(tx, (one.file for one in wanted)) as held:
-        room = await space.hold_room(tx, {one.store for one in wanted} & tx.grid.stores.keys())
-        for id_, store, keep_for, rescue, folder in wanted:
-            if (file := held.get(id_)) and (rescue or file.bytes <= room.get(store, file.bytes)):
+        room = await space.hold_room(tx, {one.store for one in wanted if not one.upload} & tx.grid.stores.keys())
+        for id_, store, keep_for, rescue, folder, upload in wanted:
+            file = held.get(id_)
+            fits = file and (rescue or file.bytes <= room.get(store, file.bytes))
+            if file and (upload_copies.may_begin(file, upload) if upload else fits):
                 until = file.seen_at + keep_for
                 begun.append(transitions.begin(file, store, ReplicaState.LEFTOVER, keep_until=until, folder=folder))
                 if store in room:

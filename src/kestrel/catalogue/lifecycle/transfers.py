@@ -5,7 +5,7 @@ from collections.abc import Collection
 from enum import Enum, auto
 from typing import NamedTuple
 
-from kestrel.catalogue.copies import files, space
+from kestrel.catalogue.copies import files, loose_paths, space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import tape_folders
@@ -97,7 +97,7 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
         if (source := result.source and file.still(result.source)) and not tx.grid.stores[source.store].tape:
             file.change(source, read_at=file.seen_at)
     elif result.ending is Ending.FAILED:
-        transitions.discard(file, replica)
+        _give_up(tx, file, replica)
     else:
         file.forget(replica)
     return True
@@ -153,7 +153,7 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
         for ticket in tickets:
             for file in (held[id_] for id_ in listed.get(ticket.id, ()) if id_ in held):
                 if not (queue := _queue_of(file, ticket)):
-                    _give_up_unwanted(file, ticket.store)
+                    _give_up_unwanted(tx, file, ticket.store)
                 elif queue.sources == ticket.sources:
                     left[ticket.id].append(file.id)
                 else:
@@ -165,11 +165,16 @@ async def review(tx: Tx, tickets: Collection[Ticket]) -> dict[int, list[int]]:
     return left
 
 
-def _give_up_unwanted(file: File, store: int) -> None:
+def _give_up_unwanted(tx: Tx, file: File, store: int) -> None:
     attempts = file.at(store, ReplicaState.COPYING)
     if attempts and not any(need.rule and need.store == store for need in needs(file)):
         for replica in attempts:
-            transitions.discard(file, replica)
+            _give_up(tx, file, replica)
+
+
+def _give_up(tx: Tx, file: File, attempt: Replica) -> None:
+    transitions.discard(file, attempt)
+    loose_paths.watch_copy(tx, file, attempt)
 
 
 async def settle(tx: Tx, results: Collection[tuple[Remainder, Portion]]) -> None:

@@ -10,5 +10,12 @@ FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
 RETURNING id, scope, name, bytes, adler32, owner, statement_timestamp() AS seen_at;
 
+-- name: arriving
+SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part = $2
+GROUP BY subject;
+
+-- name: md5s
+SELECT id, md5 FROM dids WHERE id = ANY($1::bigint[]);
+
 -- name: still_open
 SELECT file FROM replicas WHERE file = ANY($1::bigint[]) AND state = 'uploading';

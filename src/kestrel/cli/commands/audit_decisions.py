@@ -111,8 +111,16 @@ def declare_lost(
 def _declarations(store: str, names: list[str] | None, terms: dict[str, Any]) -> Iterator[Declaration]:
     client = connect()
 
-    def declare(**which: object) -> Declaration:
+    def ask(which: dict[str, Any]) -> Declaration:
         return msgspec.convert(client.post(route("v1", "audit", store, "declare-lost"), terms | which), Declaration)
+
+    def declare(**which: object) -> Declaration:
+        """The repeat of a call whose answer was lost finds nothing left. So each page is counted first."""
+        counted, doubts = ask(which | {"dry_run": True}), client.doubts
+        if terms["dry_run"]:
+            return counted
+        declared = ask(which | {"before": counted.before})
+        return declared if client.doubts == doubts else counted
 
     if names is None:
         yield (page := declare(after=0))

@@ -124,8 +124,9 @@ def detach(parent: Did, children: tuple[Did, ...], from_file: IO[str] | None) ->
     The files stay in Kestrel, and keep at least one copy.
     """
     given = dids_given(children, from_file)
-    connect().detach(parent, given)
-    output.show({"did": str(parent), "detached": len(given)}, f"Detached {len(given):,} from {parent}.")
+    count = connect().detach(parent, given)
+    earlier = f" The first {len(given) - count:,} were not in it." if count < len(given) else ""
+    output.show({"did": str(parent), "detached": count}, f"Detached {count:,} from {parent}.{earlier}")
 
 
 @dataset.command()

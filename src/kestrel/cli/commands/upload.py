@@ -27,7 +27,9 @@ from kestrel.model.names import Did
 @click.option("--rename", is_flag=True, help="Make unfit names fit: drop accents, and put _ for other characters.")
 @click.option("--no-rule", is_flag=True, help="Do not give the dataset a rule at this store.")
 @parallel_option
-@click.option("--timeout", type=DURATION, default="60s", show_default=True, help="How long to wait for verification.")
+@click.option(
+    "--timeout", type=DURATION, help="How long to wait for verification. Default: the store's settling time and 60s."
+)
 def upload(
     paths: tuple[Path, ...],
     store: str,
@@ -38,7 +40,7 @@ def upload(
     rename: bool,
     no_rule: bool,
     parallel: int,
-    timeout: timedelta,
+    timeout: timedelta | None,
 ) -> None:
     """Upload files and folders into a dataset.
 
@@ -57,7 +59,7 @@ def upload(
             rename=rename,
             rule=not no_rule,
             workers=parallel,
-            patience=timeout.total_seconds(),
+            patience=None if timeout is None else timeout.total_seconds(),
             watcher=progress,
         )
     result = {
@@ -66,9 +68,9 @@ def upload(
         "uploaded": len(done.sent),
         "bytes": done.size,
         "skipped": len(done.skipped),
-        "left_out": list(map(str, done.left_out)),
-        "excluded": list(map(str, done.excluded)),
-        "renamed": {str(did): str(path) for did, path in done.renamed.items()},
+        "left_out": done.left_out,
+        "excluded": done.excluded,
+        "renamed": {str(did): path for did, path in done.renamed.items()},
         "pending": sorted(map(str, done.pending)),
         "failed": (failed := {str(did): reason for did, reason in done.failed.items()}),
     }
@@ -77,7 +79,7 @@ def upload(
     _note_names(done)
     if done.pending:
         output.warn(
-            f"{output.plural(len(done.pending), 'file')} written but not yet verified, or not yet on tape. Kestrel "
+            f"{output.plural(len(done.pending), 'file')} written but not yet verified, settled or on tape. Kestrel "
             f"carries on by itself. Keep your own copies until they show in: kestrel replica list {dataset}"
         )
     failures.exit_if_any(

@@ -1,0 +1,17 @@
+# A power cut after the checksum lost a confirmed, sole upload
+
+**Found by:** the fault test; shown at a real XRootD by an independent test of storage, by a model
+
+**How it showed:** The upload was `available`, the store's power was cut, and a read got 404.
+
+**Cause:** XRootD syncs neither at the end of a PUT nor before a checksum, and an upload was listed at once.
+
+**Fix:** The copy of a file that has no other waits in the state `archiving`, as one in a tape's buffer does, until the store's
+`settling` is over. The verifier then reads it, and lists it. If it is gone the file is lost, its uploader has only heard
+`pending`, and the client's path is tried as a source.
+
+**Cost:** A new file is unreadable, and its rules wait, for 10 minutes by default. A large one is written a third time to be read.
+`kestrel upload` waits that long. Rucio's client cannot be made to wait: it exits while the replica is `COPYING`, so its user must
+keep the original until it is `AVAILABLE`.
+
+**Test:** `tests/transfers/test_upload_copies.py`, `test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read`.

@@ -1,0 +1,19 @@
+-- name: watch
+INSERT INTO loose_paths AS old (store, path, due, until)
+SELECT store, path, min(due), max(until)
+FROM unnest($1::int[], $2::text[], $3::timestamptz[], $4::timestamptz[]) new (store, path, due, until)
+GROUP BY store, path ORDER BY store, path
+ON CONFLICT (store, path) DO UPDATE SET due = least(old.due, excluded.due), until = greatest(old.until, excluded.until);
+
+-- name: take
+-- Each is put off at once, by as long as it has been watched, so a look that fails or is cut short comes again.
+UPDATE loose_paths SET due = least(
+    now() + least(greatest(now() - since, '5s'), '1h'), CASE WHEN until > now() THEN until END)
+WHERE (store, path) IN (
+    SELECT store, path FROM loose_paths WHERE due <= now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED)
+RETURNING store, path, now();
+
+-- name: end
+DELETE FROM loose_paths WHERE (store, path) IN (
+    SELECT store, path FROM unnest($1::int[], $2::text[], $3::timestamptz[]) empty (store, path, seen_at)
+    JOIN loose_paths l USING (store, path) WHERE until - seen_at <= '0' FOR UPDATE OF l SKIP LOCKED);

@@ -1,0 +1,39 @@
+"""Bytes that have landed at a loose path."""
+
+from collections.abc import Collection
+from datetime import datetime
+
+from kestrel.catalogue.copies import files, paths
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions import transitions
+from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.names import incarnation_of
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED
+
+
+async def hand_over(tx: Tx, store: int, found: Collection[str]) -> tuple[list[str], datetime]:
+    """Lists each as a replica that is being deleted, which needs a witness. An earlier DELETE may yet land there too.
+
+    Returns those that belong to no file, and until when the caller may delete them.
+    Invariant: never a path that a replica has. An operator or the audit may have adopted it, under another incarnation.
+    """
+    now, fileless = await tx.now(), []
+    suffixes = {path: suffix for path in found if (suffix := incarnation_of(path))}
+    async with files.hold(tx, (id_ for id_, _ in suffixes.values())) as held:
+        claims = [paths.Claim(path) for path in suffixes.keys() - await paths.in_use(tx, store, suffixes)]
+        for path, standing in (await paths.claim(tx, store, claims) if store in tx.grid.stores else {}).items():
+            id_, incarnation = suffixes[path]
+            if standing is not paths.Standing.IN_USE and not _list(held.get(id_), store, path, incarnation):
+                fileless.append(path)
+    allowed = fileless and not tx.grid[DELETION_PAUSED] and tx.grid.stores[store].open_for_deletion(now)
+    return fileless if allowed else [], now + tx.grid[DELETE_TOKEN_LIFE]
+
+
+def _list(file: File | None, store: int, path: str, incarnation: int) -> bool:
+    """A restore may have given its id to another file."""
+    plain = file and file.path(Replica(incarnation, store, ReplicaState.DELETING))
+    if not (file and plain and plain.split("/")[::2] == path.split("/")[::2]):
+        return False
+    folder = None if path == plain else path.split("/")[1]
+    transitions.begin(file, store, ReplicaState.DELETING, incarnation=incarnation, folder=folder)
+    return True

@@ -1,0 +1,10 @@
+-- name: note
+INSERT INTO signed_uploads VALUES ($1, $2, $3, $4, $5, now() + $6::interval) ON CONFLICT DO NOTHING;
+
+-- name: forget_expired
+DELETE FROM signed_uploads WHERE (file, incarnation) IN (
+    SELECT file, incarnation FROM signed_uploads WHERE expires_at < now() ORDER BY expires_at LIMIT 10
+    FOR UPDATE SKIP LOCKED);
+
+-- name: at
+SELECT incarnation, account, datasets FROM signed_uploads WHERE file = $1 AND store = $2 AND now() - expires_at < '0';

@@ -1,0 +1,24 @@
+"""A small edit can leave the adler32 as it was, and stores give no MD5. So a client's bytes are read for theirs."""
+
+import hashlib
+
+from kestrel.catalogue.lifecycle import uploads
+from kestrel.model.files import File, Replica
+from kestrel.runner.batcher import batched_reads
+from kestrel.runner.context import Context
+
+OTHER_MD5 = "its bytes have another MD5 than the file's"
+
+
+class Md5s:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._wanted = batched_reads(context.db, uploads.md5s)
+
+    async def fault(self, file: File, replica: Replica) -> str | None:
+        if not (wanted := await self._wanted(file.id)):
+            return None
+        md5 = hashlib.md5(usedforsecurity=False)
+        async for chunk in self._context.driver.get(self._context.db.grid.stores[replica.store], file.path(replica)):
+            md5.update(chunk)
+        return None if md5.digest() == wanted else OTHER_MD5

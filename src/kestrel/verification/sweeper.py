@@ -1,0 +1,57 @@
+"""Looks at loose paths until nobody can write them, and has whatever lands there deleted."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from functools import partial
+
+from kestrel.catalogue.copies import loose_paths, paths
+from kestrel.catalogue.copies.loose_paths import Loose
+from kestrel.catalogue.lifecycle import late_bytes
+from kestrel.model.stores import Store
+from kestrel.runner.context import Context
+from kestrel.storage.driver import Driver, Node
+from kestrel.storage.errors import StorageError
+
+log = logging.getLogger(__name__)
+
+AT_ONCE = 500
+
+
+async def sweep(context: Context) -> bool:
+    """Returns whether more may be due."""
+    due = await context.db.peek(partial(loose_paths.take, most=AT_ONCE))
+    by_store = defaultdict(list)
+    for loose in due:
+        by_store[loose.store].append(loose)
+    stores = context.db.grid.stores
+    await asyncio.gather(*(_sweep_store(context, stores[id_], some) for id_, some in by_store.items() if id_ in stores))
+    return len(due) == AT_ONCE
+
+
+async def _look(driver: Driver, store: Store, path: str) -> Node | None:
+    async with driver.mounts.shown(store):
+        return await driver.describe(store, path)
+
+
+async def _sweep_store(context: Context, store: Store, due: list[Loose]) -> None:
+    """The store is asked after the catalogue, so bytes that it shows came after the path's deletion."""
+    db, driver = context.db, context.driver
+    if store.down or not store.readable(due[0].seen_at):
+        return
+    used = await db.read(lambda tx: paths.in_use(tx, store.id, [loose.path for loose in due]))
+    due = [loose for loose in due if loose.path not in used]
+    try:
+        # One that the store refuses holds up no other.
+        nodes = await asyncio.gather(*(_look(driver, store, loose.path) for loose in due), return_exceptions=True)
+        found = {loose.path: node for loose, node in zip(due, nodes, strict=True) if isinstance(node, Node)}
+        empty = [loose for loose, node in zip(due, nodes, strict=True) if node is None]
+        await db.run(lambda tx: loose_paths.end(tx, empty))
+        if found:
+            fileless, expires = await db.run(lambda tx: late_bytes.hand_over(tx, store.id, found))
+            for path in fileless:
+                if found[path].bytes is None:  # An uploader may have written beneath its path.
+                    await driver.empty_folder(store, path, expires.timestamp())
+                await driver.delete(store, path, expires.timestamp())
+    except StorageError as error:
+        log.info("the loose paths of %s will be looked at again: %s", store.name, error)

@@ -1,0 +1,166 @@
+"""Each file of an upload or download ends as done, failed or unanswered, and a lost answer changes no figure."""
+
+import os
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from kestrel.cli import cli
+from kestrel.client import Client
+from kestrel.client.connections import Server
+from kestrel.client.naming import name_files
+from kestrel.client.stores import Stores
+from kestrel.model.names import Did
+
+GRID = """
+[stores.HOME]
+[stores.RESTING]
+[stores.DOOMED]
+[stores.SPARE]
+[accounts.root]
+scopes = ["demo"]
+quotas = { "*" = "1TB" }
+"""
+CLUSTER = {"grid": GRID}
+
+
+def before_put(monkeypatch, path, deed):
+    put = Stores.put
+
+    def interfering(self, url, sent, summed, moved):
+        put(self, url, sent, summed, deed(moved) if sent == path else moved)
+
+    monkeypatch.setattr(Stores, "put", interfering)
+
+
+def lose_one_answer(monkeypatch, wanted):
+    send, lost = Server.send, []
+
+    def losing(self, method, path, body, *rest):
+        reply = send(self, method, path, body, *rest)
+        if not lost and wanted(method, path, body or b""):
+            lost.append(reply.read())
+            raise ConnectionResetError
+        return reply
+
+    monkeypatch.setattr(Server, "send", losing)
+    return lost
+
+
+@pytest.mark.parametrize("midway", [False, True])
+def test_a_file_that_grows_while_it_is_uploaded_fails_and_keeps_its_name(cluster, run, monkeypatch, midway):
+    path, did = run.folder / f"{run.tag}-a", Did("demo", f"{run.tag}-a")
+
+    def grow(_=0):
+        with path.open("ab") as file:
+            file.write(b"more")
+
+    before_put(monkeypatch, path, lambda moved: grow if midway else grow() or moved)
+    done = cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    assert (list(done.failed), len(done.sent)) == ([did], 11) and "changed" in done.failed[did]
+    monkeypatch.undo()
+    assert cluster.client.upload(run.folder, to="HOME", dataset=run.did).sent == [did]
+    assert cluster.client.download(did, to=run.out).paths[did].read_bytes() == path.read_bytes()
+
+
+def test_one_local_error_fails_one_file(cluster, run, monkeypatch):
+    path = run.folder / f"{run.tag}-0"
+    before_put(monkeypatch, path, lambda moved: path.unlink() or moved)
+    sent = cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    assert (list(sent.failed), len(sent.sent)) == ([Did("demo", path.name)], 11)
+    (run.out / f"{run.tag}-1").mkdir(parents=True)
+    got = cluster.client.download(*sent.sent, to=run.out, overwrite=True)
+    assert (list(got.failed), len(got.fetched)) == ([Did("demo", f"{run.tag}-1")], 10)
+
+
+def test_a_download_is_synced_before_it_gets_its_name(cluster, run, monkeypatch):
+    cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    synced, fsync = {}, os.fsync
+
+    def noting(descriptor):
+        status = os.fstat(descriptor)
+        synced[status.st_ino] = (Path(f"/proc/self/fd/{descriptor}").readlink().suffix, status.st_size)
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", noting)
+    for path in cluster.client.download(run.did, to=run.out).paths.values():
+        assert synced[path.stat().st_ino] == (".part", path.stat().st_size)
+
+
+def test_a_download_with_the_right_adler32_and_another_md5_is_not_saved(cluster, tmp_path):
+    (path := tmp_path / "edited").write_bytes(b"cut=121\n")
+    cluster.client.upload(path, to="HOME", dataset="demo:edits")
+    for stored in cluster.store_root("HOME").rglob("edited.*"):
+        stored.write_bytes(b"cut=202\n")
+    [reason] = cluster.client.download("demo:edited", to=tmp_path / "out").failed.values()
+    assert "not the MD5 that is registered" in reason
+    assert not list((tmp_path / "out").iterdir())
+
+
+def test_overwriting_does_not_spoil_a_link_to_another_of_the_files(cluster, run):
+    cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    link, target = f"{run.tag}-0", f"{run.tag}-1"
+    run.out.mkdir()
+    (run.out / target).write_bytes(run.contents[link])
+    (run.out / link).symlink_to(target)
+    assert not cluster.client.download(run.did, to=run.out, overwrite=True, workers=1).failed
+    assert [(run.out / name).read_bytes() for name in (link, target)] == [run.contents[link], run.contents[target]]
+
+
+def test_a_downtime_asks_for_a_repeat(cluster, run, tmp_path):
+    cluster.client.upload(run.folder, to="RESTING", dataset=run.did)
+    cluster.cli("store", "downtime", "RESTING", "--for", "10min")
+    (late := tmp_path / f"{run.tag}-late").write_bytes(b"late")
+    for words in (["download", run.did, "--to", run.out], ["upload", late, "--to", "RESTING", "--dataset", run.did]):
+        result = cluster.cli(*words, check=False)
+        assert (result.returncode, "downtime" in result.stderr) == (75, True)
+
+
+def test_a_name_that_is_not_utf8_is_listed_in_json(cluster, run):
+    for name in (b"r\xe9union-" + run.tag.encode(), b".cach\xe9"):
+        (run.folder / os.fsdecode(name)).write_bytes(b"x")
+    done = cluster.json("upload", run.folder, "--to", "HOME", "--dataset", run.did, "--rename")
+    assert done["renamed"] == {f"demo:r_union-{run.tag}": f"{run.folder}/r\\xe9union-{run.tag}"}
+    assert done["left_out"] == [f"{run.folder}/.cach\\xe9"]
+
+
+def test_a_pattern_may_have_the_path_as_it_was_typed(tmp_path, monkeypatch):
+    (out := tmp_path / "run[1]" / "out").mkdir(parents=True)
+    monkeypatch.chdir(out.parent)
+    for name in ("job.log", "data"):
+        (out / name).write_bytes(b"x")
+    assert list(name_files([Path("out")], "demo", exclude=["out/*.log"]).files) == [Did("demo", "data")]
+
+
+def test_a_link_to_itself_can_be_excluded(tmp_path):
+    (tmp_path / "data").write_bytes(b"x")
+    (tmp_path / "itself").symlink_to("itself")
+    assert list(name_files([tmp_path], "demo", exclude=["itself"]).files) == [Did("demo", "data")]
+
+
+@pytest.mark.parametrize("interrupted", [False, True])
+def test_a_long_detachment_goes_on_after_a_lost_answer_or_an_interruption(cluster, run, monkeypatch, interrupted):
+    names = cluster.client.upload(run.folder, to="HOME", dataset=run.did).sent
+    monkeypatch.setattr("kestrel.client.client.NAMES_A_CALL", 5)
+    if interrupted:
+        cluster.client.detach(run.did, names[:5])
+    else:
+        lose_one_answer(monkeypatch, lambda method, *_: method == "DELETE")
+    assert cluster.client.detach(run.did, names) == (7 if interrupted else 12)
+    assert not list(cluster.client.files(run.did))
+
+
+def test_a_rule_has_its_figures_after_a_lost_answer(cluster, run, monkeypatch):
+    size = cluster.client.upload(run.folder, to="HOME", dataset=run.did).size
+    lost = lose_one_answer(monkeypatch, lambda _, path, __: path == "/v1/rules")
+    placed = cluster.client.add_rule(run.did, where="SPARE")
+    assert lost and (placed.stores, placed.files, placed.bytes) == (["SPARE"], 12, size)
+
+
+def test_a_declaration_of_losses_has_its_figures_after_a_lost_answer(cluster, run, monkeypatch):
+    cluster.client.upload(run.folder, to="DOOMED", dataset=run.did)
+    monkeypatch.setattr(Client, "configured", lambda: Client(cluster.profile))
+    lost = lose_one_answer(monkeypatch, lambda _, path, body: "declare-lost" in path and b'"dry_run":false' in body)
+    result = CliRunner().invoke(cli, ["audit", "declare-lost", "DOOMED", "--all", "--yes"])
+    assert lost and "12 replicas" in result.output and "12 sole copies" in result.output

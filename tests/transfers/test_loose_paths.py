@@ -1,0 +1,92 @@
+"""Bytes that land at a path after it was deleted and forgotten, from a writer that nobody waits for any more."""
+
+import asyncio
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.lifecycle import early_paths, uploads
+from kestrel.daemons import reaper
+from kestrel.decisions import transitions
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification.sweeper import sweep
+from tests.support.rig import did
+
+
+async def sweep_now(rig, *, tokens_over=False):
+    statement = "UPDATE loose_paths SET due = now(), until = CASE WHEN $1 THEN now() ELSE until END"
+    await rig.db.run(lambda tx: tx.execute(statement, tokens_over))
+    await sweep(rig.context)
+
+
+async def test_a_copy_that_its_store_makes_long_after_it_was_given_up_is_deleted(start, monkeypatch):
+    """As when the source had hung, the network held the request, or its mover was paused and then died."""
+    monkeypatch.setattr(transitions, "STRAGGLING", timedelta(0))
+    rig = await start()
+    await rig.upload("f", "A")
+    copy, held = Driver.copy, []
+
+    async def first_is_held_up(self, source, source_path, store, path, *rest):
+        if held:
+            return await copy(self, source, source_path, store, path, *rest)
+        held.append(path)
+        raise StorageError("no answer", store=None, kind=Failure.TIMEOUT)
+
+    monkeypatch.setattr(Driver, "copy", first_is_held_up)
+    async with rig.running():
+        await rig.place("f", "A", "B")
+        await rig.until("SELECT count(*) = 2 FROM replicas")
+        await sweep_now(rig)
+        late = rig.sites["B"].plant(held[0], b"")
+        await rig.until_true(lambda: not late.exists())
+    assert len(rig.files_at("B")) == 1
+
+
+@pytest.mark.parametrize("abandoned", [False, True])
+async def test_a_clients_path_is_watched_until_its_token_has_ended(start, abandoned):
+    rig = await start()
+    await rig.set("upload.window", "0s" if abandoned else "1h")
+    file, replica = await rig.start_upload("f", "A", b"physics")
+    if abandoned:
+        await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is missing")]))
+        await rig.set("upload.window", "1h")
+    else:
+        rig.sites["A"].plant(file.path(replica), b"physics")
+        await rig.checker.claimed(file, replica, None)
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) = $1 FROM replicas", int(not abandoned))
+        await sweep_now(rig)
+        again = rig.sites["A"].plant(file.path(replica), b"sent again")
+        await sweep_now(rig, tokens_over=True)
+        await rig.until_true(lambda: not again.exists())
+        await rig.until("SELECT count(*) = $1 FROM replicas", int(not abandoned))
+    await sweep_now(rig, tokens_over=True)
+    assert await rig.value("SELECT count(*) FROM loose_paths") == 0
+
+
+async def test_what_is_written_early_and_never_registered_goes_when_its_record_ends(start):
+    rig = await start()
+    store, planted = rig.store("A"), []
+    for name, beneath in (("plain", ""), ("folder", "/deep/inside")):
+        path = await rig.db.run(lambda tx, name=name: early_paths.reserve(tx, did(name), store, rig.author))
+        await rig.db.run(lambda tx, path=path: early_paths.vouch(tx, store, path, rig.author, writing=True))
+        planted.append(rig.sites["A"].plant(path + beneath, bytes(1000)))
+    await sweep_now(rig)
+    assert all(path.exists() for path in planted)
+    await rig.db.run(lambda tx: tx.execute("UPDATE early_paths SET expires_at = now()"))
+    await rig.set("deletion.paused", "true")
+    await sweep_now(rig, tokens_over=True)
+    assert all(path.exists() for path in planted)
+    await rig.set("deletion.paused", "false")
+    await sweep_now(rig, tokens_over=True)
+    assert rig.files_at("A") == []
+
+
+async def test_a_store_without_its_mount_does_not_end_the_watch(start):
+    rig = await start()
+    await rig.upload("f", "A")
+    rig.fault("A", "unmounted")
+    await asyncio.sleep(1)
+    await sweep_now(rig, tokens_over=True)
+    assert await rig.value("SELECT count(*) FROM loose_paths") == 1

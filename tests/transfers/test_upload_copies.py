@@ -1,0 +1,205 @@
+"""Only Kestrel's own copy of an upload is listed, and a sole one only once a power cut cannot lose it."""
+
+import asyncio
+import hashlib
+import os
+import zlib
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.lifecycle import replicas, uploads
+from kestrel.catalogue.queues import health
+from kestrel.daemons import reaper, verifier
+from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.files import ReplicaState
+from kestrel.model.tasks import Later
+from kestrel.standin.spec import TapeSpec
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
+from tests.support.rig import did, eventually, only
+
+DATA, EDITED = b"cut=121\n", b"cut=202\n"  # They have the same adler32.
+
+
+async def written(rig, store="A", data=DATA, announced=DATA):
+    md5 = hashlib.md5(announced).digest()
+    upload = uploads.Upload(did("f"), len(announced), zlib.adler32(announced), store, rig.author, md5=md5)
+    file, replica = only(await rig.db.run(lambda tx: uploads.start(tx, [upload])))
+    return file, replica, rig.sites[store].plant(file.path(replica), data)
+
+
+async def listed(rig):
+    async def available():
+        return (await rig.file("f")).available
+
+    [replica] = await eventually(available)
+    return rig.sites[rig.db.grid.stores[replica.store].name].root / (await rig.file("f")).path(replica)
+
+
+async def kinds(rig):
+    return await rig.db.read(lambda tx: tx.column("SELECT kind FROM events WHERE kind LIKE 'replica.%' ORDER BY at"))
+
+
+@pytest.mark.parametrize("claimed", [True, False])
+async def test_what_a_client_does_to_its_path_cannot_change_the_replica(start, claimed):
+    rig = await start()
+    file, replica, own = await written(rig)
+    async with rig.running(verifier):
+        if claimed:
+            await rig.checker.claimed(file, replica, None)
+        path = await listed(rig)
+    own.write_bytes(b"EVIL")
+    assert path.read_bytes() == DATA
+    assert len(rig.events("A")) == 1
+
+
+async def test_the_clients_path_goes_with_no_event(start):
+    rig = await start()
+    file, replica, own = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) = 1 FROM replicas")
+    assert not own.exists() and await kinds(rig) == ["replica.uploaded"]
+
+
+async def test_checks_that_race_make_one_copy(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    after = await asyncio.gather(*(rig.checker.claimed(file, replica, None) for _ in range(5)))
+    assert all(one.available for one in after) and len(rig.events("A")) == 1
+
+
+async def test_a_lost_file_is_rescued_from_the_clients_path_by_a_copy(start):
+    rig = await start()
+    file, replica, own = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    (await listed(rig)).unlink()
+    await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, replica.store)], "gone", None))
+    async with rig.running(verifier):
+        path = await listed(rig)
+    assert path != own and path.read_bytes() == DATA
+
+
+@pytest.mark.parametrize("size", ["1MiB", "1B"], ids=["small", "large"])
+async def test_other_bytes_with_the_same_adler32_are_never_listed(start, size):
+    """As when Rucio's client asks only for a path. Nor are they taken for the file once that is lost."""
+    rig = await start()
+    await rig.set("verify.read_directly", size)
+    file, replica, _ = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    file, second, _ = await written(rig, "B", EDITED)
+    with pytest.raises(FileConsistencyMismatch, match="MD5"):
+        await rig.checker.claimed(file, second, None)
+    for path in rig.files_at("A"):
+        path.unlink()
+    await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, replica.store)], "gone", None))
+    async with rig.running(verifier):
+        await rig.until("SELECT count(*) = 2 FROM tasks WHERE job = 'rescue' AND error LIKE 'No good bytes%'")
+    assert (await rig.file("f")).lost
+
+
+async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, monkeypatch):
+    async def refuse(*_):
+        raise StorageError("COPY is not served", store=None, kind=Failure.OTHER)
+
+    rig = await start()
+    monkeypatch.setattr(Driver, "copy", refuse)
+    file, replica, own = await written(rig)
+    with pytest.raises(StorageError):
+        await rig.checker.claimed(file, replica, None)
+    async with rig.running(verifier):
+        path = await listed(rig)
+    assert path != own and path.read_bytes() == DATA
+
+
+async def test_a_wrong_copy_does_not_fail_a_good_upload(start):
+    rig = await start()
+    file, replica, _ = await written(rig, data=DATA * 100, announced=DATA * 100)
+    await rig.context.driver.stat(rig.store("A"), file.path(replica))
+    copy = rig.context.driver.copy
+
+    async def spoiling(source, source_path, store, path):
+        rig.sites["A"].plant(path, b"spoilt")
+
+    rig.context.driver.copy = spoiling
+    with pytest.raises(Later, match="copy within the store is wrong"):
+        await rig.checker.claimed(file, replica, None)
+    rig.context.driver.copy = copy
+    async with rig.running(verifier):
+        assert (await listed(rig)).read_bytes() == DATA * 100
+
+
+async def test_an_upload_that_has_left_a_tapes_buffer_is_recalled_and_copied(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0.05, mount_delay=0.05)})
+    file, replica = await rig.start_upload("f", "T", DATA)
+
+    async def chunks():
+        yield DATA
+
+    await rig.context.driver.put(rig.store("T"), file.path(replica), len(DATA), chunks)
+    async with rig.running(verifier):
+        assert (await listed(rig)).name != file.path(replica).rpartition("/")[2]
+
+
+@pytest.mark.parametrize("size", ["1MiB", "1B"], ids=["small", "large"])
+@pytest.mark.parametrize("power_cut", [False, True])
+async def test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read(start, power_cut, size):
+    rig = await start()
+    await rig.set("verify.read_directly", size)
+    await rig.change("A", settling=timedelta(seconds=2))
+    file, replica, _ = await written(rig)
+    after = await rig.checker.claimed(file, replica, None)
+    [copy] = after.at(replica.store, ReplicaState.ARCHIVING)
+    assert not after.available
+    for path in rig.files_at("A") if power_cut else ():
+        rot(path)
+    async with rig.running(verifier):
+        await rig.until("SELECT count(*) = 0 FROM replicas WHERE state = 'archiving'")
+    after = await rig.file("f")
+    if power_cut:
+        assert after.lost and "replica.uploaded" not in await kinds(rig)
+    else:
+        assert after.available[0].verified_at - copy.read_at >= timedelta(seconds=2)
+        assert await kinds(rig) == ["replica.written", "replica.uploaded"]
+
+
+def rot(path):
+    """The store goes on giving the checksum that it had."""
+    status = path.stat()
+    path.write_bytes(bytes(status.st_size))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+async def test_an_upload_of_a_file_that_is_safe_elsewhere_need_not_settle(start):
+    rig = await start()
+    await rig.change("B", settling=timedelta(hours=1))
+    await rig.upload("f", "A")
+    assert len((await rig.upload("f", "B")).available) == 2
+
+
+async def test_uploads_leave_room_for_their_copies(start):
+    rig = await start()
+    await rig.change("A", capacity=500)
+    await rig.start_upload("first", "A", bytes(200))
+    with pytest.raises(UnsupportedOperation, match="copied within its store"):
+        await rig.start_upload("second", "A", bytes(51))
+    await rig.start_upload("second", "A", bytes(50))
+
+
+async def test_repeats_at_a_store_that_is_down_use_up_no_attempts(start):
+    rig = await start()
+    await rig.start_upload("f", "A", DATA)
+    both = health.Direction.READING | health.Direction.WRITING
+    await rig.db.run(lambda tx: health.trip(tx, rig.store("A").id, both, "silent"))
+    await rig.db.refresh_grid()
+    with pytest.raises(ServiceUnavailable):
+        await rig.start_upload("f", "A", DATA)
+    assert len((await rig.file("f")).replicas) == 1
+
+
+async def test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name(start):
+    rig = await start()
+    file, replica = await rig.start_upload("f", "A", DATA)
+    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is missing")]))
+    assert await rig.value("SELECT detail FROM events WHERE kind = 'upload.failed'") == "t:f: it is missing"
