@@ -12,8 +12,9 @@ the files left in finally erased datasets are spared. `--trust-backup` keeps the
 "unreadable". The four kinds are compared in both directions.
 
 **Cost:** Owners must order again after a disaster, even if only two seconds were lost. Moving a catalogue needs the option. The
-listing takes a pass over the metadata and memberships of both catalogues, before deletion may resume. What no disk holds cannot
-be listed, and a rule's extension that was lost with it is not known.
+listing takes a pass over the metadata and memberships of both catalogues, before deletion may resume: 29 s for 500,000 files and
+100,000 items of metadata, on a busy machine. What no disk holds cannot be listed, and a rule's extension that was lost with it is
+not known.
 
 **Test:** `tests/launcher/test_restoring_blind.py`, `test_what_no_catalogue_can_confirm_does_not_come_back`, and
 `tests/launcher/test_restoring_again.py`, `test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed`. It failed
