@@ -47,7 +47,8 @@ is unsound: a slow transaction's reading of "far below" can be overtaken by any 
 The first limit was passed because only some callers checked the grid's version. `quotas.confirm` now does so for every
 charge that it does not lock for, and removing an unlimited limit waits for those too.
 
-## Why rules do not count held copies
+## Why rules did not count held copies
+They [do now](bugs/held-copies-without-bound.md).
 A rule may be about to take over exactly those bytes, and the datasets' totals do not say how many. Counting them would
 refuse the rule that protects an account's own upload. So uploads are judged against everything, and rules against locks and
 reservations. An account can thus reach twice its limit, by uploading first and then stating rules on others' data.

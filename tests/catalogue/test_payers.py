@@ -58,18 +58,16 @@ async def test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened(ri
     assert await bill(rig) == (0, 30)
 
 
-async def test_held_copies_leave_no_room_for_uploads_and_rules_get_the_limit_only_once(rig):
+async def test_held_copies_leave_no_room_for_uploads_or_for_rules_on_other_files(rig):
     other = await new_account(rig, "bob", {"*": None})
     await rig.db.run(lambda tx: scopes.add(tx, "bob", "bob"))
-    for name in "fg":
-        await rig.upload(name, "A", TEN)
+    await rig.upload("f", "A", TEN)
     await rig.db.run(lambda tx: limits.set_limits(tx, {("bob", "*"): 10}))
     own, more = (uploads.Upload(Did("bob", name), 10, 1, "A", Author(other)) for name in ("own", "more"))
     only(await rig.db.run(lambda tx: uploads.start(tx, [own])))
-    await add_as(rig, other, "f", "A")
-    assert await bill(rig, other) == (10, 10)
-    with pytest.raises(InsufficientAccountLimit):
-        await add_as(rig, other, "g", "A")
+    with pytest.raises(InsufficientAccountLimit, match="held copies count too"):
+        await add_as(rig, other, "f", "A")
+    assert await bill(rig, other) == (0, 10)
     with pytest.raises(InsufficientAccountLimit):
         only(await rig.db.run(lambda tx: uploads.start(tx, [more])))
 

@@ -148,3 +148,14 @@ async def test_a_limit_on_all_stores_counts_both_locks_and_reservations_at_each(
         await rig.add_rule(f"{name}-set", store)
     budgets = await rig.db.read(lambda tx: quotas.budgets(tx, [rig.author.account]))
     assert budgets[rig.author.account].room(rig.store(store).id) == 40
+
+
+async def test_a_file_that_joins_after_a_restore_does_not_spend_the_reservation(rig):
+    await older_and_newer_file(rig)
+    await add_as(rig, await new_account(rig, "mei", {"B": 7}), "top", "B")
+    for table, column in (("dids", "name"), ("contents", "file"), ("links", "child")):
+        await sql(rig, f"UPDATE {table} SET {column} = {column}")
+    await rig.db.run(quotas.count_anew)
+    await rig.attach("one", "newcomer")
+    await rig.evaluate()
+    assert (await locked_at(rig, "f"), await locked_at(rig, "newcomer")) == ("B", "")

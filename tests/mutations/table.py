@@ -307,13 +307,13 @@ MUTATIONS = {
         "catalogue/test_races.py::test_a_charge_is_judged_by_the_limits_as_they_are_when_it_commits",
     ),
     "account-held-until-commit": Mutation(
-        "catalogue/migrations/0036_confirm_charges.sql",
+        "catalogue/migrations/0100_held_bytes.sql",
         "pg_advisory_xact_lock(",
         "pg_advisory_xact_lock_shared(",
         "catalogue/test_races.py::test_a_charge_waits_for_one_that_has_passed_its_last_check_and_has_yet_to_commit",
     ),
     "no-room-for-sharers": Mutation(
-        "catalogue/migrations/0036_confirm_charges.sql",
+        "catalogue/migrations/0100_held_bytes.sql",
         "THEN most / 8",
         "THEN 0",
         "catalogue/test_races.py::test_charges_that_share_a_lock_leave_room_for_those_that_they_cannot_see",
@@ -375,6 +375,36 @@ MUTATIONS = {
         "await call.confirm_access()",
         "pass",
         "api/test_taking_access_away.py::test_a_call_whose_turn_comes_after_the_right_was_taken_changes_nothing",
+    ),
+    "rules-ignore-held": Mutation(
+        "catalogue/policy/planning.py",
+        "if not subject.holdings or made.budget.bears_held(charged):",
+        "if True:",
+        "catalogue/test_what_is_paid.py::test_held_bytes_make_room_once_for_the_rules_that_take_them_over",
+    ),
+    "held-unchecked-at-commit": Mutation(
+        "catalogue/policy/quotas.py",
+        '"with_held": with_held or beside_held,',
+        '"with_held": with_held,',
+        "catalogue/test_what_is_paid.py::test_a_rule_is_planned_again_if_an_upload_takes_its_room_first",
+    ),
+    "newcomers-ignore-held": Mutation(
+        "decisions/locking.py",
+        "self._purse.weigh(rule.account, files)",
+        "pass",
+        "catalogue/test_what_is_paid.py::test_a_move_and_a_file_that_joins_must_fit_beside_what_is_held_there",
+    ),
+    "handover-moves-copies": Mutation(
+        "decisions/placement.py",
+        "if self.stays and self.keeps(unit):",
+        "if False:",
+        "catalogue/test_what_is_paid.py::test_a_retirement_moves_no_copy",
+    ),
+    "drain-merges-reworded": Mutation(
+        "decisions/placement.py",
+        "if not self._apart:",
+        "if True:",
+        "transfers/test_drained_neighbours.py::test_drains_in_turn_never_merge_rules_that_named_two_stores",
     ),
     "first-limit": Mutation(
         "catalogue/policy/quotas.py",

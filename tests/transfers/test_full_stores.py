@@ -1,14 +1,16 @@
 """A rule whose dataset outgrows the store that was chosen for it."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
-from kestrel.catalogue.policy import crowding
+from kestrel.catalogue.policy import crowding, revision, rules
+from kestrel.daemons import evaluator
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.support.rig import eventually
-from tests.support.rule_steps import locked_at
+from tests.support.rule_steps import locked_at, sql
 
 
 async def placed_at_b(rig, top, **terms):
@@ -44,10 +46,51 @@ async def test_a_rule_waits_where_it_is_until_another_store_has_room(start):
     rig = await start()
     rule = await placed_at_b(rig, "set")
     await grow(rig)
-    await rig.change("C", can_write=True, capacity=900)
+    await rig.change("C", can_write=True, capacity=500)
     async with rig.running():
         await eventually(lambda: rig.db.read(crowding.stranded))
         await asyncio.sleep(3)
         assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B"}
         await rig.change("C", capacity=1000)
         await rig.until_state(rule)
+
+
+@pytest.mark.parametrize("only_for_now", [False, True])
+async def test_a_dataset_that_fits_no_store_whole_is_divided(start, only_for_now):
+    rig = await start()
+    rule = await placed_at_b(rig, "set")
+    await rig.change("C", can_write=True, capacity=1000 if only_for_now else 700)
+    if only_for_now:
+        await rig.fill("other", "C", 3)
+    await grow(rig)
+    async with rig.running():
+        if only_for_now:
+            [id_] = await eventually(lambda: rig.db.read(crowding.stranded))
+            await rig.db.run(lambda tx: revision.replace(tx, id_, [rig.store("B").id]))
+            assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms.grouping is Grouping.DATASET
+            await sql(rig, "UPDATE tasks SET since = since - $1::interval", crowding.PATIENCE)
+        await rig.until_state(rule)
+    assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B", "C"}
+
+
+@pytest.mark.parametrize("when", ["together", "in turn", "evaluated", "moving"])
+async def test_two_datasets_are_not_sent_to_the_same_room(start, when):
+    """C is the worse choice for each, since B has a file of it."""
+    rig = await start()
+    for name in ("one", "two"):
+        await rig.fill(name, "A", 4)
+        await rig.upload(f"{name}-small", "B", b"x", name)
+    await rig.change("B", capacity=450)
+    await rig.change("C", capacity=450)
+    requests = [rig.request(name, "*" if when == "moving" else "B|C") for name in ("one", "two")]
+    for batch in [requests] if when == "together" else [[one] for one in requests]:
+        await rig.db.run(partial(rules.add, requests=batch))
+        if when == "evaluated":
+            await rig.evaluate()
+    await rig.evaluate()
+    if when == "moving":
+        await rig.change("A", draining=True)
+        ids = [id_ for (id_,) in await sql(rig, "SELECT id FROM rules")]
+        await evaluator.replace_all(rig.db, ids, dict.fromkeys(ids, (rig.store("A").id,)))
+        await rig.evaluate()
+    assert {await locked_at(rig, f"{name}-0") for name in ("one", "two")} == {"B", "C"}

@@ -15,10 +15,15 @@ class Limit:
     stores: frozenset[int]
     bytes: float  # Infinite if unlimited.
     used: int = 0
+    held: int = 0  # The uploads and last copies that no lock pays for, unless `used` has them.
+    burden: int = 0  # The part of those that counts against the locks in question. See `Budget.weigh`.
 
     @property
     def left(self) -> float:
-        return self.bytes - self.used
+        return self.bytes - self.used - self.burden
+
+    def under(self, sizes: Mapping[int, int]) -> int:
+        return sum(size for store, size in sizes.items() if store in self.stores)
 
 
 class Budget:
@@ -40,11 +45,32 @@ class Budget:
         return self._covering[store]
 
     def room(self, store: int) -> float:
-        return min([limit.bytes - limit.used for limit in self.covering(store)], default=-math.inf)
+        return min([limit.left for limit in self.covering(store)], default=-math.inf)
 
     def charge(self, store: int, size: int) -> None:
         for limit in self.covering(store):
             limit.used += size
+
+    def set_held(self, held: Mapping[int, int]) -> None:
+        for limit in self.limits:
+            limit.held = limit.under(held)
+
+    def bears_held(self, stores: Iterable[int]) -> bool:
+        """Whether the limits on these stores would hold even if no held byte were taken over."""
+        return all(limit.used + limit.held <= limit.bytes for store in stores for limit in self.covering(store))
+
+    def weigh(self, taken: Mapping[int, int], claimed: Mapping[int, int]) -> None:
+        """Lets the held bytes count, but for those `taken` over by the locks in question or `claimed` by others.
+
+        What is taken over makes room even if the account holds too much, since locking it adds nothing.
+        """
+        for limit in self.limits:
+            counting = min(limit.held - limit.under(claimed), limit.bytes - limit.used)
+            limit.burden = int(max(0, counting - limit.under(taken)))
+
+    def unburden(self) -> None:
+        for limit in self.limits:
+            limit.burden = 0
 
     def refusal(self, store: Store, size: int) -> InsufficientAccountLimit:
         """For a charge that does not fit."""
@@ -68,8 +94,10 @@ class Budget:
         if not limit:
             return InsufficientAccountLimit(f"{needs} no quota there.", needed=size, left=0)
         left = max(0, int(limit.left))
+        held = " Its uploads and held copies count too. To see them: kestrel held files" if limit.burden else ""
         return InsufficientAccountLimit(
-            f"{needs} {format_size(left)} of {format_size(limit.bytes)} left under its limit on {limit.expression}.",
+            f"{needs} {format_size(left)} of {format_size(limit.bytes)} left under its limit on {limit.expression}."
+            + held,
             needed=size,
             left=left,
             limit=int(limit.bytes),

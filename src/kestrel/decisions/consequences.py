@@ -123,6 +123,11 @@ def needs(file: File) -> set[Need]:
     return found
 
 
+def guards(file: File, store: int) -> bool:
+    """Whether a lock there keeps any bytes. One that does not goes as soon as its rule has moved."""
+    return bool(file.at(store, ReplicaState.AVAILABLE) or file.at(store, ReplicaState.BAD))
+
+
 def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) -> None:
     """Completes a change: drops the locks that have been replaced, and marks what has gained or lost its locks.
 
@@ -131,8 +136,7 @@ def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) ->
     if leaving := [lock for lock in file.locks if lock.leaving]:
         present = {replica.store for replica in file.available}
         waiting = {lock.rule for lock in file.locks if not lock.leaving and lock.store not in present}
-        guarded = present | {replica.store for replica in file.replicas if replica.state is ReplicaState.BAD}
-        file.locks -= {lock for lock in leaving if lock.rule not in waiting or lock.store not in guarded}
+        file.locks -= {lock for lock in leaving if lock.rule not in waiting or not guards(file, lock.store)}
     for replica in file.replicas:
         marked = replica.keep_until or replica.cached_at
         if not (marked or grid.stores[replica.store].cache) or replica.state is not ReplicaState.AVAILABLE:

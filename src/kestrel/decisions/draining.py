@@ -1,6 +1,7 @@
 """What a drain does about a file that is still at its store."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
+from datetime import datetime
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -30,20 +31,54 @@ def pins(expression: str, store: int, grid: Grid) -> bool:
     return store in allowed and all(grid.stores[id_].draining for id_ in allowed)
 
 
-def taken(found: Iterable[File], rule: int, store: int) -> set[int]:
+class Departure(NamedTuple):
+    """A rule has left a store, or is leaving it, in the drain that began then."""
+
+    store: int
+    began: datetime
+
+
+def taken(found: Iterable[File], rule: int, store: int, departures: Mapping[int, Departure]) -> set[int]:
     """Where other rules keep copies of their own. A rule that moved there would share one, and leave a copy fewer."""
     stores: set[int] = set()
     for file in found:
         sharing = {rule} | {lock.rule for lock in file.locks if lock.store == store and not _has_more(file, lock)}
-        stores.update(
-            lock.store for lock in file.locks if lock.rule not in sharing and lock.store > 0 and not lock.leaving
-        )
+        others = (lock for lock in file.locks if lock.rule not in sharing and lock.store > 0 and not lock.leaving)
+        stores.update(lock.store for lock in others if not _went_ahead(lock, {store}, departures, since_when(file)))
     return stores
+
+
+def since_when(file: File) -> dict[int, datetime | None]:
+    return {replica.store: replica.verified_at for replica in file.available}
+
+
+def _went_ahead(
+    lock: Lock, left: Collection[int], departures: Mapping[int, Departure], since: Mapping[int, datetime | None]
+) -> bool:
+    """Whether its copy only takes the place of the one at a store in `left`, being newer than the drain."""
+    if not (departure := departures.get(lock.rule)) or departure.store not in left:
+        return False
+    return lock.store not in since or ((made := since[lock.store]) is not None and made >= departure.began)
 
 
 def _has_more(file: File, lock: Lock) -> bool:
     """Whether its rule asks for several copies of the file."""
     return sum(other.rule == lock.rule and not other.leaving for other in file.locks) > 1
+
+
+def beside(
+    locks: Collection[Lock],
+    rule: int,
+    left: Collection[int],
+    departures: Mapping[int, Departure],
+    since: Mapping[int, datetime | None],
+) -> list[Lock] | None:
+    """A file's locks that are no party to the copy which the rule has at a store in `left`. None if it has none."""
+    if not (own := {lock.store for lock in locks if lock.rule == rule and lock.store in left}):
+        return None
+    sharing = {lock.rule for lock in locks if lock.store in own}
+    others = (lock for lock in locks if lock.rule not in sharing and not lock.leaving)
+    return [lock for lock in others if not _went_ahead(lock, own, departures, since)]
 
 
 def elsewhere(destination: str, taken: Collection[int], grid: Grid) -> str:

@@ -1,10 +1,13 @@
 """Brings held files' locks in line with their rules, within the quota."""
 
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from itertools import chain
 
 from kestrel.decisions.budget import Budget
+from kestrel.decisions.consequences import guards
+from kestrel.decisions.payers import unlocked_for
 from kestrel.decisions.reservations import Joinings
 from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
@@ -24,6 +27,35 @@ class Purse:
         self.drawn: dict[tuple[int, int], int] = defaultdict(int)  # From reservations, by rule and store.
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
+        self._taken_over: set[tuple[int, int]] = set()  # Accounts and files.
+        self._claimed: dict[int, Counter[int]] = defaultdict(Counter)  # Their held bytes, by account and store.
+
+    def _held_among(self, account: int, files: list[File]) -> list[tuple[File, int]]:
+        """Each with a store at which the account pays for it without a lock, if that could matter."""
+        if not any(limit.held and limit.bytes < math.inf for limit in self.budgets[account].limits):
+            return []
+        new = (file for file in files if (account, file.id) not in self._taken_over)
+        return [(file, store) for file in new for store in unlocked_for(file, account)]
+
+    def weigh(self, account: int, files: list[File]) -> None:
+        """Has what the account holds count against locks on these files, but for the files themselves."""
+        taken, claimed = Counter[int](), self._claimed[account].copy()
+        for file, store in self._held_among(account, files):
+            locked = any(lock.account == account and lock.store > 0 for lock in file.locks)
+            (claimed if locked else taken)[store] += file.bytes
+        self.budgets[account].weigh(taken, claimed)
+
+    def take_over(self, account: int, files: list[File]) -> None:
+        """They have gained a lock."""
+        for file, store in self._held_among(account, files):
+            self._taken_over.add((account, file.id))
+            self._claimed[account][store] += file.bytes
+
+    def refund_unmet(self, account: int, files: list[File], stores: Iterable[int], *, undo: bool = False) -> None:
+        """For locks that leave these stores. Those that keep no bytes go in this very transaction."""
+        for store in stores:
+            size = sum([file.bytes for file in files if not guards(file, store)])
+            self.budgets[account].charge(store, size if undo else -size)
 
     def treats_alike(self, rule: Rule, stores: Collection[int], files: list[File], promised: Collection[int]) -> bool:
         """Whether it is sure to pay for all these files at the stores, or for none.
@@ -75,8 +107,8 @@ class Purse:
 class Relocking:
     """Changes the locks of files that have the same ones, at a cost that is linear in their rules."""
 
-    def __init__(self, alike: list[File], purse: Purse) -> None:
-        self.files, self._purse = alike, purse
+    def __init__(self, alike: list[File], purse: Purse, draining: Collection[int]) -> None:
+        self.files, self._purse, self._draining = alike, purse, draining
         self._old: dict[int, list[Lock]] = defaultdict(list)
         for lock in alike[0].locks:
             self._old[lock.rule].append(lock)
@@ -85,12 +117,26 @@ class Relocking:
 
     def paid_at(self, rule: Rule) -> set[int]:
         """The stores at which the rule's account already pays for the files."""
-        return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == rule.account}
+        return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == rule.account and lock.store > 0}
+
+    def locked_at(self, rule: Rule) -> set[int]:
+        """Under any account."""
+        return {lock.store for lock in self._old.get(rule.id, ()) if lock.store > 0}
+
+    def weigh(self, rule: Rule, files: list[File]) -> None:
+        """Held bytes count against new locks, unless a drain or a handover forces those on the rule."""
+        if any(lock.store in self._draining or lock.account != rule.account for lock in self._old.get(rule.id, ())):
+            self._purse.budgets[rule.account].unburden()
+        else:
+            self._purse.weigh(rule.account, files)
+
+    def locks_of(self, file: File) -> list[Lock]:
+        """As they stand so far."""
+        return list(chain.from_iterable((self._old | self._for_all | self._for_one.get(file.id, {})).values()))
 
     def used_by_others(self, rule: Rule, file: File) -> set[int]:
         """The stores at which other rules lock the file, as far as they have been applied."""
-        by_rule = self._old | self._for_all | self._for_one.get(file.id, {})
-        return {lock.store for id_, locks in by_rule.items() if id_ != rule.id for lock in locks}
+        return {lock.store for lock in self.locks_of(file) if lock.rule != rule.id}
 
     def apply(
         self,
@@ -106,12 +152,21 @@ class Relocking:
         `placed` is false if stores could not be chosen for some dataset through which the rule covers the files.
         """
         paid = self.paid_at(rule)
-        if not self._purse.treats_alike(rule, [store for store in stores if store not in paid], files, promised):
+        unpaid, left = [store for store in stores if store not in paid], paid.difference(stores)
+        regained = rule.came_back and all(guards(file, store) for file in files for store in unpaid)  # By an undo.
+        if unpaid and not regained and not rule.each_file_alone:  # Those were weighed before their stores were chosen.
+            self.weigh(rule, files)
+        self._purse.refund_unmet(rule.account, files, left)
+        if not self._purse.treats_alike(rule, unpaid, files, promised):
+            self._purse.refund_unmet(rule.account, files, left, undo=True)
             self.apply(files[: len(files) // 2], rule, stores, promised, placed=placed)
             self.apply(files[len(files) // 2 :], rule, stores, promised, placed=placed)
             return
         size = sum([file.bytes for file in files])
         granted = [store for store in stores if store in paid or self._purse.pay(rule, store, size, promised)]
+        self._purse.budgets[rule.account].unburden()
+        if not paid.issuperset(granted):
+            self._purse.take_over(rule.account, files)
         missing = max(len(stores), rule.terms.copies) - len(granted) or int(not placed)
         new = [Lock(rule.id, store, rule.account) for store in (*granted, *range(-missing, 0))]
         old = self._old.get(rule.id, ())

@@ -32,6 +32,13 @@ def unlocked(file: File) -> Unlocked:
     return Unlocked(held, fresh - locked - {held})
 
 
+def unlocked_for(file: File, account: int) -> list[int]:
+    """Those of the stores that are on this account's bill."""
+    held, fresh = unlocked(file)
+    kept = [held] if held is not None and account == (file.keeper or file.owner) else []
+    return [*kept, *fresh] if account == file.owner else kept
+
+
 def is_paid_for(file: File, store: int) -> bool:
     """Whether one more attempt to upload it there would cost nothing."""
     return any(lock.store == store for lock in file.locks) or bool(file.at(store, ReplicaState.UPLOADING))

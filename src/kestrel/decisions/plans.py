@@ -2,18 +2,19 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
-from kestrel.model.errors import InsufficientAccountLimit
+from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 
 PACKING_EFFORT = 5000  # Units placed, over all tries at one tight fit.
-MOST_TRIES = 200
+MOST_TRIES = 500
 
 
 @dataclass(slots=True)
@@ -28,6 +29,7 @@ class Plan:
     files: int = 0
     bytes: int = 0
     counted: str | None = None  # The catalogue's snapshot whose files the cost is for.
+    carries_over: bool = False  # Some of the cost is what an earlier plan had reserved.
     shortfall: str | None = None  # Why some parts have too few stores.
 
     def add(self, unit: Unit, stores: Stores) -> Stores:
@@ -49,6 +51,7 @@ class Group(NamedTuple):
     files: int
     bytes: int
     counted: str | None = None
+    unmet: Sequence[int] = ()  # Those of `held` that have no bytes yet. Such a lock goes as soon as its rule moves.
 
 
 def unit_of(kind: DidKind, grouping: Grouping) -> Grouping:
@@ -57,73 +60,158 @@ def unit_of(kind: DidKind, grouping: Grouping) -> Grouping:
     return Grouping.ALL if whole else grouping
 
 
-def from_totals(
-    grouping: Grouping, units: list[Unit], budget: Budget, choose: Callable[[Unit, Budget], Stores]
-) -> Plan:
-    """An upper bound: shared files count twice, and files that go alone could all go to the same stores."""
+def from_totals(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer, *, anyhow: bool = False) -> Plan:
+    """An upper bound: shared files count twice, and files that go alone could all go to the same stores.
+
+    With `anyhow`, what cannot be placed keeps the stores that still serve, and has nothing reserved.
+    """
     made = Plan(budget.copy(), counted=units[0].counted if units else None)
-    if grouping is Grouping.DATASET:
-        for unit in sorted(units, key=lambda unit: -unit.bytes):
-            made.placements[unit.id] = made.add(unit, choose(unit, made.budget))
-        if not units:
-            choose(Unit(0, 0, 0), made.budget)  # An empty container must not accept what can never be met.
-        return made
-    whole = merged(units)
-    stores = made.add(whole, choose(whole, made.budget))
+
+    def place(unit: Unit) -> Stores:
+        try:
+            return _place(made, unit, placer)
+        except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
+            if not anyhow:
+                raise
+            made.shortfall, kept = made.shortfall or refusal.message, placer.salvage(unit)
+            return made.add(replace(unit, paid=dict.fromkeys(kept, unit.bytes)), kept)
+
     if grouping is Grouping.ALL:
-        made.stores = stores
+        made.stores = place(merged(units))
+    elif grouping is Grouping.NONE:
+        made.placements[0] = place(merged(units))
+    elif units:
+        made.placements = {unit.id: place(unit) for unit in sorted(units, key=lambda unit: -unit.bytes)}
     else:
-        made.placements[0] = stores
+        place(Unit(0, 0, 0))  # An empty container must not accept what can never be met.
+        made.to_move.clear()
     return made
 
 
+def _place(made: Plan, unit: Unit, placer: Placer) -> Stores:
+    placer.filling = made.to_move
+    try:
+        return made.add(unit, placer.place(unit, made.budget))
+    finally:
+        placer.filling = {}
+
+
 def from_groups(grouping: Grouping, units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
-    """Exact. A tight fit is a packing problem, so it gets several tries before everything is tried in one place."""
-    whole = merged(units)
-    whole.counted = groups[0].counted if groups else None
+    """Exact. If the rule cannot move beside its unmet locks, their quota goes with it."""
+    unmet = _by_store((group, group.unmet) for group in groups)
+    try:
+        made = _arranged(grouping, units, groups, budget, placer)
+    except InsufficientAccountLimit:
+        if unmet:
+            with suppress(InsufficientAccountLimit):
+                return _with_refund(grouping, units, groups, budget, placer)
+        raise
+    if any(store in unmet and store in made.to_move for store in placer.avoid):
+        with suppress(InsufficientAccountLimit):
+            return _with_refund(grouping, units, groups, budget, placer)
+    return made
+
+
+def _with_refund(grouping: Grouping, units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
+    """The unmet locks count until the evaluator moves them, so only what fits beside them is reserved."""
+    unmet, refunded = _by_store((group, group.unmet) for group in groups), budget.copy()
+    for store, size in unmet.items():
+        refunded.charge(store, -size)
+    met = [group._replace(held=[store for store in group.held if store not in group.unmet]) for group in groups]
+    made = _arranged(grouping, units, met, refunded, placer)
+    made.budget = budget.copy()
+    for store, size in made.cost.items():
+        made.cost[store] = int(max(0, min(size - unmet[store], made.budget.room(store))))
+        made.budget.charge(store, made.cost[store])
+    return made
+
+
+def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
+    """A tight fit is a packing problem, so it gets ever looser tries before everything is tried in one place."""
+    whole = replace(merged(units), counted=groups[0].counted if groups else None)
     if grouping is Grouping.NONE:
-        settled = {held for held in {tuple(group.held) for group in groups} if placer.keeps(Unit(0, 0, 1, {}, held))}
+        settled = _settled(groups, placer)
         groups = [group for group in groups if tuple(group.held) not in settled]
         units = [Unit(key, 0, 0) for key in {group.keys[0] for group in groups}]
-    _recount(whole, ((group, group.held) for group in groups))
+    whole = _recounted(whole, [(group, group.held) for group in groups])
     if grouping is not Grouping.ALL:
-        for _ in range(min(MOST_TRIES, math.ceil(PACKING_EFFORT / max(1, len(units))))):
+        tries = min(MOST_TRIES, math.ceil(PACKING_EFFORT / max(1, len(units))))
+        for failed in range(1, tries + 1):
             try:
                 made = _packed(units, groups, budget, placer)
             except InsufficientAccountLimit:
-                placer.draw_again()
+                if placer.stays and grouping is Grouping.DATASET:
+                    raise
+                placer.draw_again(min(1, 4 * failed / tries) if failed < tries else 0)
                 continue
             made.files, made.bytes, made.counted = whole.files, whole.bytes, whole.counted
             return made
-    made = from_totals(Grouping.ALL, [whole], budget, placer.place)
+    made = from_totals(Grouping.ALL, [whole], budget, placer)
     if grouping is not Grouping.ALL:
         made.placements, made.stores = dict.fromkeys((unit.id for unit in units), made.stores or ()), None
     return made
 
 
+def _settled(groups: list[Group], placer: Placer) -> set[Stores]:
+    """Those of the groups' sets of stores that the evaluator will keep."""
+    return {held for held in {tuple(group.held) for group in groups} if placer.keeps(Unit(0, 0, 1, {}, held))}
+
+
+def in_place(units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
+    """For files that go alone, and another account. Here `held` is where the old one has them, and they stay there."""
+    settled, budget = _settled(groups, placer), budget.copy()
+    cost = _by_store((group, group.held) for group in groups if tuple(group.held) in settled)
+    if refusal := budget.refusal_of([(placer.stores[id_], size) for id_, size in cost.items() if id_ in placer.stores]):
+        raise refusal
+    cost = Counter({store: size for store, size in cost.items() if store in placer.stores})
+    for store, size in cost.items():
+        budget.charge(store, size)
+    rest = [group._replace(held=()) for group in groups if tuple(group.held) not in settled]
+    made = _arranged(Grouping.NONE, units, rest, budget, placer)
+    made.cost.update(cost)
+    made.counted = groups[0].counted
+    return made
+
+
 def _packed(units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
     """Largest first. A file that two datasets share is paid for once at each store."""
-    members: dict[int, list[tuple[Group, set[int]]]] = defaultdict(list)
-    for group in groups:
-        member = group, set(group.held)
-        for key in group.keys:
-            members[key].append(member)
-    made = Plan(budget.copy())
+    members, made = _members(groups), Plan(budget.copy())
     for unit in sorted(units, key=lambda unit: -sum(group.bytes for group, _ in members[unit.id])):
-        _recount(unit, members[unit.id])
-        made.placements[unit.id] = made.add(unit, placer.place(unit, made.budget))
+        made.placements[unit.id] = _place(made, _recounted(unit, members[unit.id]), placer)
         for _, paid_at in members[unit.id]:
             paid_at.update(made.placements[unit.id])
     return made
 
 
-def _recount(unit: Unit, members: Iterable[tuple[Group, Iterable[int]]]) -> None:
-    unit.files, unit.bytes, unit.paid = 0, 0, {}
-    for group, paid_at in members:
-        unit.files += group.files
-        unit.bytes += group.bytes
-        for store in paid_at:
-            unit.paid[store] = unit.paid.get(store, 0) + group.bytes
+def _members(groups: list[Group]) -> dict[int, list[tuple[Group, set[int]]]]:
+    members: dict[int, list[tuple[Group, set[int]]]] = defaultdict(list)
+    for group in groups:
+        member = group, set(group.held)
+        for key in group.keys:
+            members[key].append(member)
+    return members
+
+
+def as_counted(units: list[Unit], groups: list[Group], copies: int) -> list[Unit]:
+    """With what their locks pay for. One that has lost a store may go back to any that it has yet to leave."""
+    members = _members(groups)
+    counted = (_recounted(unit, members[unit.id]) for unit in units)
+    return [
+        unit if len(unit.current) >= copies else replace(unit, current={*unit.current, *unit.paid}) for unit in counted
+    ]
+
+
+def _recounted(unit: Unit, members: Sequence[tuple[Group, Iterable[int]]]) -> Unit:
+    files, size = sum(group.files for group, _ in members), sum(group.bytes for group, _ in members)
+    return replace(unit, files=files, bytes=size, paid=_by_store(members))
+
+
+def _by_store(members: Iterable[tuple[Group, Iterable[int]]]) -> Counter[int]:
+    sizes: Counter[int] = Counter()
+    for group, stores in members:
+        for store in stores:
+            sizes[store] += group.bytes
+    return sizes
 
 
 def merged(units: list[Unit]) -> Unit:
@@ -134,7 +222,8 @@ def merged(units: list[Unit]) -> Unit:
         paid.update(unit.paid)
     current = set.intersection(*(set(unit.current) for unit in units)) if units else ()
     first = min((unit.id for unit in units), default=0)
-    return Unit(first, sum(unit.files for unit in units), sum(unit.bytes for unit in units), present, current, paid)
+    files, size = sum(unit.files for unit in units), sum(unit.bytes for unit in units)
+    return Unit(first, files, size, present, current, paid, taken={store for unit in units for store in unit.taken})
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:

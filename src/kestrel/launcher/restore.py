@@ -16,6 +16,7 @@ from kestrel.catalogue.erasure.restore import pause_deletion
 from kestrel.catalogue.grid import settings, stores
 from kestrel.catalogue.grid.ledger import Earlier
 from kestrel.catalogue.people import access, passwords
+from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.restoring import replaced, reports
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed
@@ -121,6 +122,7 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
         async with database.snapshot() as tx:  # It has no time limit, and the history may take hours to renumber.
             await access.revoke_all(tx)  # Some may have been revoked since the backup.
             await feed.restart(tx)
+            await quotas.count_anew(tx)
             known = plan.standins.keys() & (await stores.hold(tx)).keys()
             await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
             await stores.state_kinds(tx, plan.standin_kinds())

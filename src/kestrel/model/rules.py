@@ -149,6 +149,7 @@ class Rule:
     erases: bool = False
     clause_ends: tuple[datetime | None, ...] | None = None  # When the clause lifetimes are over.
     came_back: CameBack | None = None
+    redirected: bool = False  # A drain has put its own words in the place of a store's name.
 
     @property
     def wish(self) -> str:

@@ -20,7 +20,7 @@ from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import limits, pending, revision, rules
+from kestrel.catalogue.policy import limits, neighbours, pending, revision, rules
 from kestrel.decisions import draining
 from kestrel.decisions.dooming import FOR_UNDO
 from kestrel.decisions.draining import Cause, Remainder
@@ -159,7 +159,8 @@ async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | No
         datasets = {id_: file.datasets for id_, file in (await files.look(tx, ids)).items()}
         if await pending.could_lock(tx, datasets):
             return None
-        return draining.taken((await files.look(tx, ids)).values(), rule, store)  # With what that work has just done.
+        found = (await files.look(tx, ids)).values()  # With what that work has just done.
+        return draining.taken(found, rule, store, await neighbours.departures(tx, (file.locks for file in found)))
 
     if (taken := await db.read(partial(among, ids=[did]))) is None:  # It may be a file itself.
         return None

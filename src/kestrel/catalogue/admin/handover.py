@@ -73,6 +73,7 @@ async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[lis
     while page := await db.read(partial(_rules_after, account=leaver, after=after)):
         yield [await _give_rule(db, id_, uuid, who, actor) for id_, uuid in page]
         after = page[-1][0]
+    await db.run(partial(_remove_limits, leaver=who.leaver), actor=actor)
     # Before the registered files, since an upload may become one of those at any moment.
     arriving = await db.run(lambda tx: tx.column(SQL.arriving, leaver), long=True)
     for start in range(0, len(arriving), files.MOST_HELD):
@@ -110,8 +111,8 @@ async def retired_among(tx: Tx, names: Iterable[str]) -> list[str]:
 
 async def _new_limits(tx: Tx, who: Parties) -> dict[str, int | None]:
     """The heir's limits that change."""
-    present = await limits.of(tx, [who.leaver.id, who.heir.id])
-    left, own = (present[account.id] for account in who)
+    present = await limits.of(tx, [who.heir.id])
+    left, own = dict(map(tuple, await tx.rows(SQL.limits_to_give, who.leaver.id, who.heir.id))), present[who.heir.id]
     both = joined(own, left, tx.grid.index)
     changed = (expression for expression in both if expression not in own or own[expression] != both[expression])
     return {expression: both[expression] for expression in sorted(changed) if tx.grid.index.matching(expression)}
@@ -126,8 +127,7 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
     await accounts.hold(tx)  # Two handovers to one heir must not add to the same old limits.
     new = await _new_limits(tx, who)
     await limits.set_limits(tx, {(heir.name, expression): size for expression, size in new.items()}, inherited=True)
-    for expression in (await limits.of(tx, [leaver.id]))[leaver.id]:
-        await limits.remove(tx, leaver.name, expression)
+    await tx.execute(SQL.note_limits_given, leaver.id, heir.id)
     owned = await scopes.of_account(tx, leaver.id)
     await scopes.assign(tx, dict.fromkeys(owned, heir.name))
     return [
@@ -135,6 +135,13 @@ async def _give_rights(tx: Tx, who: Parties) -> list[Item]:
         *(Item("scope", detail=scope) for scope in owned),
         Item("subscriptions", len(await tx.column(SQL.subscriptions, leaver.id, heir.id))),
     ]
+
+
+async def _remove_limits(tx: Tx, leaver: Account) -> None:
+    """A rule that stays in force needs them for the files that join it."""
+    if not await _rules_after(tx, leaver.id, 0):
+        for expression in (await limits.of(tx, [leaver.id]))[leaver.id]:
+            await limits.remove(tx, leaver.name, expression)
 
 
 async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]]:

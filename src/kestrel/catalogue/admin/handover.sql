@@ -12,6 +12,12 @@ INSERT INTO leavers SELECT unnest($2::text[]), $1 ON CONFLICT DO NOTHING;
 SELECT l.name FROM leavers l JOIN accounts a ON a.id = l.account
 WHERE l.name = ANY($1::text[]) AND a.status <> 'active' ORDER BY 1;
 
+-- name: limits_to_give
+SELECT expression, bytes FROM limits WHERE account = $1 AND heir IS DISTINCT FROM $2;
+
+-- name: note_limits_given
+UPDATE limits SET heir = $2 WHERE account = $1;
+
 -- name: subscriptions
 UPDATE subscriptions s SET account = $2, updated_at = now(),
     name = CASE WHEN EXISTS (SELECT FROM subscriptions WHERE account = $2 AND name = s.name)

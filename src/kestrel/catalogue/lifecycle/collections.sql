@@ -6,7 +6,7 @@ new AS (
     INSERT INTO dids (scope, name, kind, owner, state)
     SELECT scope, name, kind::did_kind, owner, 'registered' FROM wanted ORDER BY scope, name
     ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id, scope, name),
-offered AS (INSERT INTO unmatched (did) SELECT id FROM new WHERE EXISTS (SELECT FROM subscriptions)),
+offered AS (INSERT INTO unmatched (did) SELECT id FROM new),
 made AS (
     INSERT INTO collections (id, monotonic)
     SELECT id, (scope, name) IN (SELECT scope, name FROM wanted WHERE monotonic) FROM new)

@@ -4,12 +4,14 @@ Stores are chosen for a dataset as it is, often empty, so no choice can be sure 
 """
 
 from collections import defaultdict
+from collections.abc import Collection
 from datetime import timedelta
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import planning, rules
+from kestrel.catalogue.policy import planning, quotas, room, rules
+from kestrel.model.rules import Grouping, Rule
 
 SQL = statements_beside(__file__)
 
@@ -32,3 +34,24 @@ async def stranded(tx: Tx) -> dict[int, set[int]]:
         for rule in found
         if len(planning.placer_for(rule.terms, tx.grid).stores) > rule.terms.copies
     }
+
+
+async def must_divide(tx: Tx, rule: Rule, full: Collection[int]) -> bool:
+    """Whether what the rule keeps together fits too few of its stores whole, though it would fit them file by file.
+
+    That cannot be undone. So unless it is larger than those stores themselves, room gets some time to appear.
+    """
+    if rule.stores is None or rule.terms.locked or rule.terms.grouping is Grouping.NONE:
+        return False
+    units = (await planning.units_beneath(tx, [rule.did]))[rule.did]
+    if not units or (unit := max(units, key=lambda one: one.bytes)).files < 2:
+        return False
+    budget = (await quotas.budgets(tx, [rule.account]))[rule.account]
+    allowed = planning.placer_for(rule.terms, tx.grid).stores
+    usable = [one for id_, one in allowed.items() if id_ in rule.stores or (one.takes_rules and budget.room(id_) > 0)]
+    left, size, copies = (await room.read(tx, [rule.did])).left_for(rule.did), unit.bytes, rule.terms.copies
+    shares = [min(size, max(0, left.get(one.id, size)) + unit.present.get(one.id, 0)) for one in usable]
+    if shares.count(size) >= copies or sum(shares) < size * copies:
+        return False
+    large_enough = sum(one.limit is None or one.limit >= size for one in allowed.values())
+    return large_enough < copies or bool(await tx.value(SQL.has_waited, rule.id, list(full), PATIENCE))

@@ -4,13 +4,15 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable, Set
 from contextlib import suppress
+from dataclasses import replace
 from operator import itemgetter
 
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import pending, planning, quotas, rules
+from kestrel.catalogue.policy import neighbours, pending, planning, quotas, room, rules
+from kestrel.decisions import draining
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.locking import Purse, Relocking
 from kestrel.decisions.placement import Placer, Stores, Unit
@@ -71,15 +73,18 @@ class _Coverage:
     def __init__(
         self, tx: Tx, found: dict[int, Rule], above: dict[int, dict[int, Stores | None]], purse: Purse
     ) -> None:
-        self._grid = tx.grid
+        self._grid, self._draining = tx.grid, neighbours.draining_stores(tx.grid)
         self._rules = found
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
         self._purse = purse
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
+        self._unclaimed: dict[int, int] = {}
         self._placed: list[tuple[int, int, Stores]] = []
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls: dict[int, str] = {}
+        self._departures: dict[int, draining.Departure] = {}
+        self._departing: set[tuple[int, int]] = set()  # Rules and draining stores.
 
     @classmethod
     async def read(cls, tx: Tx, pieces: list[pending.Piece], held: files.Held, for_every_rule: set[int]) -> "_Coverage":
@@ -95,6 +100,8 @@ class _Coverage:
                 above[did][rule.id] = rule.stores if stores is None else tuple(stores)
         tx.stirred.update(found)
         coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held))
+        if coverage._draining and any(rule.each_file_alone for rule in found.values()):
+            coverage._departures = await neighbours.departures(tx, (file.locks for file in held.values()))
         if any(rule.stores is None for rule in found.values()):
             await coverage._place_new_datasets(tx, set().union(*{file.datasets for file in held.values()}))
         return coverage
@@ -111,19 +118,25 @@ class _Coverage:
             if stores is None and self._rules[rule].terms.grouping is Grouping.DATASET
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
+        if units:
+            self._unclaimed = (await room.read(tx, units)).left_for(*units)
         left = {account: self._purse.budgets[account].copy() for account in {rule.account for rule, _ in unplaced}}
         awaited = {dataset: set[int]().union(*filter(None, self._above[dataset].values())) for dataset in units}
         for rule, dataset in sorted(unplaced, key=lambda pair: -units[pair[1]][0].bytes):
-            complete = filter(units[dataset][0].complete_at, units[dataset][0].present)
-            units[dataset][0].awaited = self._as_before(rule, complete, awaited[dataset]) or awaited[dataset]
-            if stores := self._choose_beside_others(rule, units[dataset][0], left[rule.account]):
+            [unit] = units[dataset]
+            before = self._as_before(rule, filter(unit.complete_at, unit.present), awaited[dataset])
+            unit = replace(unit, awaited=before or awaited[dataset])
+            if stores := self._choose_beside_others(rule, unit, left[rule.account]):
                 awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
 
     def _placer(self, rule: Rule) -> Placer:
         if rule.id not in self._placers:
-            self._placers[rule.id] = planning.placer_for(rule.terms, self._grid, self._free, rule.avoid)
+            free = self._free if rule.each_file_alone else self._unclaimed
+            self._placers[rule.id] = planning.placer_for(
+                rule.terms, self._grid, free, rule.avoid, apart=rule.redirected
+            )
         return self._placers[rule.id]
 
     def _as_before(self, rule: Rule, holders: Iterable[int], used: Collection[int]) -> set[int]:
@@ -148,32 +161,37 @@ class _Coverage:
         for file in relocking.files:
             present = file.holders or tuple(replica.store for replica in file.replicas)
             kinds[bisect_right(runs, file.id, key=itemgetter(0)), present].append(file)
-        held = relocking.paid_at(rule)
         for (run, present), same in kinds.items():
             for lot in self._purse.lots(rule, same):
-                awaited = (
-                    self._as_before(rule, present, relocking.used_by_others(rule, lot[0])) if rule.came_back else ()
+                relocking.weigh(rule, lot)
+                stores = self._choose_for_lot(
+                    relocking, rule, lot, present, reserved_at=runs[run - 1][1] if run else ()
                 )
-                stores = self._choose_for_lot(rule, lot, present, held, runs[run - 1][1] if run else (), awaited)
                 relocking.apply(lot, rule, stores)
 
     def _choose_for_lot(
-        self,
-        rule: Rule,
-        lot: list[File],
-        present: Stores,
-        held: set[int],
-        reserved_at: Stores,
-        awaited: Collection[int],
+        self, relocking: Relocking, rule: Rule, lot: list[File], present: Stores, reserved_at: Stores
     ) -> Stores:
-        size = sum([file.bytes for file in lot])
-        unit = Unit(
-            lot[0].id, len(lot), size, dict.fromkeys(present, size), held, dict.fromkeys(held, size), awaited=awaited
-        )
-        if kept := self._placer(rule).keeps(unit):
+        size, held, placer = sum([file.bytes for file in lot]), relocking.paid_at(rule), self._placer(rule)
+        current = relocking.locked_at(rule)
+        unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), current, dict.fromkeys(held, size))
+        if rule.came_back:
+            unit = replace(unit, awaited=self._as_before(rule, present, relocking.used_by_others(rule, lot[0])))
+        if kept := placer.keeps(unit):
+            self._purse.free_up(rule, set(kept) - held, size)  # If the rule has changed hands.
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)
-        return self._choose(rule, unit)
+        if left := current & {*self._draining, *(rule.avoid if rule.redirected else ())}:
+            others = (
+                draining.beside(relocking.locks_of(file), rule.id, left, self._departures, draining.since_when(file))
+                for file in lot
+            )
+            unit = replace(unit, taken={lock.store for locks in others for lock in locks or ()})
+        leaving = [store for store in held if store in rule.avoid or store not in placer.stores]
+        self._purse.refund_unmet(rule.account, lot, leaving)
+        chosen = self._choose(rule, unit)
+        self._purse.refund_unmet(rule.account, lot, leaving, undo=True)
+        return chosen
 
     def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
         return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did
@@ -199,7 +217,13 @@ class _Coverage:
                 choices[id_].add(route[id_])
                 if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
                     promised.setdefault(id_, set()).update(route[id_] or ())
-        relocking = Relocking(alike, self._purse)
+        if self._draining:
+            self._departing.update(
+                (lock.rule, lock.store)
+                for lock in alike[0].locks
+                if lock.rule in choices and lock.store in self._draining
+            )
+        relocking = Relocking(alike, self._purse, self._draining)
         for id_ in asked:
             if id_ not in choices:
                 relocking.release(id_)
@@ -216,14 +240,18 @@ class _Coverage:
     async def record(self, tx: Tx) -> None:
         purse = self._purse
         for rule, (store, size) in purse.refused.items():
-            budget = purse.budgets[self._rules[rule].account]
+            budget = purse.budgets[account := self._rules[rule].account]
+            if budget.room(store) >= size:
+                purse.weigh(account, [])
             self._shortfalls[rule] = budget.refusal(tx.grid.stores[store], size).message
+            budget.unburden()
         # A revised rule has other placements and reservations, perhaps of another account.
         relied_on = {*(row[0] for row in self._placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
         await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
         await rules.put_placements(tx, self._placed)
+        neighbours.note_departures(tx, self._departing)
         await quotas.draw(tx, purse.drawn)
         if self._placers:
             await planning.keep_grid(tx)
-        await quotas.confirm(tx, purse.budgets, purse.charged)
+        await quotas.confirm(tx, purse.budgets, purse.charged, beside_held=True)

@@ -1,7 +1,8 @@
 """Applies subscriptions.
 
-A collection is queued in the transaction that makes it or changes its metadata. The evaluator turns that into a
-match, and the match into rules, so no crash loses one. The rules of a match that are refused are tried again.
+A collection is queued in the transaction that makes it or changes its metadata, also while there is no subscription,
+since the first may be committing. The evaluator turns that into a match, and the match into rules, so no crash
+loses one. The rules of a match that are refused are tried again, and so are those of a subscription that is inactive.
 """
 
 import asyncio
@@ -105,7 +106,10 @@ async def make_rules(tx: Tx) -> bool:
         return live[id_].rules[position].meaning(tx.grid, now)
 
     errors: dict[Match, str] = {}
-    made: dict[Match, set[int]] = {(row[0], row[1]): set(row["made"]) for row in due if row[0] in live}
+    others = {row[0] for row in due} - live.keys()
+    inactive = set(await tx.column(SQL.unexpired, others) if others else ())
+    errors |= {(row[0], row[1]): "The subscription is inactive." for row in due if row[0] in inactive}
+    made = {(row[0], row[1]): set[int](row["made"]) for row in due if row[0] in live or row[0] in inactive}
     requests: list[tuple[Match, int, RuleRequest]] = []
     for id_, did, scope, name, _ in sorted((r for r in due if r[0] in live), key=lambda row: live[row[0]].priority):
         for position, template in enumerate(live[id_].rules):
@@ -136,5 +140,5 @@ async def make_rules(tx: Tx) -> bool:
         SQL.conclude,
         ((*match, errors.get(match), array_text(made[match] if match in errors else ())) for match in made),
     )
-    await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if row[0] not in live))
+    await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if (row[0], row[1]) not in made))
     return len(due) == APPLIED_AT_ONCE

@@ -8,6 +8,9 @@ SELECT id, filter::text, first_did, account, priority FROM live_subscriptions OR
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
 
+-- name: unexpired
+SELECT id FROM subscriptions WHERE id = ANY($1::bigint[]) AND coalesce(expires_at > now(), true);
+
 -- name: take_offered
 SELECT id, did, anew FROM unmatched ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 

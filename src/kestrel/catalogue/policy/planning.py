@@ -3,16 +3,15 @@
 import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
 
-import asyncpg
-
 from kestrel.catalogue.db.questions import Question
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy.counting import Holdings, rows_in_time
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
@@ -30,6 +29,7 @@ MANY_UNITS = 500
 MOST_UNITS = 300_000
 COUNTING_TIME = 15.0
 MOST_COUNTED_UNASKED = 100_000  # Files, unless some are shared. The evaluator plans a stuck rule again and again.
+BY_TOTALS = "That is by its totals."
 CHANCE = random.Random()
 
 
@@ -39,6 +39,8 @@ class Subject(NamedTuple):
     units: list[Unit]
     rule: Rule | None = None  # If it exists already.
     reserved: Mapping[int, int] = {}  # The part of what the units have paid that is not locks yet, by store.
+    groups: list[Group] | None = None  # If its totals do not tell what is paid for, and its files have been counted.
+    holdings: Holdings | None = None  # None for a rule that is forced on its account, so that held bytes do not count.
 
 
 def units_beneath(tx: Tx, dids: Collection[int]) -> Question[dict[int, list[Unit]]]:
@@ -72,9 +74,12 @@ def placer_for(
     avoid: Collection[int] = (),
     *,
     seed: int | None = None,
+    apart: bool = False,
+    stays: bool = False,
 ) -> Placer:
     """With a `seed` it makes the same choices each time, as a rule must after its dry run."""
-    return Placer(terms, grid, CHANCE if seed is None else random.Random(seed), clock.now(), free, avoid)
+    chance = CHANCE if seed is None else random.Random(seed)
+    return Placer(terms, grid, chance, clock.now(), free, avoid, apart=apart, stays=stays)
 
 
 async def keep_grid(tx: Tx) -> None:
@@ -82,35 +87,63 @@ async def keep_grid(tx: Tx) -> None:
     tx.defer(SQL.keep_grid, [(tx.grid.version,)])
 
 
-async def plan(
-    tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, count_first: bool = False, briefly: bool = False
-) -> Plan:
-    """Raises the refusal. `count_first` is for a rule whose totals do not tell what is paid for."""
-    made = await _plan(tx, subject, budget, placer, count_first, briefly)
+async def plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *, briefly: bool = False) -> Plan:
+    """Raises the refusal."""
+    made = await _beside_held(tx, subject, budget, partial(_plan, tx, subject, placer, briefly), briefly=briefly)
     if subject.grouping is Grouping.NONE:
         made.open_to = tuple(id_ for id_, store in placer.stores.items() if store.takes_rules and budget.covering(id_))
     return made
 
 
-async def _plan(tx: Tx, subject: Subject, budget: Budget, placer: Placer, count_first: bool, briefly: bool) -> Plan:
-    _, grouping, units, rule, _ = subject
-    if count_first and (groups := await _count(tx, subject)):
-        return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+async def _beside_held(
+    tx: Tx, subject: Subject, budget: Budget, planner: Callable[[Budget], Awaitable[Plan]], *, briefly: bool = False
+) -> Plan:
+    """The totals do not tell which held bytes a rule takes over. So the files are counted, but only if that matters."""
+    made = await planner(budget)
+    charged = (store for store, size in made.cost.items() if size > subject.reserved.get(store, 0))
+    if not subject.holdings or made.budget.bears_held(charged):
+        return made
+    if briefly:
+        raise Lengthy("Its files must be counted.")
+    weighed = budget.copy()
+    for store, size in subject.reserved.items():  # What was promised to it stays so, whatever is held by now.
+        weighed.charge(store, size)
+    in_time = await subject.holdings.weigh(tx, subject.did, weighed, COUNTING_TIME)
+    for store, size in subject.reserved.items():
+        weighed.charge(store, -size)
     try:
-        return await _by_totals(tx, subject, budget, placer, best_effort=False)
+        made = await planner(weighed)
     except InsufficientAccountLimit as refusal:
-        if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
-            raise _for_the_whole(refusal, subject, budget, placer) from None
-        if briefly:
-            raise Lengthy("Its files must be counted.") from None
-        if (groups := await _count(tx, subject)) is None:
-            whole = _for_the_whole(refusal, subject, budget, placer)
-            raise InsufficientAccountLimit(
-                f"{whole.message} That is by its totals. Counting its {sum(unit.files for unit in units):,} files "
-                "might find room, but takes too long. Raise a limit, or state a rule for each part.",
-                **whole.details,
-            ) from None
+        raise (refusal if in_time else _uncounted(refusal, subject)) from None
+    made.budget.unburden()
+    return made
+
+
+async def _plan(tx: Tx, subject: Subject, placer: Placer, briefly: bool, budget: Budget) -> Plan:
+    _, grouping, units, rule, _, groups, _ = subject
+    if groups and placer.stays and grouping is Grouping.NONE:
+        return await _at_length(tx, partial(plans.in_place, units, groups, budget, placer))
+    if not groups:
+        try:
+            return await _by_totals(tx, subject, budget, placer, best_effort=False)
+        except InsufficientAccountLimit as refusal:
+            if not units or (not rule and plans.hopeless(grouping, units, budget, placer)):
+                raise _for_the_whole(refusal, subject, budget, placer) from None
+            if briefly:
+                raise Lengthy("Its files must be counted.") from None
+            if (groups := await count(tx, subject)) is None:
+                raise _uncounted(_for_the_whole(refusal, subject, budget, placer), subject) from None
     return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
+
+
+def _uncounted(refusal: InsufficientAccountLimit, subject: Subject) -> InsufficientAccountLimit:
+    if BY_TOTALS in refusal.message:
+        return refusal
+    return InsufficientAccountLimit(
+        f"{refusal.message} {BY_TOTALS} Counting its {sum(unit.files for unit in subject.units):,} files "
+        "might find room, but takes too long. Raise a limit, or state a rule for each part.",
+        **refusal.details,
+    )
 
 
 def _for_the_whole(
@@ -137,17 +170,28 @@ async def plan_anyhow(tx: Tx, subject: Subject, budget: Budget, placer: Placer) 
 
 async def plan_what_fits(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> Plan:
     """What cannot be placed keeps the stores that still fit."""
-    _, grouping, units, _, _ = subject
-    made = await _by_totals(tx, subject, budget, placer, best_effort=True)
-    if made.shortfall and await _worth_counting(tx, subject, budget, placer) and (groups := await _count(tx, subject)):
+    return await _beside_held(tx, subject, budget, partial(_what_fits, tx, subject, placer))
+
+
+async def _what_fits(tx: Tx, subject: Subject, placer: Placer, budget: Budget) -> Plan:
+    _, grouping, units, _, reserved, groups, _ = subject
+    made = None
+    if not groups:
+        made = await _by_totals(tx, subject, budget, placer, best_effort=True)
+        if made.shortfall and await _worth_counting(tx, subject, budget, placer):
+            groups = await count(tx, subject)
+    if groups:
+        counted = plans.as_counted(units, groups, placer.terms.copies)
         with suppress(InsufficientAccountLimit, InsufficientTargetRSEs):
-            return await _at_length(tx, partial(plans.from_groups, grouping, units, groups, budget, placer))
-    return made
+            return await _at_length(tx, partial(plans.from_groups, grouping, counted, groups, budget, placer))
+        if not any(reserved.values()):  # Otherwise that is carried over, and pays for the stores that it has.
+            subject = subject._replace(units=counted)
+    return made or await _by_totals(tx, subject, budget, placer, best_effort=True)
 
 
 async def _worth_counting(tx: Tx, subject: Subject, budget: Budget, placer: Placer) -> bool:
     """The totals count a shared file once for each dataset. A rule that has fewer locks than that shares some."""
-    _, grouping, units, rule, _ = subject
+    _, grouping, units, rule, *_ = subject
     if len(units) < 2 or not rule:
         return False
     if (files := sum(unit.files for unit in units)) <= MOST_COUNTED_UNASKED:
@@ -161,21 +205,15 @@ async def _by_totals(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *
     return await _at_length(tx, work) if len(subject.units) > MANY_UNITS else work()
 
 
-async def _count(tx: Tx, subject: Subject) -> list[Group] | None:
-    """Gives up before the transaction would be cut off, which would look like an outage and be tried again."""
-    did, grouping, units, rule, _ = subject
-    payer = (rule.id, rule.account) if rule else (None, None)
+async def count(tx: Tx, subject: Subject, *, any_account: bool = False) -> list[Group] | None:
+    """None if it takes too long. As for the evaluator, every lock of the rule's account pays, leaving or not."""
+    did, grouping, units, rule, *_ = subject
+    payer = (rule.id, None if any_account else rule.account) if rule else (None, None)
     alone = grouping is Grouping.NONE
     statement = SQL.totals_of.format((SQL.by_runs if alone else SQL.by_datasets).strip().removesuffix(";"))
     runs = (RUNS, sum(unit.files for unit in units)) if alone else ()
-    await tx.execute("SAVEPOINT counting")
-    await tx.execute(SQL.allow_time, COUNTING_TIME)
-    try:
-        groups = [Group(*row) for row in await tx.rows(statement, did, *payer, *runs)]
-    except asyncpg.QueryCanceledError:
-        groups = None
-    await tx.connection.execute("ROLLBACK TO counting; RELEASE counting")
-    return groups
+    rows = await rows_in_time(tx, COUNTING_TIME, statement, did, *payer, *runs)
+    return None if rows is None else [Group(*row) for row in rows]
 
 
 async def _at_length(tx: Tx, work: Callable[[], Plan]) -> Plan:
@@ -185,21 +223,16 @@ async def _at_length(tx: Tx, work: Callable[[], Plan]) -> Plan:
 
 
 def _from_totals(subject: Subject, budget: Budget, placer: Placer, *, best_effort: bool) -> Plan:
-    reasons = []
-
-    def place_or_salvage(unit: Unit, budget: Budget) -> Stores:
-        try:
-            return placer.place(unit, budget)
-        except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
-            reasons.append(refusal.message)
-            return placer.salvage(unit)
-
     budget = budget.copy()
     for store, size in subject.reserved.items():
         budget.charge(store, size)
-    made = plans.from_totals(subject.grouping, subject.units, budget, place_or_salvage if best_effort else placer.place)
-    made.cost.update({store: size for store, size in subject.reserved.items() if store in made.to_move})
-    made.shortfall = next(iter(reasons), None)
+    made = plans.from_totals(subject.grouping, subject.units, budget, placer, anyhow=best_effort)
+    for store, size in subject.reserved.items():
+        if store in made.to_move:
+            made.cost[store] += size
+            made.carries_over |= size > 0
+        else:
+            made.budget.charge(store, -size)
     return made
 
 

@@ -18,11 +18,6 @@ FROM dids f WHERE id = ANY($1::bigint[]) AND kind = 'file';
 -- Those of $1 that have more than $2 collections beneath them.
 SELECT top FROM unnest($1::bigint[]) top WHERE EXISTS (SELECT FROM beneath(top) OFFSET $2::bigint + 1);
 
--- name: allow_time
--- Until the transaction is $1 seconds old. Half a second is allowed even then, which is enough for a small count.
-SELECT set_config('statement_timeout',
-    (1000 * greatest(0.5, $1::float8 - extract(epoch FROM clock_timestamp() - now())))::int::text, true);
-
 -- name: stored
 -- All but `Occupancy.UNPAID`.
 SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part <> 3
@@ -50,13 +45,18 @@ SELECT ARRAY[min(file)] AS keys, array_agg(file) AS ids FROM (
 GROUP BY run;
 
 -- name: totals_of
--- Of the files in either of those, by the stores at which rule $2 has account $3 pay for them. One pass of the index
--- for each array is several times as fast as a look-up for each file.
-SELECT keys, held, files, bytes, (SELECT pg_current_snapshot()::text) FROM ({}) grouped, LATERAL (
-    SELECT CASE WHEN $2::bigint IS NULL THEN '{{}}' ELSE ARRAY(
-        SELECT store FROM locks WHERE file = f.id AND rule = $2 AND account = $3 AND store > 0 AND NOT leaving) END AS held,
-        count(*) AS files, sum(bytes)::bigint AS bytes
-    FROM dids f WHERE id = ANY(ids) AND kind = 'file' GROUP BY 1) totals;
+-- Of the files in either of those, by the stores at which rule $2 has account $3 pay for them, and by which of those
+-- are unmet, as `consequences.guards` has it. With no account: by the rule's stores. One pass of the index for each
+-- array is several times as fast as a look-up for each file.
+SELECT keys, coalesce(held, '{{}}'), files, bytes, (SELECT pg_current_snapshot()::text), coalesce(unmet, '{{}}')
+FROM ({}) grouped, LATERAL (
+    SELECT held, unmet, count(*) AS files, sum(bytes)::bigint AS bytes
+    FROM (SELECT id, bytes FROM dids WHERE id = ANY(ids) AND kind = 'file' OFFSET 0) f, LATERAL (
+        SELECT array_agg(store) AS held, array_agg(store) FILTER (WHERE NOT EXISTS (
+            SELECT FROM unpacked_replicas(s.replicas) r WHERE r.store = l.store AND state IN ('available', 'bad'))) AS unmet
+        FROM file_states s, unpacked_locks(s.locks) l
+        WHERE $2::bigint IS NOT NULL AND file = f.id AND rule = $2 AND store > 0 AND coalesce(account = $3, NOT leaving)) own
+    GROUP BY 1, 2) totals;
 
 -- name: reserved_runs
 SELECT rule, dataset, stores FROM placements WHERE rule = ANY($1::bigint[]) ORDER BY rule, dataset;

@@ -12,7 +12,7 @@ from kestrel.decisions.closures import Closures, closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Progress, RuleState
+from kestrel.model.rules import Grouping, Progress, RuleState
 from kestrel.model.tasks import STUCK_AFTER
 from kestrel.net.clock import clock
 
@@ -66,12 +66,14 @@ async def announce(tx: Tx, limit: int) -> int:
     stirred = await tx.column(SQL.take_stirred, limit)
     if not (ids := list({rule for rules in stirred for rule in rules})):
         return 0
-    changed, finished = [], []
+    changed, finished, walked = [], [], []
     for row, progress in await _read(tx, ids):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
                 finished.append(row["id"])
             continue
+        if row["grouping"] == Grouping.NONE and not row["walking"]:
+            walked.append((row["id"],))
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
         short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
         if progress.state != row["announced"] or short != bool(row["shortfall"]):
@@ -79,6 +81,7 @@ async def announce(tx: Tx, limit: int) -> int:
         if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     await tx.for_all(SQL.announce, sorted(changed))
+    await tx.for_all(SQL.forget_runs, walked)
     await tx.execute(SQL.refund, ids)
     if finished and await tx.rows(SQL.drop_ended, finished):
         raise Retry("an ended rule gained a late lock")

@@ -1,5 +1,5 @@
 -- name: progress
-SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, failures.files AS failing, failures.error AS failure,
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
     CASE WHEN (SELECT EXISTS (SELECT FROM drifts)) THEN ARRAY(
@@ -31,9 +31,16 @@ WHERE r.id = new.id AND r.ended IS NOT TRUE;
 -- name: refund
 DELETE FROM reservations r WHERE rule = ANY($1::bigint[]) AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule);
 
+-- name: forget_runs
+-- For files that go alone, the placements only say where quota is reserved.
+DELETE FROM placements WHERE rule = ANY(ARRAY(
+    SELECT id FROM rules r WHERE id = ANY($1::bigint[]) AND grouping = 'NONE'
+        AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.id)));
+
 -- name: drop_ended
 -- Returns the rules whose counters were not at zero after all.
 WITH placed AS (DELETE FROM placements WHERE rule = ANY($1::bigint[])),
+drained AS (DELETE FROM drained_rules WHERE rule = ANY($1::bigint[])),
 dropped AS (DELETE FROM rules WHERE id = ANY($1::bigint[])),
 counted AS (DELETE FROM counters WHERE kind = 'rule' AND subject = ANY($1::bigint[]) RETURNING subject, part, files)
 SELECT subject FROM counted GROUP BY subject, part HAVING sum(files) <> 0;

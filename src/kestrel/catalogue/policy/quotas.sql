@@ -3,9 +3,11 @@
 -- store, the account's totals will do, and are put down to the store $3.
 SELECT a.id, a.name, coalesce(own.limits, '{}'),
     ARRAY(SELECT (coalesce(store, $3::int), sum(bytes)::bigint) FROM charges_of(a.id, own.whole, $2)
+          GROUP BY coalesce(store, $3::int)),
+    ARRAY(SELECT (coalesce(store, $3::int), sum(bytes)::bigint) FROM held_by(a.id, own.whole) WHERE own.finite AND NOT $2
           GROUP BY coalesce(store, $3::int))
 FROM accounts a,
-    LATERAL (SELECT array_agg((expression, bytes)) AS limits, bool_and(expression = '*') AS whole
+    LATERAL (SELECT array_agg((expression, bytes)) AS limits, bool_and(expression = '*') AS whole, count(bytes) > 0 AS finite
              FROM limits WHERE account = a.id) own
 WHERE a.id = ANY($1::int[]);
 
@@ -41,3 +43,6 @@ WHERE (r.rule, r.store) = (drawn.rule, drawn.store) AND r.bytes >= drawn.bytes R
 
 -- name: cancel
 DELETE FROM reservations WHERE rule = ANY($1::bigint[]) RETURNING store, bytes, counted::text;
+
+-- name: count_anew
+UPDATE reservations SET counted = pg_current_snapshot(), made_by = pg_current_xact_id() WHERE counted IS NOT NULL;

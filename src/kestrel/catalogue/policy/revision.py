@@ -1,7 +1,7 @@
 """Changes a rule in place. It keeps its id, and its stores where they still fit.
 
 The evaluator then moves the locks, and keeps each old one until the new copies of that file are available.
-Lock order: the rule's row, its placements and reservations, the account.
+Lock order: the rule's row, the turn among rules that move, its placements and reservations, the account.
 """
 
 import math
@@ -12,15 +12,16 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.policy import pending, planning, progress, quotas, rules
+from kestrel.catalogue.policy import crowding, neighbours, pending, planning, progress, quotas, room, rules
+from kestrel.catalogue.policy.counting import Holdings
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
-from kestrel.decisions.placement import Stores, Unit
+from kestrel.decisions.placement import Stores
 from kestrel.decisions.plans import Plan
 from kestrel.model.errors import DuplicateRule, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
-from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, Terms
+from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleState, Terms
 
 SQL = statements_beside(__file__)
 
@@ -36,7 +37,8 @@ async def revise(
 ) -> Plan | None:
     """Gives a taken rule new terms or a new account, or raises the refusal. Returns a plan if it needed one.
 
-    Invariant: as for a new rule, quota is reserved for every copy that the account does not pay for yet.
+    Invariant: as for a new rule, quota is reserved for every copy that the account does not pay for yet, as far
+    as it is not the rule's unmet locks that pay. Where only the account changes, no copy moves.
     """
     new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
     if new == rule:
@@ -58,7 +60,7 @@ async def redirect(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> None:
     new = changed(rule, terms=await _unlike_others(tx, rule, clauses), avoid=())
     _check_unlocked(rule, new)
     await _set_terms(tx, rule, new, None, by_person=False)
-    await _place_again(tx, rule, new, best_effort=False)
+    await _place_again(tx, rule, changed(new, redirected=True), best_effort=False, by_drain=True)
 
 
 def _check_unlocked(rule: Rule, new: Rule) -> None:
@@ -103,43 +105,58 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = ()) -> bool:
 
     What has left the expression moves, and so does what is not yet complete at a store in `avoid`, if there is
     another. What must move and cannot leaves the rule stuck with the reason, and its old copies stay.
+    What has outgrown each of its stores goes on file by file.
     """
     if not (rule := await take(tx, id_)):
         return False
-    return await _place_again(tx, rule, changed(rule, avoid=tuple(sorted(avoid))), best_effort=True) is not None
+    new = changed(rule, avoid=tuple(sorted(avoid)))
+    if avoid and await crowding.must_divide(tx, rule, avoid):
+        await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
+        await quotas.cancel_reservations(tx, [rule.id])
+    return await _place_again(tx, rule, new, best_effort=True) is not None
 
 
-async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Plan | None:
+async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool, by_drain: bool = False) -> Plan | None:
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
-    placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
-    units = (await planning.units_beneath(tx, [old.did]))[old.did]
-    for unit in units if was is not Grouping.NONE else ():
-        unit.current = placed.get(unit.id, ()) if old.stores is None else old.stores
-    seed = None if best_effort else old.did
-    placer = planning.placer_for(new.terms, tx.grid, await planning.free_space(tx), new.avoid, seed=seed)
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
+    placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
+    units = (await planning.units_beneath(tx, [old.did]))[old.did]
+    if was is not Grouping.NONE:
+        units = [changed(unit, current=placed.get(unit.id, ()) if old.stores is None else old.stores) for unit in units]
+    forced = by_drain or new.account != old.account
+    if best_effort or by_drain:
+        draining, ids = neighbours.draining_stores(tx.grid), [unit.id for unit in units]
+        taken = await neighbours.taken(tx, old, ids, draining)
+        forced = forced or bool(taken) or any(store in draining for unit in units for store in unit.current)
+        if new.avoid:
+            await neighbours.take_turns(tx)
+            taken = await neighbours.taken(tx, old, ids, new.avoid if new.redirected else ()) | taken
+        units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
+    placer = planning.placer_for(
+        new.terms,
+        tx.grid,
+        (await room.read(tx, [old.did])).left_for(old.did),
+        new.avoid,
+        seed=None if best_effort else old.did,
+        apart=new.redirected,
+        stays=new.account != old.account and _placing(new.terms) == _placing(old.terms),
+    )
     reserved, counted = await quotas.cancel_reservations(tx, [old.id])
-    budgets = await quotas.budgets(tx, [new.account])
-    budget = budgets[new.account]
-    # Unless files go alone, each chosen store is paid for: by locks, or by what is still reserved there.
-    paid = new.account == old.account and Grouping.NONE not in (was, grouping)
-    if in_doubt := paid and not best_effort and await _may_owe(tx, old, units, budget):
-        paid = False
-    for unit in units if paid else ():
-        unit.paid = dict.fromkeys(unit.current, unit.bytes)
-    subject = planning.Subject(old.did, grouping, units, new, reserved if paid else {})
-    if best_effort:
-        plan = await planning.plan_what_fits(tx, subject, budget, placer)
-    else:
-        plan = await planning.plan(tx, subject, budget, placer, count_first=in_doubt)
+    budget = (await quotas.budgets(tx, [new.account]))[new.account]
+    subject = planning.Subject(old.did, grouping, units, new, holdings=None if forced else Holdings(new.account))
+    if new.account == old.account and Grouping.NONE not in (was, grouping):
+        subject = await _with_what_is_paid(tx, subject, old, budget, reserved, best_effort=best_effort)
+    elif placer.stays and grouping is Grouping.NONE and any(budget.room(store) < math.inf for store in placer.stores):
+        subject = subject._replace(groups=await planning.count(tx, subject, any_account=True))
+    plan = await (planning.plan_what_fits if best_effort else planning.plan)(tx, subject, budget, placer)
     moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
     await tx.execute(SQL.unplace, old.id)
     await rules.put_placements(tx, ((old.id, *placement) for placement in plan.placements.items()))
-    if any(size and store in plan.cost for store, size in subject.reserved.items()):
-        plan.counted = counted  # What is carried over has nothing for the files that came since.
+    if plan.carries_over:
+        plan.counted = counted  # That has nothing for the files that came since.
     await quotas.reserve(tx, old.id, new.account, plan)
     if walks := moved or bool(old.shortfall) or not best_effort:
         # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.
@@ -148,17 +165,33 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool) -> Pl
         stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
         detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
         tx.events.append(Event("rule.replaced", old.did, old.uuid, detail=detail))
-    charged = [store for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
-    await quotas.confirm(tx, budgets, [(new.account, store) for store in charged])
+    charged = [(new.account, store) for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
+    await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
 
 
-async def _may_owe(tx: Tx, rule: Rule, units: list[Unit], budget: Budget) -> bool:
-    """Whether files that came after the rule may have no lock yet, at a store where its account has a limit."""
-    if all(budget.room(store) == math.inf for store in {store for unit in units for store in unit.current}):
+async def _with_what_is_paid(
+    tx: Tx, subject: planning.Subject, old: Rule, budget: Budget, reserved: dict[int, int], *, best_effort: bool
+) -> planning.Subject:
+    """A rule that is met pays for its chosen stores and no others. Of any other rule, only its files can tell."""
+    if await _is_in_doubt(tx, subject, old, budget, best_effort=best_effort):
+        subject = subject._replace(groups=await planning.count(tx, subject))
+        if not best_effort:
+            return subject
+    # Each chosen store is paid for by locks, or by what is still reserved there.
+    units = [changed(unit, paid=dict.fromkeys(unit.current, unit.bytes)) for unit in subject.units]
+    return subject._replace(units=units, reserved=reserved)
+
+
+async def _is_in_doubt(tx: Tx, subject: planning.Subject, old: Rule, budget: Budget, *, best_effort: bool) -> bool:
+    """A drain places every rule again, so a large one is counted only once its totals have left it short."""
+    uncovered = any(not budget.covering(store) for store in {store for unit in subject.units for store in unit.current})
+    if not uncovered and all(limit.bytes == math.inf for limit in budget.limits):
         return False
-    state = (await progress.of(tx, [rule.id]))[rule.id]
-    return bool(state.pending or state.stuck)
+    large = sum(unit.files for unit in subject.units) > planning.MOST_COUNTED_UNASKED
+    if best_effort and large and not (old.shortfall or (subject.rule and subject.rule.avoid)):
+        return False
+    return (await progress.of(tx, [old.id]))[old.id].state is not RuleState.OK
 
 
 async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None) -> None:

@@ -16,7 +16,8 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
-from kestrel.catalogue.policy import pending, planning, quotas, returning, rule_ids
+from kestrel.catalogue.policy import pending, planning, quotas, returning, room, rule_ids
+from kestrel.catalogue.policy.counting import Holdings
 from kestrel.decisions import plans
 from kestrel.decisions.placement import weight_of
 from kestrel.decisions.plans import Plan
@@ -55,7 +56,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
     stores = None if row["stores"] is None else tuple(row["stores"])
     same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
-    columns = {name: row[name] for name in (*same, "stuck_since", "erases")}
+    columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected")}
     columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
     columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
     return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
@@ -136,7 +137,8 @@ async def add(
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
     digests = {uuid: asked[1] for _, uuid, asked in found if asked}
     live = await get(tx, stated) if stated else {}
-    units, budgets, free = await beneath, await allowed, await planning.free_space(tx)
+    units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
+    holdings = {account: Holdings(account) for account in budgets}
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
     async for request, key in tx.paced(zip(requests, keys, strict=True)):
@@ -160,14 +162,17 @@ async def add(
                 )
             if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
                 request = replace(request, by_upload=True)
-            placer = planning.placer_for(request.terms, tx.grid, free, seed=target.id)
-            subject = planning.Subject(target.id, plans.unit_of(target.kind, request.terms.grouping), units[target.id])
+            placer = planning.placer_for(request.terms, tx.grid, space.left_for(target.id), seed=target.id)
+            grouping, own = plans.unit_of(target.kind, request.terms.grouping), holdings[request.account]
+            subject = planning.Subject(target.id, grouping, units[target.id], holdings=None if anyhow else own)
             planner = partial(returning.plan, request=request) if anyhow else partial(planning.plan, briefly=briefly)
             plan = await planner(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
             outcomes.append(refusal)
             continue
         budgets[request.account] = plan.budget
+        own.accept(target.id)
+        space.claim(target.id, {} if grouping is Grouping.NONE else plan.to_move)
         twins[key[1:]], stated[request.uuid] = request.uuid, rule_ids.Stated(target.id, rule_ids.digest(request))
         accepted.append((request, target, plan))
         outcomes.append(Accepted(request.uuid, plan))
@@ -175,7 +180,7 @@ async def add(
         for start in range(0, len(accepted), A_STATEMENT):
             await _store(tx, accepted[start : start + A_STATEMENT])
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
-        await quotas.confirm(tx, budgets, charged)
+        await quotas.confirm(tx, budgets, charged, beside_held=not anyhow)
     return outcomes
 
 

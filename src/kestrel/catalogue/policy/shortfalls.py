@@ -1,5 +1,6 @@
 """Finds the rules that are stuck for quota or stores, and that deserve another try because something has changed."""
 
+import math
 from collections.abc import Hashable
 from typing import NamedTuple
 
@@ -13,7 +14,8 @@ from kestrel.model.rules import Terms
 
 SQL = statements_beside(__file__)
 
-Room = dict[tuple[int, int, str], float]  # The quota left at each writable store, by clause, id and site.
+# The quota left at each writable store, by clause, id, site, and whether held bytes count.
+Room = dict[tuple[int, int, str, bool], float]
 
 
 class Outlook(NamedTuple):
@@ -40,7 +42,7 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
     latest = Outlooks({}, {})
     found: set[int] = set()
     for account, rested, *totals in summaries:
-        limits = tuple((limit.expression, limit.left) for limit in budgets[account].limits)
+        limits = tuple((limit.expression, limit.left, limit.held) for limit in budgets[account].limits)
         latest.accounts[account] = tx.grid.version, limits, *totals
         latest.rules[account] = earlier.rules.get(account, {})
         found.update(rested or ())
@@ -63,8 +65,11 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
 
 def _room(terms: Terms, grid: Grid, budget: Budget) -> Room:
     return {
-        (clause, store.id, store.site): budget.room(store.id)
+        (clause, store.id, store.site, with_held): min(
+            (limit.left - with_held * limit.held for limit in budget.covering(store.id)), default=-math.inf
+        )
         for clause, stores in enumerate(planning.placer_for(terms, grid).eligible)
         for store in stores.values()
         if store.takes_rules
+        for with_held in (False, True)
     }

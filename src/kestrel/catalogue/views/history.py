@@ -83,9 +83,13 @@ async def _page_of_files(tx: Tx, dataset: int, after: Place) -> tuple[list[Happe
 
 
 async def forget_findings(db: Database, age: timedelta) -> bool:
-    """Trims the audit's settled findings, once no dump that is still to be judged is likely to be older than they."""
+    """Trims the audit's settled findings, once no dump that is still to be judged is likely to be older than they.
+
+    Memberships that have ended go too, by when the events that they lead to have gone.
+    """
 
     async def forget(statement: str, tx: Tx) -> bool:
         return len(await tx.rows(statement, max(age, 4 * tx.grid[AUDIT_GRACE]), FORGOTTEN_AT_ONCE)) == FORGOTTEN_AT_ONCE
 
-    return any([await db.run(partial(forget, one), long=True) for one in (SQL.forget_losses, SQL.forget_dark_files)])
+    statements = SQL.forget_losses, SQL.forget_dark_files, SQL.forget_parents
+    return any([await db.run(partial(forget, one), long=True) for one in statements])

@@ -9,13 +9,24 @@ SELECT id, scope || ':' || name FROM dids WHERE id = ANY($1::bigint[]);
 SELECT * FROM events_of($1) WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: of_file
--- With what happened to the rules above it, which is why it was copied and deleted.
+-- With what happened to the rules above it, which is why it was copied and deleted: up to when it left them, and
+-- unless they had ended before it was made.
+WITH RECURSIVE up (did, until) AS (
+    SELECT $1::bigint, 'infinity'::timestamptz
+    UNION
+    SELECT parent, least(up.until, p.until) FROM up, LATERAL (
+        SELECT dataset, 'infinity'::timestamptz FROM contents WHERE file = up.did
+        UNION ALL SELECT parent, 'infinity' FROM links WHERE child = up.did
+        UNION ALL SELECT parent, until FROM former_parents WHERE child = up.did OFFSET 0) p (parent, until)),
+of_rules AS MATERIALIZED (
+    SELECT e.* FROM (SELECT did, max(until) AS until FROM up WHERE did <> $1 GROUP BY did) a, events_of(a.did) e
+    WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.stuck') AND at <= until),
+earlier AS (
+    SELECT rule FROM of_rules WHERE rule IS NOT NULL GROUP BY rule
+    HAVING max(id) FILTER (WHERE kind IN ('rule.removed', 'rule.expired', 'rule.erased')) = max(id)
+        AND max(at) < (SELECT created_at FROM dids WHERE id = $1))
 SELECT * FROM (
-    SELECT * FROM events_of($1)
-    UNION ALL
-    SELECT e.* FROM (SELECT DISTINCT ancestor FROM above(ARRAY(SELECT dataset FROM contents WHERE file = $1))) a,
-        events_of(a.ancestor) e
-    WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.stuck')) found
+    SELECT * FROM events_of($1) UNION ALL SELECT * FROM of_rules WHERE (rule IN (TABLE earlier)) IS NOT TRUE) found
 WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: beneath
@@ -30,6 +41,10 @@ SELECT e.* FROM unnest($1::bigint[]) file, events_of(file) e WHERE (did, id) > (
 -- name: forget_losses
 DELETE FROM losses WHERE id = ANY(ARRAY(
     SELECT id FROM losses WHERE outcome > 'lost' AND found_at < now() - $1::interval LIMIT $2)) RETURNING 1;
+
+-- name: forget_parents
+DELETE FROM former_parents WHERE ctid = ANY(ARRAY(
+    SELECT ctid FROM former_parents WHERE until < now() - $1::interval LIMIT $2)) RETURNING 1;
 
 -- name: forget_dark_files
 DELETE FROM dark_files WHERE state >= 'deleted' AND (store, key) IN (

@@ -1,0 +1,68 @@
+"""Reads the files beneath a rule, for a plan that the totals cannot settle."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any
+
+import asyncpg
+
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.decisions.budget import Budget
+
+SQL = statements_beside(__file__)
+
+
+async def rows_in_time(tx: Tx, seconds: float, statement: str, *arguments: object) -> Sequence[Any] | None:
+    """Gives up once the transaction is that old, since being cut off would look like an outage and be tried again."""
+    await tx.execute("SAVEPOINT counting")
+    await tx.execute(SQL.allow_time, seconds)
+    try:
+        rows = await tx.rows(statement, *arguments)
+    except asyncpg.QueryCanceledError:
+        rows = None
+    await tx.connection.execute("ROLLBACK TO counting; RELEASE counting")
+    return rows
+
+
+class Holdings:
+    """Which of an account's held bytes its rules are about to take over, as one transaction plans them.
+
+    Until a rule has its locks, those bytes are both held and reserved. They must count once, and make room only once.
+    """
+
+    def __init__(self, account: int) -> None:
+        self._account = account
+        self._held: dict[int, int] | None = None  # By store, as the first count saw it.
+        self._claimed: Counter[int] = Counter()  # Of that, what lies beneath the DIDs in `_counted`.
+        self._counted: list[int] = []
+        self._accepted: list[int] = []
+
+    def accept(self, did: int) -> None:
+        self._accepted.append(did)
+
+    async def weigh(self, tx: Tx, did: int, budget: Budget, seconds: float) -> bool:
+        """Burdens the budget for a rule on the DID. Returns False if that had to be done without counting its files."""
+        if self._held is None:
+            self._accepted += await tx.column(SQL.being_locked, self._account)
+        if self._accepted and (others := await self._count(tx, self._accepted, seconds / 2)):
+            self._claimed += others[0] + others[1]
+            self._counted += self._accepted
+        self._accepted = []
+        own = await self._count(tx, [did], seconds)
+        if self._held is not None:
+            budget.set_held(self._held)
+        taken, locked = own or (Counter(), Counter())
+        budget.weigh(taken, self._claimed + locked)
+        return own is not None
+
+    async def _count(self, tx: Tx, dids: list[int], seconds: float) -> tuple[Counter[int], Counter[int]] | None:
+        """The bytes not yet claimed, by store: of files on which the account has no lock, and of the others."""
+        if not (rows := await rows_in_time(tx, seconds, SQL.held_beneath, dids, self._account, self._counted)):
+            return None
+        [(held, found)] = rows
+        self._held = dict(held) if self._held is None else self._held
+        sizes = Counter[int](), Counter[int]()
+        for locked, store, size in found:
+            sizes[locked][store] = size
+        return sizes

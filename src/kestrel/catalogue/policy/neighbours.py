@@ -1,0 +1,61 @@
+"""Finds where other rules keep copies of their own, so that a rule which must leave a store does not merge with one."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+from kestrel.catalogue.copies import packing
+from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.decisions import draining
+from kestrel.decisions.draining import Departure
+from kestrel.model.files import Lock
+from kestrel.model.grid import Grid
+from kestrel.model.rules import Rule
+
+SQL = statements_beside(__file__)
+
+MOST_READ = 20_000  # Files. Of a larger rule, the first few of each dataset stand for the rest.
+MOVING = 100  # Among the singletons.
+
+
+def draining_stores(grid: Grid) -> set[int]:
+    return {id_ for id_, store in grid.stores.items() if store.draining}
+
+
+def note_departures(tx: Tx, leaving: Iterable[tuple[int, int]]) -> None:
+    """Each is a rule and a draining store. Once its lock there has gone, nothing else shows whose copy it shared."""
+    tx.defer(SQL.note_departures, leaving)
+
+
+async def departures(tx: Tx, lock_sets: Iterable[frozenset[Lock]]) -> dict[int, Departure]:
+    """By rule."""
+    ids = {lock.rule for locks in set(lock_sets) for lock in locks}
+    return {rule: Departure(store, began) for rule, store, began in await tx.rows(SQL.departures, ids)}
+
+
+async def take_turns(tx: Tx) -> None:
+    """Rules that leave a store at once would else all choose the same other, none seeing the others' choice."""
+    await tx.lock(Gate.SINGLETON, [MOVING])
+
+
+async def taken(tx: Tx, rule: Rule, units: Collection[int], left: Collection[int]) -> dict[int, set[int]]:
+    """For each unit of which the rule has a copy at a store in `left`. Other rules' choices count like their locks."""
+    if not (left and units):
+        return {}
+    rows = await tx.rows(SQL.locks, list(units), max(1, MOST_READ // len(units)))
+    gone = await departures(tx, (packing.unpack_locks(row["locks"]) for row in rows))
+    found: dict[int, set[int]] = {}
+    others: dict[int, set[int]] = defaultdict(set)
+    for packed, older, ids in rows:
+        if (locks := draining.beside(packing.unpack_locks(packed), rule.id, left, gone, dict.fromkeys(older))) is None:
+            continue
+        own = {lock.store for lock in packing.unpack_locks(packed) if lock.rule == rule.id}
+        strangers = {lock.rule for lock in locks if lock.rule not in gone or gone[lock.rule].store not in own}
+        for unit in ids:
+            found.setdefault(unit, set()).update(lock.store for lock in locks if lock.store > 0)
+            others[unit].update(strangers)
+    if pairs := [(unit, other) for unit, ids in others.items() for other in ids]:
+        await take_turns(tx)
+        for unit, stores in await tx.for_all(SQL.chosen, pairs):
+            found[unit].update(stores or ())
+    return found

@@ -1,0 +1,29 @@
+-- name: locks
+-- The different sets of locks on the first $2 files of each unit, which is a dataset or a file.
+-- With each, the stores whose copies are older than the latest drain.
+SELECT locks, older, array_agg(DISTINCT unit) FROM unnest($1::bigint[]) unit,
+    LATERAL ((SELECT file FROM contents WHERE dataset = unit ORDER BY file LIMIT $2) UNION ALL SELECT unit) c,
+    LATERAL (SELECT locks, ARRAY(
+                 SELECT store FROM unpacked_replicas(replicas) WHERE state = 'available'
+                     AND (verified_at >= (SELECT max(began) FROM drains)) IS NOT TRUE) AS older
+             FROM file_states WHERE file = c.file OFFSET 0) f
+GROUP BY locks, older;
+
+-- name: departures
+-- Of a rule that leaves two stores, nobody can tell which of them a new copy stands for.
+SELECT rule, min(store), min(began) FROM drained_rules r
+WHERE rule = ANY($1::bigint[]) AND EXISTS (SELECT FROM drains d WHERE (d.store, d.began) = (r.store, r.began))
+GROUP BY rule HAVING count(*) = 1;
+
+-- name: note_departures
+INSERT INTO drained_rules SELECT rule, store, began FROM unnest($1::bigint[], $2::int[]) new (rule, store)
+JOIN drains USING (store) ORDER BY 1, 2 ON CONFLICT DO NOTHING;
+
+-- name: chosen
+-- The other rule may cover the unit's files through another dataset.
+SELECT unit, coalesce(r.stores, CASE WHEN r.grouping = 'DATASET' THEN ARRAY(
+    SELECT unnest(stores) FROM placements p WHERE p.rule = pair.rule AND dataset = ANY(unit || ARRAY(
+        SELECT dataset FROM contents
+        WHERE file = coalesce((SELECT file FROM contents WHERE dataset = unit ORDER BY file LIMIT 1), unit)))) END)
+FROM unnest($1::bigint[], $2::bigint[]) pair (unit, rule),
+    LATERAL (SELECT stores, grouping FROM rules WHERE id = pair.rule AND ended IS NOT TRUE OFFSET 0) r;

@@ -1,0 +1,18 @@
+-- name: claims
+-- At the stores $1: queued copies, unless they fail for another's fault, and those of rules that have no locks yet.
+-- Of the rules on one DID the largest counts. DIDs that are not in $2 are added up.
+WITH by_rule AS (
+    SELECT rule, store, sum(bytes) AS bytes FROM unnest($1::int[]) s (store), LATERAL (
+        SELECT rule, bytes, attempts, blamed FROM tasks t WHERE job = 'copy' AND t.store = s.store LIMIT $3) queued
+    WHERE attempts = 0 OR blamed = store GROUP BY 1, 2
+    UNION ALL
+    SELECT rule, store, least(v.bytes, coalesce(
+        (SELECT sum(bytes) FROM counters WHERE kind = 'content' AND subject = r.did)
+        - (SELECT coalesce(sum(bytes), 0) FROM counters WHERE kind = 'present' AND subject = r.did AND part = store), v.bytes))
+    FROM reservations v, LATERAL (SELECT did, grouping FROM rules WHERE id = v.rule OFFSET 0) r
+    WHERE store = ANY($1) AND grouping <> 'NONE'),
+by_did AS (
+    SELECT (SELECT did FROM rules WHERE id = rule) AS did, store, max(bytes) AS bytes
+    FROM (SELECT rule, store, sum(bytes) AS bytes FROM by_rule GROUP BY 1, 2) summed GROUP BY 1, 2)
+SELECT CASE WHEN did IN (SELECT unnest($2::bigint[])) THEN did END, store, sum(bytes)::bigint FROM by_did
+WHERE did IS NOT NULL GROUP BY 1, 2;

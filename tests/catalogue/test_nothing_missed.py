@@ -1,0 +1,65 @@
+"""A subscription misses no collection, and a file's history no rule."""
+
+from datetime import timedelta
+from functools import partial
+
+import pytest
+
+from kestrel.catalogue.erasure import erasures
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.views import history
+from kestrel.model.files import DidKind
+from tests.catalogue.test_races import uncommitted
+from tests.catalogue.test_subscriptions import ruled, subscribe
+from tests.support.rig import did
+from tests.support.rule_steps import expire, sql
+
+
+async def test_the_first_subscription_sees_a_dataset_that_was_being_made(rig):
+    async with uncommitted(rig, partial(collections.create, did=did("raw1"), kind=DidKind.DATASET, author=rig.author)):
+        await subscribe(rig, retroactive=True)
+        assert await ruled(rig) == {}
+    assert list(await ruled(rig)) == ["raw1"]
+
+
+@pytest.mark.parametrize(("change", "kept"), [("active = false", 1), ("expires_at = now()", 0)])
+async def test_matches_wait_while_their_subscription_is_inactive(rig, change, kept):
+    await rig.set_quota("B", 1)
+    await subscribe(rig)
+    await rig.create("raw1")
+    await rig.upload("f", "A", dataset="raw1")
+    assert await ruled(rig) == {}
+    await rig.set_quota("B", 7)
+    for state, rules in ((change, 0), ("active = true, expires_at = NULL", kept)):
+        await sql(rig, f"UPDATE subscriptions SET {state}")
+        await sql(rig, "UPDATE matches SET due = now()")
+        assert len(await ruled(rig)) == rules
+
+
+@pytest.mark.parametrize("how", ["erased", "detached", "unlinked"])
+async def test_a_file_keeps_the_history_of_the_rules_that_were_above_it(rig, how):
+    async def rules_seen():
+        pages = [page async for page in history.pages(rig.db, did("f"), with_files=False)]
+        return {event.rule for page in pages for event in page if event.kind == "rule.added"}
+
+    await rig.create("top", DidKind.CONTAINER)
+    await rig.create("set")
+    await rig.attach("top", "set")
+    await rig.remove_rule(await rig.add_rule("set", "C"))
+    await rig.upload("f", "A", dataset="set")
+    above = [await rig.add_rule(name, "A") for name in ("set", "top")]
+    for rule in above:
+        await rig.remove_rule(rule)
+    await rig.evaluate()
+    if how == "erased":
+        await rig.set("erasure.window", "0s")
+        await rig.db.run(lambda tx: erasures.erase(tx, did("set"), rig.author))
+        await expire(rig)
+        assert await sql(rig, "SELECT FROM contents") == []
+    else:
+        await (rig.detach("set", "f") if how == "detached" else rig.detach("top", "set"))
+    await rig.add_rule("top", "B")
+    assert await rules_seen() == {rule.hex for rule in above}
+    await rig.set("audit.grace", "0s")
+    await history.forget_findings(rig.db, timedelta())
+    assert await sql(rig, "SELECT FROM former_parents") == []
