@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `tests/launcher/test_stuck_processes.py`, `test_a_primary_that_is_sent_sigterm_does_not_stay_half_open`. Seen to fail
+**Test.** `tests/launcher/test_stuck_processes.py`, `test_a_node_that_is_sent_sigterm_does_not_stay_half_open`. Seen to fail
 without the fix. The next test but one covers a single server. The find's script is clean.

@@ -7,7 +7,8 @@
 **Cause.** Patroni also wants a candidate in its `failsafe` key, and on the latest timeline in `history`.
 
 **Fix.** The transaction that names the successor drops the first, and cuts the second back to the successor's timeline. Neither
-standby had the later one, so nothing was acknowledged on it.
+standby had the later one, so nothing was acknowledged on it. It also notes that the disk is given up (`ha/giving_up.py`): if that
+came back, as with a late mount, PostgreSQL would take its history for the successor's.
 
 **Cost.** That timeline's number is used again. The backup uses a timeline only after a commit on it was confirmed.
 

@@ -60,8 +60,15 @@ def test_the_old_primary_leads_again_if_the_new_one_loses_its_disk_before_any_st
         stack.enter_context(cluster.held(first))
         cluster.wait_until(lambda: (view := nodes.view()).leader == second and view.values.get("history") != history)
         stack.enter_context(cluster.held(second))
-        shutil.rmtree(cluster.directory.postgres_data(second))
+        (data := cluster.directory.postgres_data(second)).rename(unmounted := cluster.dir / "unmounted")
     assert nodes.settle()[0] == first
+
+    refused = wait_for_words(cluster, f"The disk of {second} was given up")  # Its timeline's number is in use again.
+    with cluster.held(second):
+        shutil.rmtree(data)
+        data.with_name("since").unlink()
+        unmounted.rename(data)
+    refused()
 
 
 @pytest.mark.parametrize("which", [0, 2], ids=["primary", "spare"])

@@ -67,8 +67,6 @@ def end_of_wal(data: Path) -> WalEnd | None:
     for file in reversed(written):  # The last may hold nothing but a part of a record.
         timeline = int(file.name[:8], 16)
         said = _read_wal(data, timeline, segment_number(file.name) * SEGMENT, ends[file.name[:8]])
-        if said.returncode < 0:
-            said.check_returncode()
         if found := re.search(r"WAL statistics between \S+ and (\S+):", said.stdout):
             return WalEnd(timeline, parse_position(found[1]))
     return None
@@ -91,4 +89,7 @@ def _lsn(position: int) -> str:
 
 def _run(program: str, *arguments: str) -> subprocess.CompletedProcess[str]:
     argv, environment = [str(binaries.program(program)), *arguments], os.environ | {"LC_ALL": "C"}
-    return subprocess.run(argv, capture_output=True, text=True, errors="replace", env=environment)
+    said = subprocess.run(argv, capture_output=True, text=True, errors="replace", env=environment)
+    if said.returncode < 0 or said.returncode > 125:  # It was killed or could not run, which says nothing of the disk.
+        said.check_returncode()
+    return said

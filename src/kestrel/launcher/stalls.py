@@ -18,7 +18,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T", bound=Hashable)
 _EVERY = 1.0
 _STATUS_LINE = 7  # Of postmaster.pid.
-_PAUSED_LOOKS, _LOOKS_APART = 12, 5  # Listing a server's processes reads all those of the machine.
+_LOOKS_APART = 2
+_PAUSED_LOOKS, _SHUT_LOOKS = 30, 3
 
 
 class Stillness(Generic[T]):
@@ -53,20 +54,28 @@ async def _hasten_shutdowns(data: Path) -> None:
 
 
 async def _end_when_paused(data: Path) -> None:
-    """PostgreSQL's time limits are each kept by the process that they are for, and others wait for its locks."""
-    still = Stillness[psutil.Process](_PAUSED_LOOKS)
+    """PostgreSQL's time limits are each kept by the process that they are for, and others wait for its locks.
+
+    A postmaster that is paused alone lets no session begin, while those that are open say that all is well.
+    """
+    any_process, postmaster = Stillness[psutil.Process](_PAUSED_LOOKS), Stillness[psutil.Process](_SHUT_LOOKS)
     while True:
         await asyncio.sleep(_LOOKS_APART * _EVERY)
         server = await asyncio.to_thread(roster.find_postmaster, data)
-        if (paused := still.among(await asyncio.to_thread(_paused, server) if server else [])) and server:
-            log.warning("Process %d of the server in %s stays paused, so the server is ended.", paused[0].pid, data)
+        states = await asyncio.to_thread(_states, server) if server else {}
+        paused = [process for process, state in states.items() if state == psutil.STATUS_STOPPED]
+        shut = [each for each in paused if each == server and psutil.STATUS_SLEEPING in states.values()]
+        if (found := postmaster.among(shut) + any_process.among(paused)) and server:
+            log.warning("Process %d of the server in %s stays paused, so the server is ended.", found[0].pid, data)
             await asyncio.to_thread(roster.kill, server)
 
 
-def _paused(server: psutil.Process) -> list[psutil.Process]:
-    found = []
-    for process in roster.family(server):
-        with suppress(psutil.Error):
-            if process.status() == psutil.STATUS_STOPPED:
-                found.append(process)
-    return found
+def _states(server: psutil.Process) -> dict[psutil.Process, str]:
+    """Linux lists a process's children. psutil would read every process of the machine."""
+    states: dict[psutil.Process, str] = {}
+    with suppress(OSError):
+        for pid in (server.pid, *map(int, Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split())):
+            with suppress(psutil.Error):
+                process = psutil.Process(pid)
+                states[process] = process.status()
+    return states

@@ -87,6 +87,7 @@ class Consensus:
             {"request_put": _pair("sync", msgspec.json.encode(sync))},
             {"request_put": _pair("history", msgspec.json.encode(ended))},
             {"request_delete_range": {"key": _encode(f"{_PREFIX}failsafe")}},
+            {"request_put": _pair(f"given-up/{view.last_primary}", b"%d" % view.revisions["sync"])},
         )
 
     async def _change(self, view: View, *requests: dict[str, Any]) -> bool:

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import psutil
+import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 _PROGRAMS = ("pg_basebackup", "pg_rewind")
@@ -28,7 +29,7 @@ def watchful(source: str) -> str:
 def copies_into(data: Path) -> list[Copy]:
     found = []
     for pid in psutil.pids():
-        with suppress(psutil.Error, KeyError):
+        with suppress(psutil.Error, psycopg.Error, KeyError, ValueError):
             if (process := psutil.Process(pid)).name() not in _PROGRAMS:
                 continue
             words = process.cmdline()

@@ -6,8 +6,8 @@ import logging
 from contextlib import suppress
 
 from kestrel.launcher import belonging, data_folder
-from kestrel.launcher.data_folder import WalEnd
-from kestrel.launcher.ha import half_rewound, holders
+from kestrel.launcher.data_folder import Control, WalEnd
+from kestrel.launcher.ha import giving_up, half_rewound, holders
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 
@@ -72,7 +72,7 @@ class _DiskCheck:
         if missing:
             return f"a catalogue is founded only once {' and '.join(missing)} has said that it never had one"
         if has_disk:
-            await self._set_aside("is from a founding that was cut short")
+            await self._set_aside(view, "is from a founding that was cut short")
         return None
 
     async def _join(self, view: View) -> str | None:
@@ -82,19 +82,25 @@ class _DiskCheck:
             belonging.require(node.directory, found.system, "its disk")  # It is from before such records were kept.
         belonging.require(node.directory, system, "the one that the other nodes have")
         if await asyncio.to_thread(data_folder.is_empty, node.data):
-            return None
+            return await self._set_aside(view, "is empty") if giving_up.was_given_up(node, view) else None
         if await asyncio.to_thread(half_rewound.is_spoilt, node.data):
-            return await self._set_aside("was being rewound")
-        if not found or found.system != system:
-            flaw = f"is that of another catalogue, {found.system}" if found else "cannot be read"
+            return await self._set_aside(view, "was being rewound")
+        if flaw := self._flaw(found, view):
             if view.leader in (None, node.name) or view.last_primary != view.leader:
                 return f"its disk {flaw}, and is left alone until another node leads"
-            return await self._set_aside(flaw, f"of-{found.system}" if found else "old")
+            return await self._set_aside(view, flaw)
         if (mark := mark_of(node, view, self._backed_up)) > self._held_mark:
             if not await asyncio.to_thread(data_folder.holds_wal, node.data, mark):
-                return await self._set_aside("lacks writes that it once held")
+                return await self._set_aside(view, "lacks writes that it once held")
             self._held_mark = mark
         return await self._compare(view)
+
+    def _flaw(self, found: Control | None, view: View) -> str | None:
+        if not found:
+            return "cannot be read"
+        if found.system != view.system:
+            return f"is that of another catalogue, {found.system}"
+        return "was given up when a successor was named" if giving_up.was_given_up(self._node, view) else None
 
     async def _compare(self, view: View) -> str | None:
         node = self._node
@@ -107,16 +113,15 @@ class _DiskCheck:
         answers = holders.answers(node, view, self._question)
         ahead = {name for name, end in answers.items() if end and end > self._end}
         if ahead and node.name == view.last_primary:
-            return await self._set_aside(f"lacks writes that {min(ahead)} holds")
+            return await self._set_aside(view, f"lacks writes that {min(ahead)} holds")
         if ahead & others:  # A primary is often ahead. Once it leads, this node is named again when it has caught up.
             return f"{view.last_primary} has later writes, and must lead first"
         if silent := sorted(others - answers.keys()):
             return f"it was not stopped in good order, and must first compare its disk with {' and '.join(silent)}"
         return None
 
-    async def _set_aside(self, flaw: str, suffix: str = "old") -> str | None:
-        aside = await asyncio.to_thread(half_rewound.set_aside, self._node.data, suffix)
-        log.warning("The disk of %s %s. It is kept as %s.", self._node.name, flaw, aside)
+    async def _set_aside(self, view: View, flaw: str) -> str | None:
+        await asyncio.to_thread(giving_up.set_aside, self._node, view, flaw)
         return None
 
 

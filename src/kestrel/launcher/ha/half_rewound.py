@@ -35,7 +35,7 @@ def vouch_for(data: Path) -> None:
 def is_spoilt(data: Path) -> bool:
     try:
         with _sign(data).open("rb") as sign:
-            fcntl.flock(sign, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(sign, fcntl.LOCK_SH | fcntl.LOCK_NB)
         return _sign(data).samefile(data / "PG_VERSION")
     except FileNotFoundError:
         return False

@@ -12,10 +12,10 @@ from pathlib import Path
 import msgspec
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher import belonging, data_folder
+from kestrel.launcher import data_folder
 from kestrel.launcher.data_folder import WalEnd
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import half_rewound
+from kestrel.launcher.ha import giving_up, half_rewound
 from kestrel.launcher.ha.consensus import Consensus, View
 from kestrel.launcher.ha.node import Node
 
@@ -34,11 +34,11 @@ def other_holders(node: Node, view: View) -> set[str]:
     return {view.last_primary} if node.name == view.synchronous and view.last_primary else set()
 
 
-def usable_end(node: Node) -> WalEnd | None:
-    """Where its WAL ends, unless its disk is missing, spoilt, damaged or another catalogue's."""
+def usable_end(node: Node, view: View) -> WalEnd | None:
+    """Where its WAL ends, unless its disk is missing, spoilt, damaged, given up or another catalogue's."""
     with suppress(LaunchError):  # It is being rewound.
         found = None if half_rewound.is_spoilt(node.data) else data_folder.control(node.data)
-        if found and belonging.recorded(node.directory) in (None, "", found.system):
+        if found and found.system == view.system and not giving_up.was_given_up(node, view):
             return data_folder.end_of_wal(node.data)
     return None
 
@@ -56,7 +56,7 @@ def answers(node: Node, view: View, question: int) -> dict[str, WalEnd | None]:
 async def answer_if_asked(node: Node, consensus: Consensus, view: View, *, cannot_start: bool) -> None:
     question, earlier = view.revisions.get(_QUESTION, 0), _answer_of(node.name, view)
     if question > (earlier.question if earlier else 0):
-        end = None if cannot_start else await asyncio.to_thread(usable_end, node)
+        end = None if cannot_start else await asyncio.to_thread(usable_end, node, view)
         await consensus.note(f"disks/{node.name}", msgspec.json.encode(_Answer(question, end)))
 
 

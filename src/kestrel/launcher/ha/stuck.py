@@ -13,6 +13,7 @@ from kestrel.launcher import roster, stalls
 from kestrel.launcher.ha.copying import Copy, copies_into
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.launcher.stalls import Stillness
+from kestrel.model.node import ROLES
 
 log = logging.getLogger(__name__)
 
@@ -20,6 +21,10 @@ _SENDER_LOOKS = 10  # A second apart. A sender that works ends by itself once it
 _COPY_LOOKS = 900
 _DEPOSED_LOOKS = 3  # Patroni may know of a new leader before we do.
 _SENDERS = "SELECT pid, reply_time FROM pg_stat_replication WHERE application_name = ANY($1) AND state <> 'backup'"
+_COMMIT_LOOKS = 30  # Longer than the API or a daemon waits.
+_ABANDONED = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE wait_event = 'SyncRep' AND split_part(application_name, '@', 1) = ANY($1) AND pid = ANY($2)"""
+_WAITING = "SELECT pid, query_start FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 
 
 async def end_stuck_processes(node: Node, leader: Callable[[], Address | None]) -> None:
@@ -46,14 +51,23 @@ async def _end_senders(node: Node) -> None:
         with suppress(OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError):
             connection = await asyncpg.connect(node.admin_url(node.address), timeout=10)
             still = Stillness[tuple[int, datetime | None]](_SENDER_LOOKS)
+            commits = Stillness[tuple[int, datetime | None]](_COMMIT_LOOKS)
             try:
                 while not (found := still.among(map(tuple, await connection.fetch(_SENDERS, standbys, timeout=10)))):
+                    await end_abandoned_commits(connection, commits)
                     await asyncio.sleep(1)
             finally:
                 connection.terminate()
             if server := await asyncio.to_thread(roster.find_postmaster, node.data):
                 log.warning("The WAL sender %d of %s is stuck, so its server is ended.", found[0][0], node.name)
                 await asyncio.to_thread(roster.kill, server)
+
+
+async def end_abandoned_commits(connection: asyncpg.Connection, still: Stillness[tuple[int, datetime | None]]) -> None:
+    """One that waits for a standby never notices that its client has left. They would use up the connections,
+    which a standby needs for its rewind. Nobody is told of such a commit before a later one has been confirmed."""
+    if found := still.among(map(tuple, await connection.fetch(_WAITING, timeout=10))):
+        await connection.execute(_ABANDONED, ROLES, [pid for pid, _ in found], timeout=10)
 
 
 async def _end_copies(node: Node, leader: Callable[[], Address | None]) -> None:

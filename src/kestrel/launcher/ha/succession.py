@@ -12,7 +12,8 @@ from contextlib import suppress
 import aiohttp
 import asyncpg
 
-from kestrel.launcher.ha import holders
+from kestrel.launcher import belonging
+from kestrel.launcher.ha import giving_up, holders
 from kestrel.launcher.ha.consensus import Consensus, View
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
 from kestrel.launcher.roster import find_postmaster
@@ -26,14 +27,16 @@ _POSITION_AT_REST = """SELECT pg_last_wal_replay_lsn() FROM pg_stat_activity
 async def name_successor_if_due(
     node: Node, session: aiohttp.ClientSession, consensus: Consensus, view: View, *, cannot_start: bool
 ) -> None:
-    if view.leader or view.synchronous or view.last_primary != node.name:
-        return
-    if not cannot_start and await asyncio.to_thread(
-        lambda: bool(find_postmaster(node.data) or holders.usable_end(node))
-    ):
+    def is_lost() -> bool:
+        if find_postmaster(node.data) or belonging.recorded(node.directory) != view.system:
+            return False
+        return cannot_start or not holders.usable_end(node, view)
+
+    if view.leader or view.synchronous or view.last_primary != node.name or not await asyncio.to_thread(is_lost):
         return
     standings = {other.name: found for other in node.others if (found := await _standing(node, session, other))}
-    if len(standings) == len(node.others):
+    if len(standings) == len(node.others) and await asyncio.to_thread(is_lost):
+        await asyncio.to_thread(giving_up.set_aside, node, view, "is of no use")
         successor = max(standings, key=standings.__getitem__)
         if await consensus.name_successor(view, successor, standings[successor][0]):
             log.warning(

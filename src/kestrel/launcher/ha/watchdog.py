@@ -139,7 +139,7 @@ class _Watchdog:
             elif not self._node.disk_is_full:
                 with suppress(OSError):  # PostgreSQL writes this file at each start, unless it fails early.
                     starts.add((self._node.data / "postmaster.opts").stat().st_mtime_ns)
-                with suppress(OSError):
+                with suppress(OSError, subprocess.SubprocessError):
                     serverless += await asyncio.to_thread(self._failed_to_start, state)
             self._cannot_start = len(starts) > _FAILED_STARTS or serverless > _LOOKS_WITHOUT_SERVER
             if self._cannot_start and self._is_spare():
