@@ -13,7 +13,7 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification import scratch
 from tests.support.rig import eventually
 from tests.support.trust import Doubts
@@ -180,3 +180,16 @@ async def test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago(rig, doubts, 
     with pytest.raises(Later, match="must be read"):
         await reaper.Reaper(rig.context).reap(task, file.id)
     assert rig.on_disk("f")["A"].read_bytes() == LARGE
+
+
+async def test_a_deletion_that_keeps_being_refused_is_tried_ever_less_often(rig, doubts, audit, monkeypatch):
+    async def refuse(store, *_):
+        raise StorageError("403", store=store.id, kind=Failure.DENIED)
+
+    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    await audit.sql("UPDATE replicas SET read_at = now()")
+    monkeypatch.setattr(rig.context.driver, "delete", refuse)
+    task = replace(doubts.task("reap", "A", file), since=file.seen_at - timedelta(days=1), attempts=9)
+    with pytest.raises(Later, match="403") as put_off:
+        await reaper.Reaper(rig.context).reap(task, file.id)
+    assert put_off.value.delay == 3600
