@@ -128,7 +128,9 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool, by_dr
         units = [changed(unit, current=placed.get(unit.id, ()) if old.stores is None else old.stores) for unit in units]
     forced = by_drain or new.account != old.account
     if best_effort or by_drain:
-        draining, ids = neighbours.draining_stores(tx.grid), [unit.id for unit in units]
+        draining = neighbours.draining_stores(tx.grid)
+        leaves = draining.union(new.avoid)
+        ids = [one.id for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
         taken = await neighbours.taken(tx, old, ids, draining)
         forced = forced or bool(taken) or any(store in draining for unit in units for store in unit.current)
         if new.avoid:
