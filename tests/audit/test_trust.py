@@ -35,7 +35,7 @@ def spoil_cached_checksum(path):
         cache_adler32(opened.fileno(), path.stat().st_mtime_ns, path.stat().st_size, 0xBAD)
 
 
-@pytest.mark.parametrize("kind", ["xrootd", "xrootd-cluster", "other", None])
+@pytest.mark.parametrize("kind", ["xrootd-cluster", "other", None])
 async def test_a_replica_on_a_data_server_that_is_away_is_not_lost(rig, doubts, audit, kind):
     await doubts.state_kind("A", kind)
     await rig.upload("f", "A")
@@ -49,7 +49,7 @@ async def test_a_replica_on_a_data_server_that_is_away_is_not_lost(rig, doubts, 
 
 
 @pytest.mark.parametrize(
-    ("kind", "patience"), [("storm", "1d"), ("xrootd", "2s"), ("dcache", "1d"), ("xrootd-cluster", "2s")]
+    ("kind", "patience"), [("storm", "1d"), ("xrootd", "1d"), ("dcache", "1d"), ("xrootd-cluster", "2s")]
 )
 async def test_a_missing_replica_is_lost_at_once_or_when_it_has_stayed_missing(rig, doubts, audit, kind, patience):
     await doubts.state_kind("A", kind)

@@ -67,8 +67,9 @@ def rot(path):
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-async def test_not_found_at_a_cluster_permits_a_write_off_only_once_it_has_lasted(rig):
-    await Doubts(rig).state_kind("A", "other")
+@pytest.mark.parametrize("kind", ["other", "xrootd"])
+async def test_not_found_at_a_cluster_permits_a_write_off_only_once_it_has_lasted(rig, kind):
+    await Doubts(rig).state_kind("A", kind)
     await rig.upload("f", "A")
     set_fault(rig.sites["A"].state, "server-away")
     await declare_bad(rig, "A")

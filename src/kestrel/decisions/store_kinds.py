@@ -21,6 +21,8 @@ class Trust(NamedTuple):
     mounts_as_one: bool = True
     # It says `TAPE` only of a file that is on tape. dCache also does of one in a pool that is closed to readers.
     tape_means_tape: bool = True
+    # A missing replica is unlisted and repaired at once, although only `knows_absence` lets anything end on that.
+    seldom_away: bool = False
 
 
 _NONE = timedelta()
@@ -36,7 +38,7 @@ TRUST: dict[StoreKind | None, Trust] = {
     None: _LEAST,
     StoreKind.OTHER: _LEAST,
     StoreKind.STANDIN: _FULL,
-    StoreKind.XROOTD: _FULL._replace(knows_absence=False, mounts_as_one=False),
+    StoreKind.XROOTD: _FULL._replace(knows_absence=False, mounts_as_one=False, seldom_away=True),
     StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
     StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10), tape_means_tape=False),
     StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),

@@ -56,7 +56,8 @@ class Looks:
         replaceable = file.available and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
         if patient and not replaceable:
             self._require_open(file, replica)
-            if not trust_in(store).knows_absence:
+            unlisting = replica.state is ReplicaState.AVAILABLE and trust_in(store).seldom_away
+            if not trust_in(store).knows_absence and not unlisting:
                 await self._outlast(file, replica, MAY_BE_AWAY)
         return None
 
