@@ -40,7 +40,8 @@ class Doubts:
 
         async def tried():
             errors = await self.db.read(lambda tx: tx.column(statement, job, file.id))
-            return [error for error in errors if error] if errors else [""]
+            # A file may have two tasks, of which one only gives way to the other.
+            return [error for error in errors if error and "Another task" not in error] if errors else [""]
 
         return (await eventually(tried))[0]
 
