@@ -17,6 +17,7 @@ from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification.scratch import Scratches
 from tests.support.rig import did, eventually, only
 
 DATA, EDITED = b"cut=121\n", b"cut=202\n"  # They have the same adler32.
@@ -203,3 +204,20 @@ async def test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name(st
     file, replica = await rig.start_upload("f", "A", DATA)
     await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is missing")]))
     assert await rig.value("SELECT detail FROM events WHERE kind = 'upload.failed'") == "t:f: it is missing"
+
+
+async def test_copies_that_read_replicas_keep_within_their_stores_limits(start):
+    rig = await start()
+    await rig.change("A", max_inbound=4)
+    files, scratches = await rig.fill("set", "A", 10), Scratches(rig.context)
+    copy, flying, most = rig.context.driver.copy, set(), []
+
+    async def counted(*arguments):
+        flying.add(arguments[-1])
+        most.append(len(flying))
+        await copy(*arguments)
+        flying.remove(arguments[-1])
+
+    rig.context.driver.copy = counted
+    assert all(await asyncio.gather(*(scratches.proof_of(file, *file.available) for file in files)))
+    assert max(most) <= 2
