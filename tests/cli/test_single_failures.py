@@ -114,7 +114,7 @@ def test_a_downtime_asks_for_a_repeat(cluster, run, tmp_path):
     (late := tmp_path / f"{run.tag}-late").write_bytes(b"late")
     for words in (["download", run.did, "--to", run.out], ["upload", late, "--to", "RESTING", "--dataset", run.did]):
         result = cluster.cli(*words, check=False)
-        assert (result.returncode, "downtime" in result.stderr) == (75, True)
+        assert (result.returncode, "downtime" in result.stderr, "failed:" in result.stderr) == (75, True, True)
 
 
 def test_a_name_that_is_not_utf8_is_listed_in_json(cluster, run):

@@ -11,7 +11,7 @@ import pytest
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
-from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
@@ -194,7 +194,7 @@ async def test_repeats_at_a_store_that_is_down_use_up_no_attempts(start):
     both = health.Direction.READING | health.Direction.WRITING
     await rig.db.run(lambda tx: health.trip(tx, rig.store("A").id, both, "silent"))
     await rig.db.refresh_grid()
-    with pytest.raises(ServiceUnavailable):
+    with pytest.raises(UnsupportedOperation, match="not answering"):
         await rig.start_upload("f", "A", DATA)
     assert len((await rig.file("f")).replicas) == 1
 

@@ -20,6 +20,10 @@ CHANGED = "It changed while it was being uploaded. Send it when its writer has f
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 
 
+def _is_passing(refusal: Mapping[str, Any]) -> bool:
+    return refusal["ExceptionClass"] == ServiceUnavailable.__name__ or "store_away" in refusal["details"]
+
+
 class Upload:
     def __init__(self, api: Transport, crew: Crew, files: Mapping[Did, Path], store: str, dataset: Did) -> None:
         self._api, self._crew, self._files, self._store, self._dataset = api, crew, files, store, dataset
@@ -88,7 +92,7 @@ class Upload:
                 self._result.failed[did] = ticket["error"]["ExceptionMessage"]
                 if ticket["error"]["ExceptionClass"] in NAME_TAKEN:
                     self._result.names_taken.append(did)
-                elif ticket["error"]["ExceptionClass"] == ServiceUnavailable.__name__:
+                elif _is_passing(ticket["error"]):
                     self._result.unanswered.add(did)
             elif not ticket["url"]:
                 if ticket["pending"]:
