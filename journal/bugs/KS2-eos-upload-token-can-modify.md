@@ -12,4 +12,4 @@
 **Cost:** As there.
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_what_a_client_does_to_its_path_cannot_change_the_replica`. It writes over
-the client's path behind the store's back, as such a token could.
+the client's path behind the store's back, as such a token could. It failed without the fix.

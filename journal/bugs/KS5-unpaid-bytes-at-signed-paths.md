@@ -13,4 +13,4 @@ PUT, so a cap on the number of paths would bound nothing, and there is none.
 **Cost:** A row and a look-up for each early path.
 
 **Test:** `tests/transfers/test_loose_paths.py`, `test_what_is_written_early_and_never_registered_goes_when_its_record_ends` and
-`test_a_clients_path_is_watched_until_its_token_has_ended`.
+`test_a_clients_path_is_watched_until_its_token_has_ended`. The table that it looks at is new, so it cannot run without the fix.

@@ -11,4 +11,5 @@ store holds.
 
 **Cost:** As there.
 
-**Test:** `tests/transfers/test_loose_paths.py`, `test_a_copy_that_its_store_makes_long_after_it_was_given_up_is_deleted`.
+**Test:** `tests/transfers/test_loose_paths.py`, `test_a_copy_that_its_store_makes_long_after_it_was_given_up_is_deleted`. The
+table that it looks at is new, so it cannot run without the fix. Its script exited 0 afterwards.

@@ -11,4 +11,5 @@ earlier run explains that. A list with a wrong name among right ones is still re
 
 **Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_long_detachment_goes_on_after_a_lost_answer_or_an_interruption`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_long_detachment_goes_on_after_a_lost_answer_or_an_interruption`. It failed
+without the fix. Its script exited 0 afterwards.

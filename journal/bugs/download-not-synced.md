@@ -10,4 +10,5 @@
 
 **Cost:** A sync for each file. This was not timed.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_download_is_synced_before_it_gets_its_name`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_download_is_synced_before_it_gets_its_name`. It failed without the fix. Its
+script exited 0 afterwards.

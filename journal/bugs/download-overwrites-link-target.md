@@ -10,4 +10,5 @@
 
 **Cost:** Such a link is replaced even if it led to the right bytes.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_overwriting_does_not_spoil_a_link_to_another_of_the_files`.
+**Test:** `tests/cli/test_single_failures.py`, `test_overwriting_does_not_spoil_a_link_to_another_of_the_files`. It failed without
+the fix. Its script exited 0 afterwards.

@@ -6,9 +6,10 @@
 
 **Cause:** `/v1/downloads` left the replica out with no reason, and an upload was refused as unsupported.
 
-**Fix:** The listing says which stores are `away`, and the upload is refused with `ServiceUnavailable`. Both count as unanswered,
-which gives 75.
+**Fix:** The listing says which stores are `away`, and the upload is refused with the detail `store_away`. Both count as
+unanswered, which gives 75.
 
-**Cost:** That refusal has another class.
+**Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_downtime_asks_for_a_repeat`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_downtime_asks_for_a_repeat`. It failed without the fix. Its script exited 0
+afterwards.

@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/transfers/test_upload_copies.py`, `test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name`.
+**Test:** `tests/transfers/test_upload_copies.py`, `test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name`. It
+failed without the fix. Its script exited 0 afterwards.

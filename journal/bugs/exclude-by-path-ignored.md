@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_pattern_may_have_the_path_as_it_was_typed`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_pattern_may_have_the_path_as_it_was_typed`. It failed without the fix. Its
+script exited 0 afterwards.

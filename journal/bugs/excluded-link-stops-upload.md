@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_link_to_itself_can_be_excluded`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_link_to_itself_can_be_excluded`. It failed without the fix.

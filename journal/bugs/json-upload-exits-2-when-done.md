@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_name_that_is_not_utf8_is_listed_in_json`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_name_that_is_not_utf8_is_listed_in_json`. It failed without the fix. Its
+script exited 0 afterwards.

@@ -14,4 +14,5 @@
 `kestrel upload` waits that long. Rucio's client cannot be made to wait: it exits while the replica is `COPYING`, so its user must
 keep the original until it is `AVAILABLE`.
 
-**Test:** `tests/transfers/test_upload_copies.py`, `test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read`.
+**Test:** `tests/transfers/test_upload_copies.py`, `test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read`. It
+failed without the fix. A copy of its script that sets `settling` to 60 s and follows a pending upload exited 0 afterwards.

@@ -12,4 +12,5 @@ path that nobody reads, and refusing a scout that was not redirected would shut 
 
 **Cost:** As there.
 
-**Test:** `tests/transfers/test_upload_copies.py`, `test_what_a_client_does_to_its_path_cannot_change_the_replica`.
+**Test:** `tests/transfers/test_upload_copies.py`, `test_what_a_client_does_to_its_path_cannot_change_the_replica`. It failed
+without the fix. A copy of its script that sets `settling` to 3 s and follows a pending upload exited 0 afterwards.

@@ -13,4 +13,4 @@ records what it did.
 **Cost:** `declare-lost` makes two calls for each page.
 
 **Test:** `tests/cli/test_single_failures.py`, `test_a_rule_has_its_figures_after_a_lost_answer` and
-`test_a_declaration_of_losses_has_its_figures_after_a_lost_answer`.
+`test_a_declaration_of_losses_has_its_figures_after_a_lost_answer`. It failed without the fix. Its script exited 0 afterwards.

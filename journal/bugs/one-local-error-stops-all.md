@@ -11,4 +11,5 @@ fetched.
 
 **Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_one_local_error_fails_one_file`.
+**Test:** `tests/cli/test_single_failures.py`, `test_one_local_error_fails_one_file`. It failed without the fix. Its script exited
+0 afterwards.

@@ -11,4 +11,6 @@
 
 **Cost:** As there.
 
-**Test:** `tests/transfers/test_upload_copies.py`, `test_what_a_client_does_to_its_path_cannot_change_the_replica`.
+**Test:** `tests/transfers/test_upload_copies.py`, `test_what_a_client_does_to_its_path_cannot_change_the_replica`. It failed
+without the fix. A copy of its script that sets `settling` to 3 s and follows a pending upload exited 0 afterwards: XRootD serves
+no file that is open for writing, so the upload stayed pending, and failed once it had grown.

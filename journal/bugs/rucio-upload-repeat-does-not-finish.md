@@ -15,4 +15,5 @@ make it state one, which would break programs that register a file and then ask 
 **Cost:** One more write and two more reads for each `rucio upload`. For a day, that account must pass `operation="read"` to
 `lfns2pfns` for such a file.
 
-**Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it`.
+**Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it`. It failed
+without the fix. Its script finds both files in their datasets, and still exits 1 for the missing rule.

@@ -16,4 +16,5 @@ large file, whose writer gave the MD5 itself. A path that was signed is not hand
 the verifier. A download with an MD5 is summed a second time.
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_other_bytes_with_the_same_adler32_are_never_listed`;
-`tests/rucio/test_daily_work.py`, `test_an_edit_that_keeps_the_adler32_is_refused_when_it_is_registered_after_its_upload`.
+`tests/rucio/test_daily_work.py`, `test_an_edit_that_keeps_the_adler32_is_refused_when_it_is_registered_after_its_upload`. It
+failed without the fix. Its script exited 0 afterwards.

@@ -11,4 +11,5 @@ file that has changed fails, and the store never has it whole, so the name stays
 
 **Cost:** None.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_file_that_grows_while_it_is_uploaded_fails_and_keeps_its_name`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_file_that_grows_while_it_is_uploaded_fails_and_keeps_its_name`. It failed
+without the fix. Its script exited 0 afterwards.

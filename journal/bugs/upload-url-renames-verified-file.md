@@ -16,4 +16,5 @@ COPY, a HEAD, a deletion with its witness, a later look and about five more tran
 Rucio's client reports is not the replica's. An attempt's id now names its store.
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_what_a_client_does_to_its_path_cannot_change_the_replica`. The fault
-test's checker now counts no client's path as a copy, and calls it a breach if one is listed.
+test's checker now counts no client's path as a copy, and calls it a breach if one is listed. It failed without the fix. A copy of
+its script that sets `settling` to 3 s and follows a pending upload exited 0 afterwards.

@@ -11,4 +11,5 @@
 **Cost:** A file that was registered with a wrong MD5 cannot be fetched by `kestrel download`. `kestrel replica urls` still gives
 its URL.
 
-**Test:** `tests/cli/test_single_failures.py`, `test_a_download_with_the_right_adler32_and_another_md5_is_not_saved`.
+**Test:** `tests/cli/test_single_failures.py`, `test_a_download_with_the_right_adler32_and_another_md5_is_not_saved`. It failed
+without the fix. A copy of its script that lets both downloads refuse, as its report allows, exited 0 afterwards.

@@ -19,11 +19,12 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
 from kestrel.decisions import transitions
-from kestrel.decisions.sparing import spare
+from kestrel.model.events import Event
 from kestrel.model.files import DidKind, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.node import NodeConfig
 from kestrel.model.rules import Clause, RuleRequest, Terms
+from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
 from kestrel.verification.checks import fault_of
@@ -62,18 +63,15 @@ async def _populate(issuer, sites, tx):
         await tx.execute(statement, name, site.store.url, site.store.tape, site.store.kind or "standin")
 
 
-async def _begin_copy(id_, upload, tx):
-    async with files.hold(tx, [id_]) as held:
-        return transitions.begin(held[id_], upload.store, ReplicaState.LEFTOVER, folder=held[id_].folder_of(upload))
-
-
-async def _forget_clients_path(id_, incarnation, tx):
-    """As the reaper would, so that a test begins with the one replica and no work."""
+async def _replace_upload(id_, upload, incarnation, tx):
+    """In one step, so that no task is queued for the client's path."""
     async with files.hold(tx, [id_]) as held:
         file = held[id_]
-        file.replicas = tuple(one for one in file.replicas if one.incarnation != incarnation)
-    if not spare(file):
-        await tx.execute("DELETE FROM tasks WHERE job = 'reap' AND files = ARRAY[$1::bigint] AND holder IS NULL", id_)
+        file.forget(upload)
+        folder = file.folder_of(upload)
+        copy = transitions.begin(file, upload.store, ReplicaState.COPYING, incarnation=incarnation, folder=folder)
+        transitions.admit_upload(file, copy, tx.grid.stores[upload.store], tx.grid[UPLOAD_KEEP])
+        tx.events.append(Event("replica.uploaded", id_, store=upload.store))
     return file
 
 
@@ -136,12 +134,10 @@ class Rig:
         """Leaves what a finished upload leaves in the end, with no write or deletion in the store's log."""
         if upload.state is not ReplicaState.UPLOADING:
             return file
-        copy = await self.db.run(partial(_begin_copy, file.id, upload))
+        copy = transitions.begin(file, upload.store, ReplicaState.COPYING, folder=file.folder_of(upload))
         self.sites[self.db.grid.stores[upload.store].name].plant(file.path(copy), data)
         assert not await fault_of(self.context, file, copy)
-        finding = uploads.Finding(file.id, upload, None, copy=copy, claimed=True)
-        await self.db.run(lambda tx: uploads.conclude(tx, [finding]))
-        return await self.db.run(partial(_forget_clients_path, file.id, upload.incarnation))
+        return await self.db.run(partial(_replace_upload, file.id, upload, copy.incarnation))
 
     def attaching(self, parent, *children):
         request = collections.Attachment(did(parent), [did(child) for child in children], self.author)

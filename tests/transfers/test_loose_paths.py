@@ -85,7 +85,7 @@ async def test_what_is_written_early_and_never_registered_goes_when_its_record_e
 
 async def test_a_store_without_its_mount_does_not_end_the_watch(start):
     rig = await start()
-    await rig.upload("f", "A")
+    await rig.db.run(lambda tx: tx.execute("INSERT INTO loose_paths VALUES (1, 't/0/f.1-ab', now(), now(), now())"))
     rig.fault("A", "unmounted")
     await asyncio.sleep(1)
     await sweep_now(rig, tokens_over=True)
