@@ -9,7 +9,7 @@
 **Fix:** Adopted paths are indexed by size and checksum. A dark file with such content is treated as in
 `linked-folder-is-own-witness`, and so is a spare replica that another file's may be a link to.
 
-**Cost:** The migration rewrites `claimed_paths`, which gains an index. A dark file with the content of ten or more adopted files
+**Cost:** The migration rewrites `claimed_paths`, which gains an index. A dark file with the content of 100 or more adopted files
 at its store is never deleted.
 
 **Test:** `tests/audit/test_dark_evidence.py`, `test_the_target_of_a_registered_link_stays_and_a_true_copy_goes_on_approval`. Seen

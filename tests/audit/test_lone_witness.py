@@ -8,7 +8,7 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.lifecycle import replicas
-from kestrel.daemons import evaluator, mover, reaper
+from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
@@ -89,12 +89,25 @@ async def test_no_reading_is_made_for_a_deletion_that_is_put_off(rig, doubts, au
     assert len(audit.paths("B")) == 1
 
 
-async def test_a_store_that_is_closed_to_deletion_keeps_the_scratch_copy(rig, doubts, audit):
-    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
-    await audit.sql("UPDATE stores SET can_delete = false WHERE name = 'B'")
+async def test_a_store_that_is_closed_to_deletion_meanwhile_keeps_the_scratch_copy(rig, doubts, audit, monkeypatch):
+    file, copy = await doubts.leave_spare("f", "A", keep="B", data=LARGE), rig.context.driver.copy
+
+    async def then_closed(*arguments):
+        await copy(*arguments)
+        await audit.sql("UPDATE stores SET can_delete = false WHERE name = 'B'")
+
+    monkeypatch.setattr(rig.context.driver, "copy", then_closed)
     await reap(rig, doubts, file)
     assert [replica.state for replica in (await rig.file("f")).replicas] == ["available", "leftover"]
     assert len(audit.paths("B")) == 2
+
+
+async def test_a_witness_at_a_store_that_never_deletes_is_read_without_a_copy(rig, doubts, audit):
+    await doubts.leave_spare("f", "A", keep="B", data=LARGE)
+    await doubts.change("B", can_delete=False)
+    async with rig.running(reaper, verifier):
+        await rig.until_on_disk("f", "B")
+    assert len(audit.paths("B")) == 1
 
 
 async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, doubts, monkeypatch):

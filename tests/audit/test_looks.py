@@ -10,7 +10,7 @@ import pytest
 from kestrel.catalogue.lifecycle import uploads
 from kestrel.daemons import mover, reaper
 from kestrel.daemons.verifier import Verifier
-from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.errors import DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.net.client import Http
@@ -43,10 +43,11 @@ async def test_a_bare_mount_point_confirms_no_upload(rig, doubts, audit, kind):
     await doubts.state_kind("A", kind)
     rig.sites["A"].plant("old", DATA)
     with without_marker(rig, "A"):
+        file, replica = await rig.start_upload("f", "A", DATA)
+        rig.sites["A"].plant(file.path(replica), DATA)
         with pytest.raises(StorageError, match="mount"):
-            await rig.upload("f", "A")
+            await rig.checker.claimed(file, replica, None)
         with pytest.raises(StorageError, match="mount"):
-            file = await rig.file("f")
             await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
         with pytest.raises(UnsupportedOperation, match="mount"):
             await audit.register("g", "A", "old", DATA)
@@ -187,3 +188,15 @@ async def test_hours_in_which_nobody_looked_do_not_use_up_the_patience(rig, doub
         with pytest.raises(Later, match="may be away"):
             await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
         await audit.sql("UPDATE absences SET since = now() - interval '25h', seen_at = now() - interval '8h'")
+
+
+async def test_a_store_that_is_closed_to_readers_ends_only_uploads_that_were_never_answered(rig, doubts):
+    await rig.set("upload.window", "0s")
+    await doubts.change("A", can_read=False)
+    (silent, _), (pending, replica) = [await rig.start_upload(name, "A", DATA) for name in ("silent", "pending")]
+    await rig.db.run(lambda tx: uploads.note_pending(tx, [(pending.id, replica)]))
+    await rig.checker.unclaimed(doubts.task("upload", "A", silent), silent.id)
+    with pytest.raises(DataIdentifierNotFound):
+        await rig.file("silent")
+    with pytest.raises(Later, match="not open"):
+        await rig.checker.unclaimed(doubts.task("upload", "A", pending), pending.id)

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from kestrel.catalogue.copies import twins
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.daemons import reaper
@@ -68,3 +69,18 @@ async def test_a_spare_copy_stays_if_another_files_replica_may_be_a_link_to_it(r
     await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
     assert len((await rig.file("f")).replicas) == 1
     assert other.read_bytes() == DATA and target.exists() == linked
+
+
+async def test_a_path_stays_if_not_all_its_possible_twins_are_known(rig, audit, monkeypatch):
+    monkeypatch.setattr(twins, "MOST", 2)
+    for number, name in enumerate("fgh"):
+        os.utime(rig.sites["A"].plant(name, DATA), (1e9 + number,) * 2)
+        await audit.register(name, "A", name, DATA)
+    (link := rig.sites["A"].root / "link").symlink_to("f")
+    await audit.register("link", "A", "link", DATA)
+    file = await rig.upload("f", "B", DATA)
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await rig.db.run(lambda tx: reports.release(tx, [reports.Report(did("f"), "A", rig.author)]))
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    assert len((await rig.file("f")).replicas) == 1 and link.exists()

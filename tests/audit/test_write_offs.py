@@ -212,3 +212,17 @@ async def test_a_dcache_that_says_tape_is_believed_only_of_a_file_that_is_online
     verifier = Verifier(rig.context)
     for answer in (Locality.TAPE, Locality.DISK, Locality.TAPE, Locality.DISK_AND_TAPE):
         assert bool((await step(rig, verifier.confirm_on_tape, "T")).available) == (answer is Locality.DISK_AND_TAPE)
+
+
+async def test_the_last_file_of_a_store_with_no_marker_can_be_written_off_in_the_end(rig, audit):
+    await rig.upload("f", "A")
+    await audit.sql("UPDATE stores SET marker = NULL WHERE name = 'A'")
+    await rig.db.refresh_grid()
+    rig.on_disk("f")["A"].unlink()
+    await declare_bad(rig, "A")
+    assert "may not be lost" in await refusal(rig)
+    await rig.set("verify.patience", "0s")
+    set_fault(rig.sites["A"].state, "unmounted")
+    assert "may not be lost" in await refusal(rig)
+    set_fault(rig.sites["A"].state, "ok")
+    assert not await refusal(rig)

@@ -331,7 +331,7 @@ MUTATIONS = {
     ),
     "new-file-patience": skipping(
         "verification/looks.py",
-        "not trust_in(store).knows_absence",
+        "not (vouched and (trust_in(store).knows_absence or unlisting))",
         "catalogue/test_endings_and_stores.py::test_an_unverified_upload_outlasts_a_data_server_that_is_away",
     ),
     "marker-before-check": Mutation(
@@ -342,8 +342,8 @@ MUTATIONS = {
     ),
     "dark-twin": Mutation(
         "catalogue/audit/dark_verdicts.py",
-        "if not listed or (len(listed)",
-        "if True or (len(listed)",
+        "if not listed or (listed.whole",
+        "if True or (listed.whole",
         "audit/test_dark_evidence.py::test_a_replica_that_shows_through_a_linked_folder_stays",
     ),
     "leftover-twin": Mutation(

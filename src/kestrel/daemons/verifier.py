@@ -189,7 +189,7 @@ class Verifier:
     async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
         """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""
         grid = self._context.db.grid
-        by_copy = file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].writable(file.seen_at)
+        by_copy = file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].takes_scratch(file.seen_at)
         if by_copy and (scratch := await self._scratches.proof_of(file, replica)):
             await self._scratches.release(file, scratch)
             return None

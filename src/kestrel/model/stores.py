@@ -120,5 +120,9 @@ class Store:
     def writable(self, now: datetime) -> bool:
         return self.can_write and not self.draining and not self.in_downtime(now)
 
+    def takes_scratch(self, now: datetime) -> bool:
+        """A copy that is made only to read another can be written, and will go again."""
+        return self.writable(now) and self.can_delete
+
     def open_for_deletion(self, now: datetime) -> bool:
         return self.can_delete and not self.in_downtime(now)

@@ -12,6 +12,7 @@ from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import absences
 from kestrel.catalogue.lifecycle import lost_files
 from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import LONGEST_RETRY, Later
@@ -29,7 +30,7 @@ MAY_BE_AWAY = "It is not found, but a data server may be away."
 class Looks:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._neighbours: dict[int, Batcher[int, None]] = {}
+        self._neighbours: dict[int, Batcher[int, bool]] = {}
         self._note_absence = batched_writes(context.db, absences.note)
         self._note_failure = batched_writes(context.db, probes.note_failures)
 
@@ -49,15 +50,14 @@ class Looks:
         if facts := await facts_of(self._context, file, replica, from_disk=False):
             return facts
         store = self._context.db.grid.stores[replica.store]
-        if not store.marker:
-            await self._require_neighbours(file, store.id)
+        vouched = bool(store.marker) or await self._shows_neighbours(file, store.id)
         if facts := await facts_of(self._context, file, replica, from_disk=False):  # The mount may have just returned.
             return facts
         replaceable = file.available and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
         if patient and not replaceable:
             self._require_open(file, replica)
             unlisting = replica.state is ReplicaState.AVAILABLE and trust_in(store).seldom_away
-            if not trust_in(store).knows_absence and not unlisting:
+            if not (vouched and (trust_in(store).knows_absence or unlisting)):
                 await self._outlast(file, replica, MAY_BE_AWAY)
         return None
 
@@ -88,7 +88,10 @@ class Looks:
         return f"the store did not serve it for {format_duration(grid[PATIENCE])}: {how}"
 
     def _require_open(self, file: File, replica: Replica) -> None:
-        if not (store := self._context.db.grid.stores[replica.store]).readable(file.seen_at):
+        """A store may be closed to readers for good, and still take uploads. Those that promised nothing must end."""
+        store = self._context.db.grid.stores[replica.store]
+        unanswered = replica.state is ReplicaState.UPLOADING and not was_pending(replica)
+        if store.in_downtime(file.seen_at) or not (store.can_read or unanswered):
             raise Later(f"{store.name} is not open for reading, so what it lacks now proves nothing.", delay=30)
 
     async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
@@ -100,19 +103,23 @@ class Looks:
         if (left := self._context.db.grid[PATIENCE] - lasted) > timedelta():
             raise Later(trouble, delay=min(LONGEST_RETRY, left.total_seconds(), max(1, lasted.total_seconds() / 4)))
 
-    async def _require_neighbours(self, file: File, store: int) -> None:
+    async def _shows_neighbours(self, file: File, store: int) -> bool:
+        """False if none is listed, and the store shows only that its root is not empty. Raises if it shows less."""
         if store not in self._neighbours:
             self._neighbours[store] = Batcher(partial(self._ask_for_neighbours, store))
-        await self._neighbours[store](file.id)
+        return await self._neighbours[store](file.id)
 
-    async def _ask_for_neighbours(self, id_: int, askers: list[int]) -> list[Exception | None]:
+    async def _ask_for_neighbours(self, id_: int, askers: list[int]) -> list[Exception | bool]:
         """One look serves all who heard "not found" before it began."""
         db, missing = self._context.db, random.choice(askers)
         store = db.grid.stores[id_]
         paths = await db.read(lambda tx: lost_files.neighbours(tx, store, missing, NEIGHBOURS))
         try:
+            if not paths:
+                await self._context.driver.require_mount(store)
+                return [False] * len(askers)
             found = await asyncio.gather(*(self._context.driver.describe(store, path) for path in paths))
         except StorageError as error:
             return [error] * len(askers)
         bare = Later(f"{store.name} shows none of its other files, so it may have lost its mount.", blamed=store.id)
-        return [None if any(found) else bare] * len(askers)
+        return [True if any(found) else bare] * len(askers)

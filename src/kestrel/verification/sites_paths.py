@@ -32,7 +32,10 @@ class SitesPaths:
                 return f"the store has {size} bytes, not {file.bytes} bytes"
             if (facts := await facts_of(context, file, doomed, from_disk=False)) and (fault := fault_in(file, facts)):
                 return fault
-        for twin in await self._twins(twins.Doomed(doomed.store, path, file.bytes, file.adler32)):
+        listed = await self._twins(twins.Doomed(doomed.store, path, file.bytes, file.adler32))
+        if not listed.whole:
+            return "too many adopted files there have its content to tell it from them all"
+        for twin in listed.paths:
             if not await known_apart(context.driver, context.db.grid.stores[doomed.store], path, twin):
                 return f"it may be another name of {twin}"
         return None

@@ -62,14 +62,14 @@ async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original
     return {path: Original(*rest) for path, *rest in await tx.for_all(SQL.originals, rows)}
 
 
-async def twins_of(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, set[str]]:
+async def twins_of(tx: Tx, store: int, sightings: Iterable[Sighting]) -> dict[str, twins.Twins]:
     """By path that is due for deletion: those of the listed replicas for which it may be only another name."""
     due = [
         twins.Doomed(store, one.file.path, one.bytes, one.adler32)
         for one in sightings
         if one.bytes is not None and one.file.state is not DarkState.SIGHTED
     ]
-    return {one.path: listed for one, listed in zip(due, await twins.of(tx, due), strict=True) if listed}
+    return {one.path: listed for one, listed in zip(due, await twins.of(tx, due), strict=True) if listed.paths}
 
 
 async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
@@ -91,7 +91,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
         if one.file.path in in_use:
             changes.append(Change(one.file, None))
         elif (change := _short_of_a_claim(one, found.get(one.file.path), tx.grid, store, now, unsure)) or (
-            change := _if_twinned(one, listed.get(one.file.path, set()))
+            change := _if_twinned(one, listed.get(one.file.path))
         ):
             changes.append(change)
         else:
@@ -152,13 +152,13 @@ def _has_name(original: Original, path: str, slash: str) -> bool:
     return INCARNATION_SUFFIX.sub("", path).rpartition("/")[2] == name
 
 
-def _if_twinned(one: Sighting, listed: set[str]) -> Change | None:
+def _if_twinned(one: Sighting, listed: twins.Twins | None) -> Change | None:
     """Not even an operator's approval takes a path that the store cannot tell from a listed one."""
-    if not listed or (len(listed) < twins.MOST and listed <= one.apart_from):
+    if not listed or (listed.whole and listed.paths <= one.apart_from):
         return None
     if one.adler32 is None:
         return Change(one.file, one.file.state)  # The next pass asks for the checksum.
-    note = f"{one.file.path} may be another name of the replica {min(listed - one.apart_from or listed)}"
+    note = f"{one.file.path} may be another name of the replica {min(listed.paths - one.apart_from or listed.paths)}"
     return Change(one.file, DarkState.HELD, one.bytes, note)
 
 

@@ -16,7 +16,7 @@ from kestrel.model.names import incarnation_of
 
 SQL = statements_beside(__file__)
 
-MOST = 10  # Adopted files with one content that are looked at.
+MOST = 100  # Adopted files with one content that are looked at.
 
 
 class Doomed(NamedTuple):
@@ -26,18 +26,23 @@ class Doomed(NamedTuple):
     adler32: int | None  # An unknown one matches any.
 
 
-async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[set[str]]:
-    """For each, the paths of those replicas."""
+class Twins(NamedTuple):
+    paths: set[str]
+    whole: bool = True  # Otherwise there may be more, so the path cannot be told from them all.
+
+
+async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
     alike = [row[0] for row in await tx.for_all(SQL.same_content, [(*one, MOST) for one in doomed])]
+    complete = [len(ids) < MOST for ids in alike]
     for one, ids in zip(doomed, alike, strict=True):
         ids += [suffix[0]] if (suffix := incarnation_of(one.path)) else []
     known = await files.look(tx, {id_ for ids in alike for id_ in ids})
     found = []
-    for one, ids in zip(doomed, alike, strict=True):
+    for one, ids, whole in zip(doomed, alike, complete, strict=True):
         listed = {path for id_ in ids if id_ in known for path in _paths_like(known[id_], one)}
         if (decoded := unquote(one.path)) != one.path:
             listed |= await paths.in_use(tx, one.store, [decoded])
-        found.append(listed)
+        found.append(Twins(listed, whole))
     return found
 
 

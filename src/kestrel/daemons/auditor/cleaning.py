@@ -83,9 +83,10 @@ class Cleaner:
             return await self._look_at(file)
 
     async def _twins(self, sightings: list[Sighting]) -> dict[str, set[str]]:
-        return (
-            await self._db.read(lambda tx: dark_verdicts.twins_of(tx, self._store.id, sightings)) if sightings else {}
-        )
+        if not sightings:
+            return {}
+        found = await self._db.read(lambda tx: dark_verdicts.twins_of(tx, self._store.id, sightings))
+        return {path: listed.paths for path, listed in found.items()}
 
     async def _tell_apart(self, sighting: Sighting, twins: Iterable[str]) -> Sighting:
         apart = [twin for twin in twins if await known_apart(self._driver, self._store, sighting.file.path, twin)]
