@@ -18,6 +18,8 @@ GRID = """
 [stores.RESTING]
 [stores.DOOMED]
 [stores.SPARE]
+[stores.UNSYNCED]
+settling = "1h"
 [accounts.root]
 scopes = ["demo"]
 quotas = { "*" = "1TB" }
@@ -106,6 +108,14 @@ def test_overwriting_does_not_spoil_a_link_to_another_of_the_files(cluster, run)
     (run.out / link).symlink_to(target)
     assert not cluster.client.download(run.did, to=run.out, overwrite=True, workers=1).failed
     assert [(run.out / name).read_bytes() for name in (link, target)] == [run.contents[link], run.contents[target]]
+
+
+def test_an_upload_waits_for_its_store_to_settle_unless_it_is_told_how_long(cluster, run):
+    hasty = cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did, patience=0)
+    assert (len(hasty.pending), hasty.sent) == (12, [])
+    cluster.cli("store", "set", "UNSYNCED", "--settling", "3s")
+    done = cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did)
+    assert len(done.sent + done.skipped) == 12
 
 
 def test_a_downtime_asks_for_a_repeat(cluster, run, tmp_path):

@@ -315,6 +315,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P3", [*moved(13), ok(12.5, "s")]),
         ("P4", moved(15)),
         ("P4", SHORT_RULE),
+        ("P1", [Call("put", "put", {"file": "f", "store": "A", "path": PATHS["A"]}, 0.5, 1, 201)]),  # It is listed.
         ("P4", earlier_upload(status=201)),
         ("P4", started_early("service machine")),
         ("P4", late_deletion(pending=False)),
