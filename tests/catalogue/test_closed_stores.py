@@ -19,7 +19,8 @@ async def test_a_copy_chosen_before_its_store_was_closed_does_not_begin(rig, mon
     [(id_, store, rule, [file], [source])] = await sql(
         rig, "SELECT id, store, rule, files, sources FROM tasks WHERE job = 'copy'"
     )
-    request = transfers.Request(SimpleNamespace(id=id_, store=store, rule=rule, urgency=1, portion=WHOLE), file, source)
+    ticket = SimpleNamespace(id=id_, store=store, rule=rule, urgency=1, portion=WHOLE, attempts=0)
+    request = transfers.Request(ticket, file, source)
 
     await sql(rig, "UPDATE stores SET can_write = false WHERE name = 'B'")
     [outcome] = await rig.db.run(lambda tx: transfers.advance(tx, 1, [request]))

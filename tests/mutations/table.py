@@ -412,6 +412,12 @@ MUTATIONS = {
         "pass",
         "catalogue/test_payers.py::test_locks_that_were_planned_under_no_limit_do_not_pass_a_change_of_it",
     ),
+    "report-taken-once": Mutation(
+        "catalogue/grid/space_reports.py",
+        "free.stamp != stamp",
+        "True",
+        "transfers/test_space_reports.py::test_a_report_that_is_dated_ahead_is_taken_once_and_shown",
+    ),
     "write-once-proof": Mutation(
         "storage/uploading.py",
         "await prove_write_once(self._driver, store, path)",

@@ -94,3 +94,20 @@ async def test_two_datasets_are_not_sent_to_the_same_room(start, when):
         await evaluator.replace_all(rig.db, ids, dict.fromkeys(ids, (rig.store("A").id,)))
         await rig.evaluate()
     assert {await locked_at(rig, f"{name}-0") for name in ("one", "two")} == {"B", "C"}
+
+
+async def test_a_rule_leaves_a_store_that_says_it_has_no_room_and_new_rules_pass_it_over(start):
+    rig = await start(B={"capacity": 50})
+    await rig.fill("set", "A", 2)
+    await rig.change("C", can_write=False)
+    rule = await rig.add_rule("set", "B|C")
+    await rig.evaluate()
+    await rig.change("C", can_write=True)
+    async with rig.running():
+        await rig.until_state(rule)
+    assert len(rig.files_at("C")) == 2
+    for n in range(10):
+        await rig.upload(f"new{n}", "A")
+        await rig.add_rule(f"new{n}", "B|C")
+    await rig.evaluate()
+    assert {await locked_at(rig, f"new{n}") for n in range(10)} == {"C"}

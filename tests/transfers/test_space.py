@@ -1,6 +1,8 @@
 import asyncio
 from datetime import timedelta
 
+import pytest
+
 from kestrel.catalogue.copies import space
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.storage.driver import Driver
@@ -72,3 +74,30 @@ async def test_a_cache_evicts_nothing_while_deletion_is_paused(start):
         await rig.set("deletion.paused", paused)
         await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, 100))
         assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.evicted'") == evicted
+
+
+async def cache(rig, dataset, home, count):
+    await rig.fill(dataset, home, count)
+    await rig.place(dataset, home)
+    await rig.until_state(rule := await rig.add_rule(dataset, "B"))
+    await rig.remove_rule(rule)
+    await rig.until_idle()
+
+
+@pytest.mark.parametrize("case", ["away before", "more than a page", "away after the eviction"])
+async def test_a_cache_passes_over_replicas_whose_witness_is_away(start, monkeypatch, case):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=600)
+    if case == "more than a page":
+        monkeypatch.setattr(space, "EVICTED_AT_ONCE", 2)
+        monkeypatch.setattr(space, "PUT_BACK_AFTER", timedelta(0))
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "C", 3)
+        await cache(rig, "newer", "A", 3)
+    if case == "away after the eviction":
+        await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, 300))
+    await rig.change("C", can_read=False)
+    await rig.fill("wanted", "A", 3)
+    async with rig.running():
+        await rig.place("wanted", "A", "B")
+    assert {path.name.partition("-")[0] for path in rig.files_at("B")} == {"old", "wanted"}

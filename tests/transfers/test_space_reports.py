@@ -1,22 +1,28 @@
 """Free space, as the stores themselves report it."""
 
+import asyncio
 import json
 import ssl
 import threading
 import time
+import zlib
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 from kestrel.catalogue.grid import space_reports, stores
+from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.policy import planning
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import FreeSpace, Store, StoreKind
 from kestrel.net.clock import clock
 from kestrel.storage import space
 from kestrel.storage.errors import StorageError
+from kestrel.verification.adoption import adopt
 from kestrel.verification.space import SpaceWatch
+from tests.support.rig import did
 from tests.support.standins import Issuer
 
 REPORT = "dumps/storagesummary.json"
@@ -161,3 +167,34 @@ async def test_a_webdav_quota_is_read_and_another_server_gets_no_token(tmp_path)
             await driver.close()
             server.shutdown()
     assert seen == [("/data/", True), ("/data/", True), ("/api/v1/srr", False)]
+
+
+@pytest.mark.parametrize("ahead", [3600, 1.7e12], ids=["local time", "milliseconds"])
+async def test_a_report_that_is_dated_ahead_is_taken_once_and_shown(start, ahead):
+    rig = await reporting(start)
+    assert await free_after_reading(rig, report(share(1000, age=-ahead))) == 1000
+    await rig.upload("written", "B", b"x" * 400)
+    assert await free_after_reading(rig) == 600
+    assert "in the future" in rig.store("B").report_problem
+    assert await free_after_reading(rig, report(share(50))) == 50 and not rig.store("B").report_problem
+
+
+async def test_files_that_are_registered_where_they_lie_take_no_reported_space(start):
+    rig = await reporting(start)
+    assert await free_after_reading(rig, report(share(1000))) == 1000
+    rig.sites["B"].plant("old/f", data := b"x" * 700)
+    lying = Existing(Upload(did("f"), len(data), zlib.adler32(data), "B", rig.author), "old/f")
+    for new in (True, False):
+        assert await adopt(rig.context, rig.store("B"), [lying], rig.db.run) == [new]
+        assert await free_after_reading(rig) == 1000
+
+
+async def test_a_report_that_trickles_in_holds_up_no_other_for_long(start):
+    rig = await start(C={"rate": 20_000})
+    for name, content in (("B", report(share(1000))), ("C", report(share(1, about=" " * 5_000_000)))):
+        await configure(rig, name, space_report=rig.store(name).url + REPORT)
+        rig.sites[name].plant(REPORT, content)
+    rig.context.driver.session.timeout = 2
+    async with asyncio.timeout(60):
+        assert await free_after_reading(rig) == 1000
+    assert "had not all arrived" in rig.store("C").report_problem

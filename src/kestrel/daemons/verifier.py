@@ -26,6 +26,7 @@ from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.space import SpaceWatch
+from kestrel.verification.stagings import SWEEP_EVERY
 from kestrel.verification.tape import Localities, SingleRecalls
 from kestrel.verification.uploads import UploadChecker
 
@@ -45,7 +46,7 @@ class Verifier:
         self._looks = Looks(context)
         self._sifter = Sifter(context)
         self._scratches = Scratches(context)
-        self._recalls = SingleRecalls(context)
+        self.recalls = SingleRecalls(context)
         self._replace = batched_writes(context.db, replicas.replace_in_buffer)
         self._unhurried: Counter[int] = Counter()
 
@@ -84,8 +85,8 @@ class Verifier:
         """Where `TAPE` may only mean a disk that readers cannot use, the file is brought online and asked for again."""
         locality = await self._locality(file, replica)
         if not trust_in(self._context.db.grid.stores[replica.store]).tape_means_tape:
-            await self._recalls.require_on_disk(file, replica, locality)
-            await self._recalls.end(replica)
+            await self.recalls.require_on_disk(file, replica, locality)
+            await self.recalls.end(replica)
         return locality
 
     async def _write_again(self, task: Task, file: File, replica: Replica, cause: str) -> None:
@@ -155,11 +156,11 @@ class Verifier:
             if not unsafe and locality.on_tape:
                 await self._record(Observation(file.id, replica, Verdict.ON_TAPE, "it was found on tape"))
                 return True
-            await self._recalls.require_on_disk(file, replica, locality)
+            await self.recalls.require_on_disk(file, replica, locality)
         if sound := await self._sifter.is_sound(file, replica, facts):
             found = await self._moved(file, replica) if unsafe else replica
             await self._record(Observation(file.id, found, Verdict.READ, "its bytes were found and verified"))
-        await self._recalls.end(replica)
+        await self.recalls.end(replica)
         return sound
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
@@ -222,6 +223,7 @@ async def main(context: Context) -> None:
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
         context.repeat(lambda: complete_old_keys(context), every=2),
+        context.repeat(verifier.recalls.sweep, every=SWEEP_EVERY),
         context.repeat(Spreader(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),

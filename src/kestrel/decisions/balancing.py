@@ -2,13 +2,14 @@
 
 from collections.abc import Collection, Container, Iterable, Mapping
 
-from kestrel.model.transfers import Lease
+from kestrel.model.transfers import Lease, Loan, Wish
 
 IDLE_WEIGHT = 1.0  # So that idle stores are spread too.
 TOLERANCE = 0.25  # Of the mean load. A move pauses a store's traffic for a moment, so small gaps are left alone.
 CATCH_UP = 30.0  # Seconds after a store's return.
 HELP_ABOVE = 600.0  # Copies a second. A mover is full at about 1,800, and must find help well before that.
 HELP_BELOW = 200.0  # That each would make with one helper fewer.
+TURN = 2.0  # Seconds for which a mover keeps a slot that others want, in which it can start a copy.
 FADING = 0.97  # Of a store's usual load, in each round. It must outlast the seconds before a breaker trips.
 
 
@@ -95,6 +96,21 @@ def helpers_for(lease: Lease, leases: Iterable[Lease], able: Collection[int], sl
 def standing_share(cap: int, movers: int) -> int:
     """The outbound slots that a mover may use without asking. The rest, about half, are lent to those who need them."""
     return cap if movers <= 1 else cap // (2 * movers)
+
+
+def renew_loan(pool: int, wish: Wish, earlier: Loan | None, others: Collection[Loan]) -> tuple[int, Loan]:
+    """The slots in which a mover may start copies, and its new record. Each wish that is older is left a free slot."""
+    age = abs(earlier.age) if earlier else 0.0  # The clock may have been set back.
+    had = bool(earlier and earlier.slots)
+    unmet = [other for other in others if other.wanted and not other.slots]
+    ahead = 0 if wish.held else sum(had or abs(other.age) > age for other in unmet)
+    free = pool - sum(other.slots for other in others) - ahead
+    granted = max(0, min(free, loan(pool, wish.wanted, dict(enumerate(other[:2] for other in others)))))
+    if pool < 2 * len(others) + 2 and wish.held and unmet and age > TURN:
+        granted = 0  # Too few to share, so they go round.
+    slots = max(granted, wish.held)
+    goes_on = bool(slots) == had and (wish.held or not slots)
+    return granted, Loan(slots, wish.wanted, age if goes_on else 0.0)
 
 
 def loan(pool: int, wanted: int, others: Mapping[int, tuple[int, int]]) -> int:

@@ -65,6 +65,14 @@ def may_change_keeper(before: File, file: File) -> bool:
     return bool(file.datasets) and not file.datasets >= before.datasets
 
 
+class CacheFull(UnsupportedOperation):
+    """The refusal of an upload for which room may be made. `api.routes.copies.caches` turns it into the answer."""
+
+    def __init__(self, message: str, store: Store, size: int) -> None:
+        super().__init__(message)
+        self.store, self.size = store, size
+
+
 class Room:
     """What a batch of uploads may take: its payers' quota, and the space at those stores that have a capacity."""
 
@@ -81,7 +89,9 @@ class Room:
             if self._free[store.id] < 2 * size:
                 left, needed = format_size(max(0, self._free[store.id])), format_size(2 * size)
                 why = "an upload is copied within its store before the first copy goes"
-                raise UnsupportedOperation(f"{store.name} has {left} free, and {did} needs {needed}: {why}.")
+                message = f"{store.name} has {left} free, and {did} needs {needed}: {why}."
+                evictable = store.cache and 2 * size <= (store.limit or 0)
+                raise CacheFull(message, store, 2 * size) if evictable else UnsupportedOperation(message)
             self._free[store.id] -= 2 * size
         budget.charge(store.id, size)
         self.charged.add((account, store.id))

@@ -25,36 +25,51 @@ class Route(NamedTuple):
     obstacle: Obstacle | None = None
 
 
-def route(grid: Grid, now: datetime, store: int, sources: Collection[int], standing: Standing | None) -> Route:
-    """Healthy stores come before sick ones, and then disk before tape."""
+def route(
+    grid: Grid,
+    now: datetime,
+    store: int,
+    sources: Collection[int],
+    standing: Standing | None,
+    shunned: Collection[int] = (),
+) -> Route:
+    """Those that are `shunned` come last. Then healthy stores come before sick ones, and then disk before tape."""
     if standing is None or standing.ended:
         return Route(obstacle=Obstacle.ENDED)
     if len(sources) > MOST_SOURCES:
-        sources = _drawn(grid, now, store, sources, standing)
+        sources = _drawn(grid, now, store, sources, standing, shunned)
     known = [grid.stores[id_] for id_ in sources if id_ in grid.stores]
     if not known or store not in grid.stores:
         return Route(obstacle=Obstacle.UNKNOWN)
     destination = grid.stores[store]
-    ranks = {s.id: (s.sick_reading_since is not None, s.tape) for s in known if s.readable(now) and not s.down}
+    usable = (source for source in known if source.readable(now) and not source.down)
+    ranks = {s.id: (s.id in shunned, s.sick_reading_since is not None, s.tape) for s in usable}
     if not ranks or destination.down or not destination.writable(now):
         return Route(obstacle=Obstacle.CLOSED)
     if standing.source_expression:
         allowed = grid.index.matching(standing.source_expression)
         if not (ranks := {id_: rank for id_, rank in ranks.items() if id_ in allowed}):
             return Route(obstacle=Obstacle.EXCLUDED)
-    sick, tape = best = min(ranks.values())
+    _, sick, tape = best = min(ranks.values())
     chosen = tuple(id_ for id_, rank in ranks.items() if rank == best)
     return Route(
         chosen[: 1 if tape else MOST_SOURCES], tape, Obstacle.SICK if sick or destination.sick_writing_since else None
     )
 
 
-def _drawn(grid: Grid, now: datetime, store: int, sources: Collection[int], standing: Standing) -> list[int]:
+def shunned_after(shunned: Collection[int], failed: Collection[int]) -> tuple[int, ...]:
+    """A shunned source is tried only when no other is left. So if one fails, the next round of them all begins."""
+    return tuple(sorted({*failed, *shunned} if set(failed).isdisjoint(shunned) else failed))
+
+
+def _drawn(
+    grid: Grid, now: datetime, store: int, sources: Collection[int], standing: Standing, shunned: Collection[int]
+) -> list[int]:
     """In this destination's own order, which new sources do not upset. If enough are sound disks, only those."""
     allowed, sound = grid.index.matching(standing.source_expression or "*"), []
     for id_ in (ordered := sorted(sources, key=(hash((store,)) >> 16 & 0xFFFFFFF).__xor__)):
         source = grid.stores.get(id_)
-        if not source or source.tape or source.down or source.sick_reading_since:
+        if not source or source.tape or source.down or source.sick_reading_since or id_ in shunned:
             continue
         if id_ in allowed and source.readable(now):
             sound.append(id_)

@@ -15,9 +15,11 @@ class Sighting(StrEnum):
     MISSED = "missed"  # It has failed two pings in a row, and the latest.
     SLOW = "slow"
     PROMPT = "prompt"
+    UNFIT = "unfit"  # Copies to it need a recall at a tape store to which this mover is blind.
 
 
 ANSWERS = (Sighting.SLOW, Sighting.PROMPT)
+QUESTIONS = (Sighting.DOUBTED, Sighting.MISSED)
 
 
 class Report(NamedTuple):
@@ -35,12 +37,14 @@ class Sightings:
         self.missed: set[int] = set()
         self.doubted: set[int] = set()
         self.questions: set[int] = set()  # The stores that others doubt or miss.
-        self.blind: dict[int, set[int]] = {}  # By worker: the stores that it misses, though a mover reaches them.
+        self.unfit: set[int] = set()
+        # By worker: the stores that it misses though a mover reaches them, and those for which it is unfit.
+        self.blind: dict[int, set[int]] = {}
         self._answers: dict[int, Sighting] = {}
 
     def own(self) -> dict[int, Sighting]:
-        doubts = dict.fromkeys(self.doubted, Sighting.DOUBTED)
-        return self._answers | doubts | dict.fromkeys(self.missed, Sighting.MISSED)
+        doubts, unfit = dict.fromkeys(self.doubted, Sighting.DOUBTED), dict.fromkeys(self.unfit, Sighting.UNFIT)
+        return unfit | self._answers | doubts | dict.fromkeys(self.missed, Sighting.MISSED)
 
     def reached(self, store: int, *, promptly: bool) -> None:
         self.missed.discard(store)
@@ -58,11 +62,14 @@ class Sightings:
         self.questions, missed, reached = set(), {}, set[int]()
         for worker, ((is_mover, sightings), _) in self._reports.items():
             if worker != self._me:
-                self.questions.update(store for store, seen in sightings.items() if seen not in ANSWERS)
+                self.questions.update(store for store, seen in sightings.items() if seen in QUESTIONS)
             if is_mover:
                 reached.update(store for store, seen in sightings.items() if seen in ANSWERS)
             missed[worker] = {store for store, seen in sightings.items() if seen is Sighting.MISSED}
         self.blind = {worker: stores & reached for worker, stores in missed.items() if stores & reached}
+        for worker, (report, _) in self._reports.items():
+            if unfit := {store for store, seen in report.sightings.items() if seen is Sighting.UNFIT}:
+                self.blind[worker] = self.blind.get(worker, set()) | unfit
         self._answers = {store: seen for store, seen in self._answers.items() if store in self.questions}
 
     def elsewhere(self, store: int, asked_at: int) -> Sighting | None:

@@ -24,7 +24,8 @@ NO_REPORT = "none"  # As a store's `space_report`.
 
 class FreeSpace(NamedTuple):
     bytes: int
-    at: datetime  # When the store measured it.
+    at: datetime  # When the store measured it, or now if it names a later time.
+    stamp: float | None = None  # The time that it names.
 
 
 class Downtime(NamedTuple):
@@ -63,7 +64,9 @@ class Store:
     space_report: str | None = None  # The URL of its report of free space. None for the usual way of its kind.
     reported_capacity: int | None = None  # The free space in its last report, plus what Kestrel then had there.
     reported_at: datetime | None = None
+    report_stamp: float | None = None
     report_problem: str | None = None
+    full_until: datetime | None = None  # It has refused copies for lack of room, and counts as full until then.
     rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
     kind: StoreKind | None = None  # None if it was never stated.
     token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
@@ -105,6 +108,9 @@ class Store:
     def down(self) -> bool:
         """Both breakers have tripped. It gets nothing but pings."""
         return self.sick_reading_since is not None and self.sick_writing_since is not None
+
+    def is_full(self, now: datetime) -> bool:
+        return self.full_until is not None and now < self.full_until
 
     def in_downtime(self, now: datetime) -> bool:
         return bool(self.downtimes) and any(one.covers(now) for one in self.downtimes)

@@ -63,6 +63,14 @@ class Lease(NamedTuple):
     helpers: tuple[int, ...] = ()
 
 
+class Loan(NamedTuple):
+    """A mover's, at one source."""
+
+    slots: int
+    wanted: int
+    age: float  # Seconds for which it has had slots, or has had none.
+
+
 class Wish(NamedTuple):
     """For slots at a source, beyond a mover's standing share."""
 

@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel.catalogue.db.transaction import Tx
@@ -23,6 +24,7 @@ from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.pace import Patience
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.redirectors import is_redirector
 
 if TYPE_CHECKING:
     from kestrel.runner.context import Context
@@ -34,6 +36,7 @@ FIRST_TIMEOUT = 1.0
 PING_TIMEOUT = 3.0
 PATIENT_TIMEOUT = 8.0  # For a store that is down, so that one that is merely slow can come back.
 PING_EVERY = 0.5
+HEDGES = 8  # Pings at once at a redirector, at most.
 VAIN_PINGS = 50  # A second, for all the stores that are down. Each may cost a handshake.
 DEPUTY_EVERY, DEPUTY_AFTER = 5.0, LONGEST_PROBATION + 2  # For processes that do not lease the store.
 TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
@@ -217,10 +220,28 @@ class Breakers:
             self._sightings.reached(store.id, promptly=time.monotonic() - began < PROMPT)
         return problem
 
+    async def _has_marker(self, store: Store, timeout: float) -> bool:
+        """A redirector may send a ping to a data server that hangs. So more are sent, and the first answer counts."""
+        ask = partial(self._context.pinger.has_folder, store, store.marker or "")
+        if not is_redirector(store):
+            return await ask()
+        asked: list[asyncio.Task[bool]] = []
+        try:
+            while True:
+                asked.append(asyncio.create_task(ask()))
+                gap = min(timeout, FIRST_TIMEOUT) / HEDGES if len(asked) < HEDGES else None
+                done, _ = await asyncio.wait(asked, timeout=gap, return_when=asyncio.FIRST_COMPLETED)
+                if done:
+                    return done.pop().result()
+        finally:
+            for ping in asked:
+                if not ping.cancel() and not ping.cancelled():
+                    ping.exception()  # Else it would be logged.
+
     async def _problem(self, store: Store, timeout: float) -> str | None:
         try:
             async with asyncio.timeout(timeout):
-                mounted = await self._context.pinger.has_folder(store, store.marker or "")
+                mounted = await self._has_marker(store, timeout)
         except TimeoutError:
             return f"it gave no answer in {timeout:g} s."
         except StorageError as error:

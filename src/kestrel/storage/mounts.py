@@ -43,8 +43,13 @@ class Mounts:
         """It serves all who ask before it begins."""
         look = self._next[store.url, store.marker] = asyncio.create_task(self._look(store), context=Context())
         self._looks.add(look)
-        look.add_done_callback(self._looks.discard)
+        look.add_done_callback(self._ended)
         return look
+
+    def _ended(self, look: asyncio.Task[None]) -> None:
+        self._looks.discard(look)
+        if not look.cancelled():
+            look.exception()  # All who asked may have been stopped, and it would then be logged as an error.
 
     async def _look(self, store: Store) -> None:
         async with self._turns[store.url]:

@@ -15,7 +15,7 @@ from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent
 from kestrel.storage.busy import TOO_MANY, Busy
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, url_of
+from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, scope_root, url_of
 
 TOKEN_LIFE = int(COPY_TOKEN_LIFE.total_seconds())
 _TOKEN_REUSE = 300
@@ -86,15 +86,16 @@ def _lane_to(store: Store, lanes: dict[int, _Lane]) -> _Lane:
 class SharedToken:
     """Opens the paths that were added before its first use, when it is signed."""
 
-    def __init__(self, sign: Callable[[list[str]], str], short: bool = False) -> None:
+    def __init__(self, sign: Callable[[list[str]], str], short: bool = False, base: int = 0) -> None:
         self._sign = sign
         self._short = short
+        self._base = base  # The length of the folder that the token names in front of each path.
         self._paths: list[str] = []
         self._length = 0
         self._value = ""
 
     def add(self, path: str) -> bool:
-        length = 2 * (len(path) + _SCOPE_LENGTH) if self._short else len(path)
+        length = 2 * (self._base + len(path) + _SCOPE_LENGTH) if self._short else self._base + len(path)
         if self._value or (self._paths and self._length + length > _SHARED_LENGTH):
             return False
         self._paths.append(path)
@@ -161,7 +162,9 @@ class Session:
             if not self._sharing:
                 asyncio.get_running_loop().call_later(_SHARED_FOR, self._sharing.clear)
             shared = self._sharing[key] = SharedToken(
-                lambda paths: self.signer().token(store, operation, paths, expires), habits_of(store).needs_short_tokens
+                lambda paths: self.signer().token(store, operation, paths, expires),
+                habits_of(store).needs_short_tokens,
+                len(scope_root(store)),
             )
             shared.add(path)
         return shared

@@ -1,5 +1,7 @@
 """What a store says of its free space: in a WLCG storage resource report, or as a WebDAV quota."""
 
+import asyncio
+import math
 from datetime import UTC, datetime
 from urllib.parse import unquote, urldefrag, urlsplit
 from xml.etree import ElementTree
@@ -14,6 +16,7 @@ from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import Answer, Session, no_answer, refusal
 
 _LONGEST_REPORT = 8 << 20
+_WHOLE_READING = 3  # Times the limit for a short request.
 _MOST_BYTES = 1 << 62
 _QUOTA = b'<?xml version="1.0"?><propfind xmlns="DAV:"><prop><quota-available-bytes/></prop></propfind>'
 
@@ -52,9 +55,12 @@ def has_report(store: Store) -> bool:
 
 async def free_space(session: Session, store: Store) -> FreeSpace | None:
     """For a store that `has_report`. None if it turns out to keep no quota."""
-    return await (
-        _from_report(session, store, store.space_report) if store.space_report else _from_quota(session, store)
-    )
+    url = store.space_report
+    try:
+        async with asyncio.timeout(limit := _WHOLE_READING * session.timeout):
+            return await (_from_report(session, store, url) if url else _from_quota(session, store))
+    except TimeoutError:
+        raise _unreadable(store, f"it had not all arrived after {limit:g} s") from None
 
 
 async def _from_quota(session: Session, store: Store) -> FreeSpace | None:
@@ -98,8 +104,10 @@ def parse_report(store: Store, content: bytes, name: str) -> FreeSpace:
     if share.totalsize is None or share.usedsize is None or not (made := share.timestamp or service.latestupdate):
         raise _unreadable(store, f"the share {share.name} lacks its totalsize, usedsize or timestamp")
     try:
+        if not math.isfinite(made):
+            raise ValueError("its timestamp is no time")
         moment = datetime.fromtimestamp(min(made, clock.seconds()), UTC)
-        return FreeSpace(_bounded(int(share.totalsize) - int(share.usedsize)), moment)
+        return FreeSpace(_bounded(int(share.totalsize) - int(share.usedsize)), moment, made)
     except (ValueError, OverflowError, OSError) as error:
         raise _unreadable(store, str(error)) from None
 

@@ -99,7 +99,7 @@ class Signer:
         if habits.writes_by_modifying and operation == "create":
             subject, rights = WRITE_ONCE, ("modify", "read")
         if store.token_base:
-            root = urlsplit(store.url).path.removeprefix(store.token_base)
+            root = scope_root(store)
             paths = [(root + path).rstrip("/") for path in paths]
         scopes = (scope for path in paths for scope in _spellings(path))
         issued = int(clock.seconds()) - _CLOCK_SKEW
@@ -122,6 +122,11 @@ class Signer:
         """For a client, so it opens that path alone, even at a store that then refuses it."""
         token = self.token(store, operation, [path], expires)
         return f"{url_of(store, path)}?{habits_of(store).token_parameter}{token}"
+
+
+def scope_root(store: Store) -> str:
+    """What stands before each path in a token for the store."""
+    return urlsplit(store.url).path.removeprefix(store.token_base) if store.token_base else ""
 
 
 def _spellings(path: str) -> list[str]:

@@ -8,7 +8,7 @@ from functools import partial
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.db.database import Work
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import stores
+from kestrel.catalogue.grid import space_reports, stores
 from kestrel.catalogue.lifecycle import adoption
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.decisions.store_kinds import trust_in
@@ -64,12 +64,18 @@ async def adopt(
             raise
 
     refused_whole: list[KestrelError] = []
+    reported = context.db.grid.stores.get(store.id)
     try:
-        outcomes = iter(await write(noting_refusal))
+        made = await write(noting_refusal)
     except KestrelError as error:
         if error in refused_whole:  # Otherwise the catalogue is away.
             await note_refusal(context, store)
         raise
+    size = sum(one.upload.bytes for one, outcome in zip(checked, made, strict=True) if outcome is True)
+    if size and reported and reported.reported_capacity is not None:
+        with suppress(ServiceUnavailable):  # The files are registered, and the next report mends the figure.
+            await context.db.run(partial(space_reports.add_adopted, store=reported, size=size))
+    outcomes = iter(made)
     return [refusals.get(index) or next(outcomes) for index in range(len(wanted))]
 
 

@@ -1,14 +1,19 @@
 """Asks tape stores where files are, many files a request, and recalls single files."""
 
-from contextlib import suppress
+import time
 from functools import partial
 
+from kestrel.catalogue.queues.stage_requests import Staging
 from kestrel.model.files import File, Replica
 from kestrel.model.tasks import Later
 from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
+from kestrel.verification.stagings import Stagings
+
+HOLD_SECONDS = 86400
+UNASKED_FOR = 900.0  # Seconds, after which a recall's task has ended, or gone to another verifier.
 
 
 class Localities:
@@ -34,21 +39,33 @@ class SingleRecalls:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._requests: dict[int, str] = {}  # By incarnation.
+        self._stagings = Stagings(context)
+        self._requests: dict[int, Staging] = {}  # By incarnation.
+        self._asked_at: dict[int, float] = {}
 
     async def require_on_disk(self, file: File, replica: Replica, locality: Locality) -> None:
         if locality is not Locality.TAPE:
             return
         tape, store, path = self._context.tape, self._context.db.grid.stores[replica.store], file.path(replica)
+        self._asked_at[replica.incarnation] = time.monotonic()
         if request := self._requests.get(replica.incarnation):
-            recall = (await tape.poll(store, request) or {}).get(path)
+            recall = (await tape.poll(store, request.id) or {}).get(path)
             if not recall or recall.error or recall.on_disk:  # It is forgotten, has failed, or has left the buffer.
                 await self.end(replica)
         if replica.incarnation not in self._requests:
-            self._requests[replica.incarnation] = await tape.stage(store, [path])
+            request = await self._stagings.make(store.id, [path], HOLD_SECONDS)
+            if self._requests.setdefault(replica.incarnation, request) != request:  # Another task was quicker.
+                await self._stagings.end(request)
         raise Later("Its bytes are being recalled from tape.")
 
     async def end(self, replica: Replica) -> None:
         if request := self._requests.pop(replica.incarnation, None):
-            with suppress(StorageError):  # It then runs out by itself.
-                await self._context.tape.forget(self._context.db.grid.stores[replica.store], request)
+            await self._stagings.end(request)
+
+    async def sweep(self) -> None:
+        since = time.monotonic() - UNASKED_FOR
+        self._asked_at = {incarnation: at for incarnation, at in self._asked_at.items() if at > since}
+        unasked = [self._requests.pop(incarnation) for incarnation in self._requests.keys() - self._asked_at.keys()]
+        for request in unasked:
+            await self._stagings.end(request)
+        await self._stagings.sweep()

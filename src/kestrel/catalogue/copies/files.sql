@@ -48,3 +48,6 @@ DELETE FROM dids WHERE id = ANY($1::bigint[]);
 
 -- name: drop_states
 DELETE FROM file_states WHERE file = ANY($1::bigint[]);
+
+-- name: purging
+SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND purge;

@@ -14,10 +14,12 @@ from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 EVICTED_AT_ONCE = 500
+PUT_BACK_AFTER = timedelta(minutes=10)
 OVERDRAFT = 0.01  # Of a store's capacity.
 USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not written for each read.
 
@@ -39,8 +41,8 @@ def fits(file: File, store: Store, room: int) -> bool:
 
 
 async def outlook(tx: Tx, store: int) -> tuple[int, int]:
-    """For a store that has a capacity: its free bytes, and those that are queued for deletion."""
-    [(used, going)] = await tx.rows(SQL.outlook, store)
+    """For a store that has a capacity: its free bytes, and those queued for deletion that wait for no other store."""
+    [(used, going)] = await tx.rows(SQL.outlook, store, list(_unreadable(tx) - {store}))
     return (tx.grid.stores[store].limit or 0) - used, going
 
 
@@ -48,6 +50,7 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
     """Gives up a cache's least recently used replicas until `wanted` bytes are free or about to be.
 
     Returns whether room is on its way. What is being deleted counts as free, so slow deletes do not empty the cache.
+    Replicas that could not be deleted now, for lack of a witness, are passed over.
     """
     capacity = tx.grid.stores[store].limit
     if capacity is None or not await tx.try_lock(Gate.EVICTION, store):
@@ -58,13 +61,31 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
         return True
     if tx.grid[DELETION_PAUSED]:
         return False
-    oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE, short)
-    async with files.hold(tx, oldest) as held:
-        for file in (held[id_] for id_ in oldest if id_ in held):
+    oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE)
+    seen, closed = await files.look(tx, oldest), _unreadable(tx)
+    chosen, passed_over = [], []
+    for file in (seen[id_] for id_ in oldest if id_ in seen):
+        if (others := set(file.holders) - {store}) and others <= closed:
+            passed_over.append(file)
+        elif short > 0:
+            chosen.append(file.id)
+            short -= file.bytes
+    # If they fill the page, they go to the back, so that the next call sees those behind them.
+    blocking = passed_over if short > 0 and len(oldest) == EVICTED_AT_ONCE else []
+    put_back = {f.id for f in blocking for r in f.available if r.store == store and _unused_for(PUT_BACK_AFTER, f, r)}
+    async with files.hold(tx, put_back.union(chosen)) as held:
+        for file in held.values():
             for replica in file.at(store, ReplicaState.AVAILABLE):
-                if replica.cached_at and file.change(replica, cached_at=None) in spare(file):
+                if replica.cached_at and file.id in put_back:
+                    file.change(replica, cached_at=file.seen_at)
+                elif replica.cached_at and file.change(replica, cached_at=None) in spare(file):
                     tx.events.append(Event("replica.evicted", file.id, store=store))
-    return bool(oldest or going)
+    return bool(chosen or put_back or going)
+
+
+def _unreadable(tx: Tx) -> set[int]:
+    """The stores whose copies can bear no witness now."""
+    return {store.id for store in tx.grid.stores.values() if store.down or not store.readable(clock.now())}
 
 
 async def release_from_former_caches(tx: Tx) -> bool:
@@ -80,7 +101,11 @@ async def release_from_former_caches(tx: Tx) -> bool:
 
 
 def stale_use(file: File, replica: Replica) -> bool:
-    return replica.cached_at is not None and file.seen_at - replica.cached_at > USE_PRECISION
+    return _unused_for(USE_PRECISION, file, replica)
+
+
+def _unused_for(time: timedelta, file: File, replica: Replica) -> bool:
+    return replica.cached_at is not None and file.seen_at - replica.cached_at > time
 
 
 async def note_uses(tx: Tx, ids: Collection[int]) -> None:

@@ -13,6 +13,7 @@ from kestrel.model.stores import FreeSpace, Store
 SQL = statements_beside(__file__)
 
 BELIEVED_FOR = timedelta(days=1)
+TOLERABLY_AHEAD = 600  # Seconds.
 _ON_DISK = [Occupancy.AVAILABLE, Occupancy.LEAVING]  # What is arriving has yet to take its part of the free space.
 
 
@@ -34,9 +35,17 @@ async def note(tx: Tx, readings: Iterable[Reading], ours: Mapping[int, int]) -> 
         if not (store := current.get(asked.name)) or store.report_source != asked.report_source:
             continue
         capacity, at = (store.reported_capacity, store.reported_at) if free or problem else (None, None)
-        if free and (at is None or free.at > at):
-            capacity, at = max(1, free.bytes + ours.get(store.id, 0)), free.at
+        stamp = store.report_stamp
+        if free and (at is None or (free.at > at and (free.stamp is None or free.stamp != stamp))):
+            capacity, at, stamp = max(1, free.bytes + ours.get(store.id, 0)), free.at, free.stamp
+        if free and free.stamp and free.stamp > now.timestamp() + TOLERABLY_AHEAD:
+            problem = "Its space report is dated in the future. The timestamp must be in seconds since 1970, in UTC."
         if at and now - at > BELIEVED_FOR:
             capacity, problem = None, problem or "Its space report is more than a day old."
         if (capacity, at, problem) != (store.reported_capacity, store.reported_at, store.report_problem):
-            await tx.execute(SQL.note, store.id, capacity, at, problem)
+            await tx.execute(SQL.note, store.id, capacity, at, problem, stamp)
+
+
+async def add_adopted(tx: Tx, store: Store, size: int) -> None:
+    """Bytes that lay at the store already were never in its free space. A newer report has counted them by itself."""
+    await tx.execute(SQL.add_adopted, store.id, store.reported_at, size)

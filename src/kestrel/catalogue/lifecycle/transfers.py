@@ -16,7 +16,7 @@ from kestrel.decisions import transitions
 from kestrel.decisions.consequences import needs
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
-from kestrel.model.tasks import Job, Later, Queue, Urgency
+from kestrel.model.tasks import STUCK_AFTER, Job, Later, Queue, Urgency
 from kestrel.model.transfers import WHOLE, Portion, Ticket
 
 SQL = statements_beside(__file__)
@@ -113,7 +113,8 @@ def _begin(
         return Transfer(file, replica, orphaned=True)
     if not (queue := _queue_of(file, ticket)):
         return None
-    if request.source not in queue.sources:
+    failing = ticket.attempts >= STUCK_AFTER and ticket.blamed != ticket.store
+    if request.source not in queue.sources or (failing and not set(queue.sources) <= set(ticket.sources)):
         requeued[queue][file.id] = file.bytes
         return None
     store = tx.grid.stores[ticket.store]
@@ -193,6 +194,6 @@ def _with_others(ours: Remainder, portion: Portion, listed: Collection[int]) -> 
     return ours._replace(files=[id_ for id_ in listed if id_ not in done])
 
 
-async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) -> list[tuple[int, str]]:
-    """Returns the tape stores and requests that these tasks had before, which a dead mover may have left open."""
-    return [(row[0], row[1]) for row in await tx.rows(SQL.note_recall, list(ids), store, request)]
+async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) -> None:
+    """For their rule's explanation."""
+    await tx.execute(SQL.note_recall, list(ids), store, request)

@@ -5,6 +5,4 @@ DELETE FROM tasks WHERE id = ANY($1::bigint[]);
 SELECT id, files FROM tasks WHERE id = ANY($1::bigint[]) ORDER BY id FOR UPDATE;
 
 -- name: note_recall
-WITH earlier AS MATERIALIZED (SELECT recall FROM tasks WHERE id = ANY($1::bigint[])),
-noted AS (UPDATE tasks SET recall = jsonb_build_array($2::int, $3::text) WHERE id = ANY($1::bigint[]))
-SELECT DISTINCT (recall ->> 0)::int, recall ->> 1 FROM earlier WHERE recall IS NOT NULL;
+UPDATE tasks SET recall = jsonb_build_array($2::int, $3::text) WHERE id = ANY($1::bigint[]);

@@ -12,6 +12,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import planning, quotas, room, rules
 from kestrel.model.rules import Grouping, Rule
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -20,13 +21,14 @@ PATIENCE = timedelta(hours=1)
 
 async def stranded(tx: Tx) -> dict[int, set[int]]:
     """By rule: the stores that have no room for its waiting copies. Queued deletions count as room, for a while."""
-    limited = [store.id for store in tx.grid.stores.values() if store.limit is not None]
+    refusing = {store.id for store in tx.grid.stores.values() if store.is_full(clock.now())}
+    limited = [store.id for store in tx.grid.stores.values() if store.limit is not None or store.id in refusing]
     waiting = await tx.rows(SQL.waiting, limited, PATIENCE) if limited else []
     outlooks = {store: await space.outlook(tx, store) for store in {row["store"] for row in waiting}}
     full: dict[int, set[int]] = defaultdict(set)
     for rule, store, size, overdue in waiting:
         free, going = outlooks[store]
-        if size > free + (0 if overdue else going):
+        if store in refusing or size > free + (0 if overdue else going):
             full[rule].add(store)
     found = map(rules.from_row, await tx.rows(SQL.live, list(full)) if full else ())
     return {

@@ -49,9 +49,6 @@ async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, taken:
     async with files.hold(tx, for_every_rule | asked.keys(), Urgency.BULK if bulk else Urgency.ORDINARY) as held:
         coverage = await _Coverage.read(tx, pieces, held, for_every_rule)
         held.modest = {piece.rule for piece in pieces if piece.rule and coverage.is_all_of_its_rule(piece)}
-        if any(store.cache for store in tx.grid.stores.values()):
-            lock_sets = {file.locks for file in held.values()}
-            held.purging = set(await tx.column(SQL.purging, {lock.rule for locks in lock_sets for lock in locks}))
         alike: dict[tuple[frozenset[int] | None, Hashable], list[File]] = defaultdict(list)
         for file in held.values():  # The files of a walk mostly get the same locks.
             wanted = None if file.id in for_every_rule else frozenset(asked[file.id])

@@ -14,6 +14,3 @@ JOIN rules r ON r.id = c.rule;
 -- name: note_shortfalls
 UPDATE rules r SET shortfall = new.reason FROM unnest($1::bigint[], $2::text[]) new (id, reason)
 WHERE r.id = new.id AND r.shortfall IS DISTINCT FROM new.reason AND r.ended IS NOT TRUE;
-
--- name: purging
-SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND purge;

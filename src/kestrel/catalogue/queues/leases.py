@@ -8,7 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.workers import SILENCE
 from kestrel.decisions import balancing
-from kestrel.model.transfers import Lease, Portion, Wish
+from kestrel.model.transfers import Lease, Loan, Portion, Wish
 
 SQL = statements_beside(__file__)
 
@@ -60,17 +60,16 @@ async def held(tx: Tx, mover: int, stores: Collection[int]) -> dict[int, Portion
 async def borrow(tx: Tx, mover: int, movers: Collection[int], wishes: Mapping[int, Wish]) -> dict[int, int]:
     """Replaces the mover's loans, and returns the slots that it may use at each source."""
     await tx.lock(Gate.LOANS, [0])
-    await tx.execute(SQL.repay, mover, list(movers))
-    others: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
-    for store, borrower, slots, wanted in await tx.rows(SQL.loans, list(wishes)):
-        others[store][borrower] = slots, wanted
-    granted = {}
+    repaid = await tx.rows(SQL.repay, mover, list(movers))
+    earlier = {store: Loan(*loan) for store, borrower, *loan in repaid if borrower == mover}
+    others: dict[int, list[Loan]] = defaultdict(list)
+    for store, _, *loan in await tx.rows(SQL.loans, list(wishes)):
+        others[store].append(Loan(*loan))
+    granted, rows = {}, []
     for store, wish in wishes.items():
         cap = tx.grid.stores[store].max_outbound if store in tx.grid.stores else 0
         pool = cap - len(movers) * balancing.standing_share(cap, len(movers))
-        granted[store] = balancing.loan(pool, wish.wanted, others[store])
-        if pool < 2 * len(others[store]) + 2 and wish.held and any(not slots for slots, _ in others[store].values()):
-            granted[store] = 0  # Too few to share, so they go round.
-    rows = [(store, mover, max(granted[store], wish.held), wish.wanted) for store, wish in wishes.items()]
+        granted[store], record = balancing.renew_loan(pool, wish, earlier.get(store), others[store])
+        rows.append((store, mover, *record))
     await tx.for_all(SQL.lend, rows)
     return granted

@@ -30,10 +30,12 @@ SELECT store, coalesce(array_position(helpers, $1::bigint), 0), cardinality(help
 WHERE store = ANY($2::int[]) AND (mover = $1 OR $1 = ANY(helpers));
 
 -- name: repay
-DELETE FROM loans WHERE store > 0 AND (mover = $1 OR mover <> ALL($2::bigint[]));
+DELETE FROM loans WHERE store > 0 AND (mover = $1 OR mover <> ALL($2::bigint[]))
+RETURNING store, mover, slots, wanted, extract(epoch FROM now() - since)::float8;
 
 -- name: loans
-SELECT store, mover, slots, wanted FROM loans WHERE store = ANY($1::int[]);
+SELECT store, mover, slots, wanted, extract(epoch FROM now() - since)::float8 FROM loans WHERE store = ANY($1::int[]);
 
 -- name: lend
-INSERT INTO loans SELECT * FROM unnest($1::int[], $2::bigint[], $3::int[], $4::int[]);
+INSERT INTO loans SELECT store, mover, slots, wanted, now() - make_interval(secs => age)
+FROM unnest($1::int[], $2::bigint[], $3::int[], $4::int[], $5::float8[]) new (store, mover, slots, wanted, age);

@@ -23,6 +23,7 @@ from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.runner.pace import Patience
 from kestrel.runner.process import together
+from kestrel.verification.stagings import SWEEP_EVERY
 
 STEP_AFTER = 0.001  # Seconds, in which more events gather for the same step.
 ARRIVALS = Patience(0.15, 2)  # Shorter than the writer's, whose batches then start in step with it.
@@ -99,6 +100,7 @@ class Mover:
                 repeat(self._reviews.review, every=1, woken_by=self._reviews.wake),
                 repeat(self._room.make, every=1, woken_by=self._room.wake),
                 repeat(self._recalls.admit, every=1, woken_by=self._recalls.wake),
+                repeat(self._recalls.stagings.sweep, every=SWEEP_EVERY),
                 repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),
                 repeat(outcomes.publish, every=2),
                 repeat(slow.judge, every=slow_stores.SPELL),

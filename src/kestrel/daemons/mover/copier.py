@@ -147,6 +147,8 @@ class Copier:
                 return Mishap(str(error), side, suspect=True)
             if error.store == destination.id and error.kind in SILENT:
                 return Mishap(str(error), Side.DESTINATION)
+            if error.kind is Failure.FULL:
+                self._room.refused(copy.task.ticket)
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
         try:

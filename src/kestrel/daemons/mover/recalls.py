@@ -1,12 +1,13 @@
 """Brings files back from tape before they are copied. A request holds one rule's files, which tend to share tapes."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
 
 from kestrel.catalogue.lifecycle import replicas, transfers
+from kestrel.catalogue.queues import health
+from kestrel.catalogue.queues.stage_requests import Staging
 from kestrel.daemons.mover.reviews import files_left
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
@@ -16,26 +17,32 @@ from kestrel.decisions.store_habits import habits_of
 from kestrel.model.files import ReplicaState
 from kestrel.model.settings import RECALLS_AT_ONCE
 from kestrel.model.tasks import Later
-from kestrel.model.transfers import WHOLE, Ticket
+from kestrel.model.transfers import Ticket
 from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
 from kestrel.storage.errors import StorageError
+from kestrel.verification.stagings import Stagings
 
 log = logging.getLogger(__name__)
 
 REQUEST_FILES = 500
-HOLD_SECONDS = 6 * 3600
+# Seconds for which files are pinned. A request whose answer is lost cannot be ended, so pins are short at first.
+FIRST_HOLD, LONGEST_HOLD, HOLD_GROWTH = 120, 6 * 3600, 4
 FIRST_POLL, LONGEST_POLL = 0.1, 30.0
 LONGEST_BLINDNESS = 3600.0  # Seconds for which polls may fail before that is told as the files' failure.
 LONGEST_OUTAGE, OUTAGE_LOOK = 900.0, 0.5
-ENDINGS = 5  # Tries at ending a request, which the store would otherwise count against us until it expires.
+PINNED_IN_OUTAGE = 10.0  # Seconds of its destination's outage for which a request keeps the files that arrive.
 WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
 
 
 def least_pause(age: float) -> float:
     """Between polls at a store that looks up each file. So files that are on disk already are not kept waiting."""
     return min(LONGEST_POLL, max(1.0, age / 4))
+
+
+def _grown(hold: int, times: int) -> int:
+    return int(min(LONGEST_HOLD, hold * HOLD_GROWTH ** min(max(times, 0), 10)))
 
 
 class Recalls:
@@ -45,8 +52,8 @@ class Recalls:
         self._context, self._backlog, self._breakers = context, backlog, context.breakers
         self._look = looker(context)
         self._queues: dict[int, FairQueue[Flow]] = defaultdict(FairQueue)
-        self._open: dict[int, Counter[int]] = defaultdict(Counter)  # Files, by tape store and account.
-        self._running: set[asyncio.Task[None]] = set()
+        self._running: dict[asyncio.Task[None], tuple[int, int, Flow, int]] = {}  # Tape store, account, flow and files.
+        self.stagings = Stagings(context)
         self.wake = asyncio.Event()
 
     def offer(self, flow: Flow) -> None:
@@ -57,7 +64,9 @@ class Recalls:
     async def admit(self) -> None:
         most = self._context.db.grid[RECALLS_AT_ONCE]
         for store, queue in self._queues.items():
-            counts, passed_over = self._open[store], []
+            if not queue:
+                continue
+            counts, passed_over = self._open_at(store), []
             while queue and counts.total() < most:
                 flow = queue.head()
                 if not (flow.waiting and flow.standing and _recalls_from(flow, store)):
@@ -68,35 +77,51 @@ class Recalls:
                 else:
                     tickets = self._backlog.take(flow, min(REQUEST_FILES, most // 8))
                     queue.charge(sum(cost_of(ticket.bytes, ticket.size) for ticket in tickets))
+                    counts[flow.standing.account] += sum(ticket.size for ticket in tickets)
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
                 queue.add(path)
 
-    def _start(self, store: int, account: int, flow: Flow, tickets: list[Ticket]) -> None:
-        size = sum(ticket.size for ticket in tickets)
+    def _open_at(self, store: int) -> Counter[int]:
+        """Files, by account. Requests that sit out an outage are left out, or they would keep all others waiting."""
+        counts = Counter[int]()
+        for tape, account, flow, size in self._running.values():
+            if tape == store and flow.route.obstacle is not Obstacle.CLOSED:
+                counts[account] += size
+        return counts
 
+    def _start(self, store: int, account: int, flow: Flow, tickets: list[Ticket]) -> None:
         def ended(task: asyncio.Task[None]) -> None:
-            self._running.discard(task)
-            self._open[store] -= Counter({account: size})
+            del self._running[task]
             self.wake.set()
 
-        self._open[store][account] += size
-        self._running.add(task := asyncio.create_task(self._recall(store, flow, tickets)))
+        shunned = tuple(sorted({*flow.key.shunned, *self._unproven(flow, store)}))
+        flow = self._backlog.refile(flow, tickets, shunned, time.monotonic())
+        task = asyncio.create_task(self._recall(store, flow, tickets))
+        self._running[task] = store, account, flow, sum(ticket.size for ticket in tickets)
         task.add_done_callback(ended)
 
+    def _unproven(self, flow: Flow, store: int) -> list[int]:
+        """The sick sources whose return is no reason to withdraw a recall at `store`.
+
+        The breaker of one that fails its copies resets as soon as none tries it, and another tape would be no quicker.
+        """
+        stores = self._backlog.grid.stores
+        sick = [one for id_ in flow.key.sources if id_ != store and (one := stores.get(id_)) and one.sick_reading_since]
+        if store in flow.key.shunned or stores[store].sick_reading_since:  # It is the last resort itself.
+            return []
+        return [one.id for one in sick if one.tape or not (one.down or health.crawls(one))]
+
     async def _recall(self, store: int, flow: Flow, tickets: list[Ticket]) -> None:
-        request = _Request(self._context, self._backlog, flow, store)
+        request = _Request(self._context, self.stagings, self._backlog, flow, store)
         later = await outcome_of(self._prepare(request, flow, tickets))
         if tickets:  # They could not be opened.
             await asyncio.sleep(1)
         if later := later or await outcome_of(request.follow()):
             self._breakers.doubt(store)
         request.abandon(later or WITHDRAWN)
-        unended = await outcome_of(request.end())
+        await outcome_of(request.end())
         self._backlog.hand_back(flow, tickets)
-        if unended:
-            self._running.add(task := asyncio.create_task(_end_later(request)))
-            task.add_done_callback(self._running.discard)
 
     async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
         """Files that are no longer wanted, or that have reached a disk meanwhile, are not recalled."""
@@ -112,15 +137,9 @@ class Recalls:
                     request.add(opened, id_, file.path(there[0]) if file and there else None)
 
     def close(self) -> None:
+        self.stagings.close()
         for task in self._running:
             task.cancel()
-
-
-async def _end_later(request: "_Request") -> None:
-    for attempt in range(ENDINGS):
-        await asyncio.sleep(4**attempt)
-        if not await outcome_of(request.end()):
-            return
 
 
 def _recalls_from(flow: Flow, store: int) -> bool:
@@ -130,9 +149,14 @@ def _recalls_from(flow: Flow, store: int) -> bool:
 class _Request:
     """One stage request. Each file is copied as soon as it is on disk and then released, as the buffer may be small."""
 
-    def __init__(self, context: Context, backlog: Backlog, flow: Flow, store: int) -> None:
+    def __init__(self, context: Context, stagings: Stagings, backlog: Backlog, flow: Flow, store: int) -> None:
         self._context, self._backlog, self._flow, self.store = context, backlog, flow, store
-        self._id: str | None = None
+        self._stagings = stagings
+        self._staging: Staging | None = None
+        self._hold = FIRST_HOLD
+        self._polled_at = self._renewal_tried_at = 0.0
+        self._closed_since: float | None = None
+        self._arrived_after: dict[int, float] = {}  # By staged file. Its pin is no older.
         self._awaited: dict[str, list[tuple[OpenTask, int]]] = defaultdict(list)  # By path.
         self._staged: dict[int, str] = {}  # The paths of the files that are on disk and not yet copied.
         self._used: list[str] = []
@@ -142,6 +166,7 @@ class _Request:
     def add(self, opened: OpenTask, file: int, path: str | None) -> None:
         """Without a path there is nothing to wait for."""
         opened.on_finish, opened.recalled_at = self._finished, self.store
+        self._hold = max(self._hold, _grown(FIRST_HOLD, opened.ticket.attempts - 1))  # Pins may have run out.
         if path:
             self._awaited[path].append((opened, file))
         else:
@@ -149,6 +174,7 @@ class _Request:
 
     def _finished(self, file: int) -> None:
         if path := self._staged.pop(file, None):
+            self._arrived_after.pop(file, None)
             self._used.append(path)
             self._changed.set()
 
@@ -157,54 +183,74 @@ class _Request:
         if not self._awaited:
             return
         slow = habits_of(self._context.db.grid.stores[self.store]).slow_tape_api
-        id_ = await self._stage()
+        await self._stage(self._hold)
         began, pause = time.monotonic(), FIRST_POLL
         while self._staged or (self._awaited and await self._still_wanted()):
             self._changed.clear()
             self._backlog.note_use(self._flow)
-            released = await self._release(id_)
-            arrived = bool(self._awaited) and await self._poll(id_)
+            released = await self._release()
+            await self._renew_if_due()
+            arrived = bool(self._awaited) and await self._poll()
             pause = FIRST_POLL if arrived or released else min(LONGEST_POLL, pause * 1.3)
             least = least_pause(time.monotonic() - began) if slow else FIRST_POLL
             await asyncio.sleep(least)
             await wait_for(self._changed, max(0, pause - least))
 
     async def _still_wanted(self) -> bool:
-        """It sits out a short outage of either end."""
-        give_up, flow = time.monotonic() + LONGEST_OUTAGE, self._flow
-        while flow.alive and flow.route.obstacle is Obstacle.CLOSED and time.monotonic() < give_up:
-            if not any(end in self._backlog.grid.down for end in (self.store, flow.key.store)):
-                break
+        """It sits out a short outage of either end.
+
+        In a longer one of the destination it goes on, so that files are released as they arrive and block no buffer.
+        """
+        flow = self._flow
+        while flow.alive and flow.route.obstacle is Obstacle.CLOSED:
+            self._closed_since = self._closed_since or time.monotonic()
+            down, lasted = self._backlog.grid.down, time.monotonic() - self._closed_since
+            if lasted > LONGEST_OUTAGE or not (self.store in down or flow.key.store in down):
+                return False
+            if self.store not in down and lasted > PINNED_IN_OUTAGE:
+                return True
             self._backlog.note_use(flow)
             await asyncio.sleep(OUTAGE_LOOK)
+        self._closed_since = None
         return _recalls_from(flow, self.store)
 
-    async def _release(self, id_: str) -> bool:
+    async def _release(self) -> bool:
         """Returns whether it released any. Those that it could not are tried again with the next."""
-        if not (used := list(self._used)):
+        if not (self._staging and (used := list(self._used))):
             return False
         try:
-            await self._context.tape.release(self._context.db.grid.stores[self.store], id_, used)
+            await self._context.tape.release(self._context.db.grid.stores[self.store], self._staging.id, used)
         except StorageError:
             return False
         del self._used[: len(used)]
         return True
 
-    async def _stage(self) -> str:
-        tape, stores = self._context.tape, self._context.db.grid.stores
-        id_ = self._id = await tape.stage(stores[self.store], list(self._awaited), HOLD_SECONDS)
+    async def _stage(self, hold: int) -> None:
+        """Any earlier request is ended only after this one is made, so that no file loses its pin or its place."""
         tasks = {opened.ticket.id for waiters in self._awaited.values() for opened, _ in waiters}
-        for store, earlier in await self._context.db.run(lambda tx: transfers.note_recall(tx, tasks, self.store, id_)):
-            # At a shared store, the earlier request may be another mover's, for its own portion of these tasks.
-            if store in stores and not stores[store].down and self._backlog.stores.get(self._flow.key.store) == WHOLE:
-                with contextlib.suppress(StorageError):  # Its holds then run out by themselves.
-                    await tape.forget(stores[store], earlier)
-        return id_
+        paths, began, earlier = [*self._staged.values(), *self._awaited], time.monotonic(), self._staging
+        self._staging = await self._stagings.make(
+            self.store, paths, hold, lambda tx, id_: transfers.note_recall(tx, tasks, self.store, id_)
+        )
+        self._hold, self._polled_at, self._arrived_after = hold, began, dict.fromkeys(self._staged, began)
+        self._used = [path for path in self._used if path in paths]
+        if earlier:
+            await self._stagings.end(earlier)
 
-    async def _poll(self, id_: str) -> bool:
-        store = self._context.db.grid.stores[self.store]
+    async def _renew_if_due(self) -> None:
+        """Asks again, for longer, once a pin may be half spent. Files may have arrived while no poll was answered."""
+        now, stores = time.monotonic(), self._context.db.grid.stores
+        oldest = min([*self._arrived_after.values(), self._polled_at if self._awaited else now])
+        if now - oldest > self._hold / 2 and now - self._renewal_tried_at > FIRST_HOLD / 8:
+            if not stores[self.store].down and (why := await outcome_of(self._stage(_grown(self._hold, 1)))):
+                log.warning("A recall's pins could not be renewed: %s", why.reason)
+            self._renewal_tried_at = time.monotonic()
+
+    async def _poll(self) -> bool:
+        assert self._staging
+        store, began = self._context.db.grid.stores[self.store], time.monotonic()
         try:
-            states = await self._context.tape.poll(store, id_)
+            states = await self._context.tape.poll(store, self._staging.id)
         except StorageError as failure:
             self._note_failed_poll(failure)
             return False
@@ -221,8 +267,10 @@ class _Request:
                         opened, file, Later(f"{store.name} cannot recall it: {error}", blamed=store.id)
                     )
                 else:
-                    self._staged[file] = path
+                    self._staged[file], self._arrived_after[file] = path, self._polled_at
                     self._backlog.make_ready(opened, file)
+        if began - self._polled_at < self._hold:  # Else a file may have come and gone, and only a renewal brings it.
+            self._polled_at = began
         if failed:
             await self._context.db.run(lambda tx: replicas.suspect(tx, failed))
         return bool(ended)
@@ -233,8 +281,10 @@ class _Request:
             self._failing_since = time.monotonic()
             log.warning("A recall goes on, though it cannot be followed now: %s", error)
         elif time.monotonic() - self._failing_since > LONGEST_BLINDNESS and not self._staged:
-            self._id = None  # So that the rule shows the error. The request stands until a new one has been accepted.
-            raise error
+            assert self._staging
+            self._stagings.leave(self._staging)
+            self._staging = None
+            raise error  # So that the rule shows it.
 
     def abandon(self, why: Later) -> None:
         while self._awaited:
@@ -242,7 +292,9 @@ class _Request:
                 self._backlog.finish(opened, file, why)
 
     async def end(self) -> None:
-        store = self._context.db.grid.stores[self.store]
-        if self._id and not store.down:
-            await self._release(self._id)
-            await self._context.tape.forget(store, self._id)
+        if self._staging:
+            try:
+                if self.store not in self._backlog.grid.down:
+                    await self._release()
+            finally:
+                await self._stagings.end(self._staging)

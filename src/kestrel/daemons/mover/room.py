@@ -4,10 +4,12 @@ import asyncio
 from functools import partial
 
 from kestrel.catalogue.copies import space
+from kestrel.catalogue.queues import health
 from kestrel.model.settings import DELETION_PAUSED
-from kestrel.model.tasks import Later, Obstructed
+from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
 from kestrel.model.transfers import Ticket
 from kestrel.model.units import format_size
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
 WAIT, LONGEST_WAIT = 0.5, 30.0
@@ -18,6 +20,7 @@ class Room:
         self._db = context.db
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
+        self._refusing: set[int] = set()  # Stores that are to be marked as full.
         self.wake = asyncio.Event()
 
     def ask(self, ticket: Ticket, file: int, size: int) -> Later:
@@ -32,7 +35,18 @@ class Room:
             reason += " It evicts nothing while deletion is paused."
         return Obstructed(reason, delay=min(LONGEST_WAIT, 1 + ticket.attempts / 3), blamed=store.id)
 
+    def refused(self, ticket: Ticket) -> None:
+        """The store itself says that it has no room. Once may be a matter of one of its servers."""
+        store = self._db.grid.stores[ticket.store]
+        persistent = ticket.attempts + 1 >= STUCK_AFTER or store.sick_writing_since
+        if persistent and not store.is_full(clock.now() + health.FULL_FOR / 2):
+            self._refusing.add(store.id)
+
     async def make(self) -> None:
+        for store in list(self._refusing):
+            await self._db.run(partial(health.mark_full, id_=store))
+            await self._db.refresh_grid()
+            self._refusing.remove(store)
         wanted, self._wanted = self._wanted, {}
         for store, sizes in wanted.items():
             hopeful = await self._db.run(partial(space.make_room, store=store, wanted=sum(sizes.values())))

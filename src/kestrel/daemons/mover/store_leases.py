@@ -46,6 +46,7 @@ class StoreLeases:
         self._kept_until: dict[int, float] = {}
         self._surplus: set[int] = set()
         self._lenders: set[int] = set()
+        self._cut_recalls: set[tuple[int, int]] = set()  # Tape stores that we cannot reach, and their destinations.
         self._renewed_at = self._balanced_at = time.monotonic()
         self._trusted_from = 0.0
 
@@ -56,6 +57,7 @@ class StoreLeases:
             self._trusted_from = now + GRACE
         self._renewed_at = now
         self._follow(roll)
+        self._note_cut_recalls()
         if self._me not in roll.movers or now < self._trusted_from:
             return False
         self._movers = roll.movers
@@ -78,6 +80,14 @@ class StoreLeases:
         if gained := {store: portion for store, portion in roll.ours.items() if store not in self._backlog.stores}:
             self._intake.take_on(gained)
             log.info("took on %d stores", len(gained))
+
+    def _note_cut_recalls(self) -> None:
+        """A destination's mover calls the tape API itself. So we leave it to the others for as long as we cannot."""
+        blind = self._sightings.blind.get(self._me, set()) & self._sightings.missed
+        flows = self._backlog.flows.values() if blind else ()
+        self._cut_recalls |= {(flow.route.sources[0], flow.key.store) for flow in flows if flow.route.tape}
+        self._cut_recalls = {(tape, store) for tape, store in self._cut_recalls if tape in blind}
+        self._sightings.unfit = {store for _, store in self._cut_recalls}
 
     async def _publish_loads(self, now: float) -> None:
         elapsed, self._balanced_at = now - self._balanced_at, now

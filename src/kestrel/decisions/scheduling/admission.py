@@ -101,9 +101,8 @@ class Admission:
             self._hold_up(lane, flow, full)
             return False
         for port in () if lane.urgency == Urgency.BULK else (lane.inlet, lane.outlet):
-            if not pacing.fits(
-                port.booked.shares.get(share, 0) / max(1, flow.standing.share), port.booked.total, port.cap
-            ):
+            held = port.booked.shares.get(share, 0) - port.idle.shares.get(share, 0)
+            if not pacing.fits(held / max(1, flow.standing.share), port.booked.total, port.cap):
                 self._hold_up(lane, flow, port)
                 return False
         return True

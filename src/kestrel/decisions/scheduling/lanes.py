@@ -71,6 +71,7 @@ class Port(Barrier):
     next_trial: float = 0.0
     booked: Usage = field(default_factory=Usage)
     running: Usage = field(default_factory=Usage)
+    idle: Usage = field(default_factory=Usage)  # At a source. These fill their slots, but use up no share's part.
     parked: dict[Share, deque["Copy"]] = field(default_factory=dict)  # They have their paths, and wait for a slot.
     peak: float = 0  # The most that was booked since the last loan.
     borrowed: int = 0
@@ -112,6 +113,7 @@ class Copy:
     booking: float = 0  # The part of a slot that it counts as, until it leaves its lane.
     since: float = 0.0  # When it began to wait for its path or a slot, or to run.
     running: bool = False
+    idle: bool = False  # It runs and has moved no byte for long, as in its destination's queue.
     withdrawn: bool = False  # It got no slot, and nothing was sent to its path.
     heard_at: float = -math.inf  # Its last progress.
     done: int = 0  # Bytes.

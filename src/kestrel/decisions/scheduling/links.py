@@ -94,7 +94,7 @@ class Links:
 
     def closed_port(self, lane: Lane, now: float) -> Port | None:
         for store, port in ((lane.store, lane.inlet), (lane.source, lane.outlet)):
-            held = port.booked.bulk if lane.urgency == Urgency.BULK else lane.booked
+            held = max(lane.booked, port.booked.bulk - port.idle.bulk if lane.urgency == Urgency.BULK else 0)
             if port.paused or store in self.suspects or not pacing.fits(held, port.booked.total, port.cap):
                 return port
             if port.sick and (port.booked.total or now < port.next_trial):
@@ -118,7 +118,14 @@ class Links:
     def book_whole(self, copy: Copy) -> None:
         self._count(copy, 1 - copy.booking)
 
+    @staticmethod
+    def set_idle(copy: Copy, idle: bool) -> None:
+        if idle != copy.idle:
+            copy.idle = idle
+            copy.lane.outlet.idle.add(copy, 1 if idle else -1)
+
     def unbook(self, copy: Copy) -> None:
+        self.set_idle(copy, False)
         self._count(copy, -copy.booking)
         copy.task.flow.in_hand -= 1
         copy.lane.meter.owed -= copy.owed

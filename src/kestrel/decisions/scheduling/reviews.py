@@ -1,6 +1,7 @@
 """When the tasks of flows that cannot run are looked at. Their files may have gained a source or lost their locks.
 
-One task of a flow is tried, then more if that one had changed, and otherwise none for longer each time.
+One task of a flow is tried, then more if that one had changed, and otherwise none for longer each time. But a flow that
+lacks only a source has all its tasks swept before it rests, since any of them may have gained one.
 """
 
 from collections.abc import Mapping
@@ -13,6 +14,7 @@ FILES_AT_ONCE = 500
 OPEN_AT_ONCE = 20  # Tasks.
 DROPPED_AT_ONCE = 2000  # Tasks.
 LONGEST_GAP = 60.0
+SWEEP_SHARE = 0.1  # Of the time, at most.
 
 
 @dataclass(slots=True)
@@ -40,8 +42,13 @@ def take_due(backlog: Backlog, now: float) -> Review | None:
             while flow.waiting and len(review.dropped) < DROPPED_AT_ONCE:
                 review.dropped.append((flow, flow.waiting.popleft()))
         elif room > 0 and not (flow.standing and flow.standing.ended):
-            review.waiting.append((flow, ticket := flow.waiting.popleft()))
-            room -= ticket.size
+            if flow.lacks_source and not flow.unswept:
+                flow.unswept, flow.sweep_began = len(flow.waiting), now
+            flow.review_at = now  # So that long sweeps take turns.
+            for _ in range(min(flow.unswept, len(flow.waiting)) or 1):
+                review.waiting.append((flow, ticket := flow.waiting.popleft()))
+                if (room := room - ticket.size) <= 0:
+                    break
     return review if review.rules or review.opened or review.waiting or review.dropped else None
 
 
@@ -52,22 +59,26 @@ def call_off(backlog: Backlog, review: Review) -> None:
 
 
 def conclude(backlog: Backlog, review: Review, left: Mapping[int, list[int]], now: float) -> bool:
-    """`left` has the files that remain in each task. Returns whether a waiting task has changed."""
+    """`left` has the files that remain in each task. Returns whether more is to be reviewed at once."""
     for task in review.opened:
         done = [entry for entry in task.flow.ready if entry[0] is task and entry[1] not in left[task.ticket.id]]
         for entry in done:
             task.flow.ready.remove(entry)
             backlog.finish(*entry, None)
-        if not done:
+        if not done and not task.flow.unswept:
             _put_off(task.flow, now)
         backlog.feed(task.flow)
     changed = False
     for flow, ticket in review.waiting + review.dropped:
-        if len(files := left.get(ticket.id, [])) < ticket.size:
-            changed = True
+        if smaller := len(files := left.get(ticket.id, [])) < ticket.size:
             ticket.keep(files)
-        else:
+        if flow.unswept:
+            flow.unswept -= 1
+            if not flow.unswept:
+                _put_off(flow, now, least=(now - flow.sweep_began) / SWEEP_SHARE)
+        elif not smaller:
             _put_off(flow, now)
+        changed |= smaller or bool(flow.unswept)
         if files:
             backlog.hand_back(flow, [ticket])
         else:
@@ -80,6 +91,6 @@ def hasten(backlog: Backlog, rule: int) -> None:
         flow.review_at, flow.review_every = 0, FIRST_REVIEW / 4
 
 
-def _put_off(flow: Flow, now: float) -> None:
+def _put_off(flow: Flow, now: float, least: float = 0.0) -> None:
     flow.review_every = min(LONGEST_GAP, 2 * flow.review_every)
-    flow.review_at = now + flow.review_every
+    flow.review_at = now + max(flow.review_every, least)

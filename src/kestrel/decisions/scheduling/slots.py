@@ -92,8 +92,9 @@ def _obstacle(copy: Copy) -> Lane | Port | None:
         lane.window.pressed = True
         return lane
     for port in (lane.inlet, lane.outlet):
-        running = port.running
-        held = running.bulk if copy.bulk else running.shares.get(copy.share, 0) / max(1, copy.weight)
+        running, idle = port.running, port.idle
+        own = running.shares.get(copy.share, 0) - idle.shares.get(copy.share, 0)
+        held = running.bulk - idle.bulk if copy.bulk else own / max(1, copy.weight)
         if not pacing.fits(held, running.total, port.cap):
             return port
         if not pacing.fits(lane.running, running.total, port.cap):

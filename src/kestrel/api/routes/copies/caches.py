@@ -1,0 +1,60 @@
+"""Makes room at caches for uploads."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from contextlib import asynccontextmanager
+from functools import partial
+from typing import TypeVar
+
+from kestrel.api.call import Call
+from kestrel.catalogue.copies import space
+from kestrel.decisions.payers import CacheFull
+from kestrel.model.errors import KestrelError, ServiceUnavailable, UnsupportedOperation
+
+PATIENCE, LOOK_EVERY = 5.0, 0.5  # Seconds.
+
+_Wanted = TypeVar("_Wanted")
+_Done = TypeVar("_Done")
+
+
+async def each_with_room(
+    call: Call, wanted: Sequence[_Wanted], start: Callable[[Sequence[_Wanted]], Awaitable[list[_Done | KestrelError]]]
+) -> list[_Done | KestrelError]:
+    """Those that a full cache refuses are started again while it evicts, for a few seconds."""
+    outcomes, give_up = await start(wanted), time.monotonic() + PATIENCE
+    while refused := {index: one for index, one in enumerate(outcomes) if isinstance(one, CacheFull)}:
+        hopeful = await _make_room(call, refused.values())
+        if hopeful and time.monotonic() < give_up:
+            await asyncio.sleep(LOOK_EVERY)
+            again = await start([wanted[index] for index in refused])
+        else:
+            again = [_answer(refusal, hopeful) for refusal in refused.values()]
+        for index, outcome in zip(refused, again, strict=True):
+            outcomes[index] = outcome
+    return outcomes
+
+
+@asynccontextmanager
+async def making_room(call: Call) -> AsyncIterator[None]:
+    """For a call that is refused as a whole."""
+    try:
+        yield
+    except CacheFull as refusal:
+        raise _answer(refusal, await _make_room(call, [refusal])) from None
+
+
+async def _make_room(call: Call, refusals: Collection[CacheFull]) -> bool:
+    """Returns whether room is on its way."""
+    wanted = Counter[int]()
+    for refusal in refusals:
+        wanted[refusal.store.id] += refusal.size
+    run = call.context.db.run
+    return any([await run(partial(space.make_room, store=store, wanted=size)) for store, size in wanted.items()])
+
+
+def _answer(refusal: CacheFull, hopeful: bool) -> KestrelError:
+    if hopeful:
+        return ServiceUnavailable(f"{refusal.store.name} is making room. Try again shortly.")
+    return UnsupportedOperation(refusal.message)

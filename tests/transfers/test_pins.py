@@ -1,0 +1,121 @@
+"""What a recall pins in a tape store's buffer is given back, whatever becomes of the recall."""
+
+import asyncio
+
+import pytest
+
+from kestrel.daemons import mover, verifier
+from kestrel.daemons.mover import recalls
+from kestrel.standin.spec import TapeSpec
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.tape import Tape
+from tests.transfers.test_recalls import archive
+from tests.transfers.test_tape_rescue import lose_to_deletion, until_available
+
+OPEN = "SELECT count(*) FROM stage_requests"
+SMALL_BUFFER = {"tape": TapeSpec(buffer=300, drive_rate=500, mount_delay=0.01)}  # Three files, and five a second.
+
+
+@pytest.fixture(autouse=True)
+def quick_sweeps(monkeypatch):
+    monkeypatch.setattr(mover, "SWEEP_EVERY", 0.3)
+
+
+@pytest.fixture
+def holds(monkeypatch):
+    stage, asked = Tape.stage, []
+
+    async def noted(tape, store, paths, hold):
+        asked.append(hold)
+        return await stage(tape, store, paths, hold)
+
+    monkeypatch.setattr(Tape, "stage", noted)
+    return asked
+
+
+async def recalling_large(rig):
+    await archive(rig, "large", 40)
+    await archive(rig, "small", 2)
+    rule = await rig.add_rule("large", "B")
+    await rig.until_true(lambda: rig.events("B"))
+    return rule
+
+
+@pytest.mark.parametrize("away", ["store", "mover"])
+async def test_the_request_of_a_rule_that_was_removed_meanwhile_is_ended(start, away):
+    rig = await start(T=SMALL_BUFFER)
+    async with rig.running():
+        rule = await recalling_large(rig)
+        if away == "store":
+            rig.fault("T", "down")
+            await rig.until("SELECT count(sickness) FROM stores")
+            await rig.remove_rule(rule)
+            await rig.until("SELECT count(*) = 0 FROM locks WHERE store = $1", rig.store("B").id)
+            await asyncio.sleep(2)
+            rig.fault("T", "ok")
+            await rig.place("small", "C")
+    if away == "mover":
+        await rig.remove_rule(rule)
+        await rig.evaluate()
+        await asyncio.sleep(1.5)  # The buffer fills.
+    async with rig.running():
+        if away == "mover":
+            await rig.place("small", "C")
+        await rig.until(f"SELECT ({OPEN}) = 0")
+
+
+async def test_a_mover_ends_the_request_of_a_verifier_that_is_gone(start):
+    rig = await start(T={"tape": TapeSpec(mount_delay=5)})
+    await lose_to_deletion(rig)
+    async with rig.running(verifier):
+        request = await rig.until("SELECT min(id) FROM stage_requests")
+    async with rig.running(mover):
+        await rig.until(f"SELECT ({OPEN}) = 0")
+    assert await rig.context.tape.poll(rig.store("T"), request) is None
+    async with rig.running(verifier):
+        await until_available(rig)
+
+
+async def test_a_destination_that_is_down_keeps_neither_the_buffer_nor_the_turn_of_others(start, monkeypatch):
+    monkeypatch.setattr(recalls, "PINNED_IN_OUTAGE", 1)
+    rig = await start(T=SMALL_BUFFER)
+    await rig.set("transfer.recalls", "40")
+    async with rig.running():
+        rule = await recalling_large(rig)
+        rig.fault("B", "down")
+        await rig.until("SELECT count(sickness) FROM stores")
+        await asyncio.sleep(1)
+        await rig.place("small", "C")
+        assert (await rig.progress(rule)).state == "STUCK"
+
+
+async def test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly(start, monkeypatch):
+    assert recalls.FIRST_HOLD <= 300
+    monkeypatch.setattr(recalls, "FIRST_HOLD", 2)
+    rig, stage, lost = await start(T=SMALL_BUFFER), Tape.stage, []
+
+    async def losing_the_first(*arguments):
+        request = await stage(*arguments)
+        if not lost:
+            lost.append(request)
+            raise StorageError("the connection broke", store=rig.store("T").id, kind=Failure.UNREACHABLE)
+        return request
+
+    monkeypatch.setattr(Tape, "stage", losing_the_first)
+    async with rig.running():
+        await archive(rig, "set", 8)
+        await rig.place("set", "B")
+    assert lost
+
+
+async def test_pins_are_renewed_for_longer_while_their_copies_wait(start, holds, monkeypatch):
+    monkeypatch.setattr(recalls, "FIRST_HOLD", 6)
+    monkeypatch.setattr(recalls, "LONGEST_POLL", 0.3)
+    rig = await start(T={"tape": TapeSpec(mount_delay=0.01)}, B={"rate": 10_000})
+    await rig.change("B", max_inbound=1)
+    async with rig.running():
+        await archive(rig, "set", 9, size=10_000)
+        await rig.place("set", "B")
+        await rig.until(f"SELECT ({OPEN}) = 0")
+    assert holds[:2] == [6, 24]
+    assert len(rig.events("B", outcome=None)) == 9
