@@ -18,7 +18,7 @@ K_A_PROCESS = 1.5
 
 def start_users(machine, layout, config_file, record, *, k, seed, until, timed):
     """Returns their processes. The load is shared between the sites."""
-    roots = {store: machine.store_root(store) for store in machine.stores if store.startswith("DISK")}
+    roots = {store: machine.directory.store_root(store) for store in machine.stores if store.startswith("DISK")}
     share = k / len(layout["stores"])
     count = int(share // K_A_PROCESS) + 1 if roots else 0
 
@@ -57,7 +57,7 @@ def gather(machine, record):
     """The disks are read first, so that the logs explain whatever is missing from them."""
     recorder = Recorder(record, "stores")
     for store in machine.stores:
-        root = machine.store_root(store)
+        root = machine.directory.store_root(store)
         for path in files_under(root):
             try:
                 content, modified = (root / path).read_bytes(), (root / path).stat().st_mtime

@@ -8,8 +8,7 @@ from kestrel.model.stores import Store, StoreKind
 
 
 class Trust(NamedTuple):
-    # With its marker showing, "not found" speaks for all its disks. A redirector asks only the servers that are up,
-    # and one XRootD may keep its files on partitions of which none has the marker.
+    # With its marker showing, "not found" speaks for all its disks. A redirector asks only the servers that are up.
     knows_absence: bool
     # A size and checksum show that the disk is there. A name database gives them for a file on a dead disk too.
     asks_its_disks: bool
@@ -21,8 +20,8 @@ class Trust(NamedTuple):
     mounts_as_one: bool = True
     # It says `TAPE` only of a file that is on tape. dCache also does of one in a pool that is closed to readers.
     tape_means_tape: bool = True
-    # A missing replica is unlisted and repaired at once, although only `knows_absence` lets anything end on that.
-    seldom_away: bool = False
+    # A disk of it may be away while the marker shows. That is too rare to hold up repairs for, but not a write-off.
+    may_hide: bool = False
 
 
 _NONE = timedelta()
@@ -38,7 +37,7 @@ TRUST: dict[StoreKind | None, Trust] = {
     None: _LEAST,
     StoreKind.OTHER: _LEAST,
     StoreKind.STANDIN: _FULL,
-    StoreKind.XROOTD: _FULL._replace(knows_absence=False, mounts_as_one=False, seldom_away=True),
+    StoreKind.XROOTD: _FULL._replace(mounts_as_one=False, may_hide=True),
     StoreKind.XROOTD_CLUSTER: _FULL._replace(knows_absence=False),
     StoreKind.DCACHE: _FULL._replace(asks_its_disks=False, token_overrun=timedelta(minutes=10), tape_means_tape=False),
     StoreKind.EOS: _FULL._replace(asks_its_disks=False, admits_refusals=False),

@@ -56,8 +56,8 @@ class Looks:
         replaceable = file.available and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
         if patient and not replaceable:
             self._require_open(file, replica)
-            unlisting = replica.state is ReplicaState.AVAILABLE and trust_in(store).seldom_away
-            if not (vouched and (trust_in(store).knows_absence or unlisting)):
+            hidden = trust_in(store).may_hide and replica.state in DISCARDED
+            if not (vouched and trust_in(store).knows_absence) or hidden:
                 await self._outlast(file, replica, MAY_BE_AWAY)
         return None
 
