@@ -124,7 +124,8 @@ async def test_a_rule_that_was_moving_keeps_its_old_copy_until_it_has_the_new_on
     await settle(rig)
     await erase(rig, "set")
     await settle(rig)
-    await until_looked_at(rig)
+    if stage == "waiting":
+        await until_looked_at(rig)
     await undo_and_let_the_reaper_look(rig, "set")
     assert "T" in rig.on_disk("f")
     async with rig.running():
