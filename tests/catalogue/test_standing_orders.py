@@ -188,3 +188,14 @@ async def test_an_order_does_not_end_a_rule_that_its_owner_has_inherited_since(r
         await give_lifetime(rig, "f", rig.author)
     await wait_months(rig)
     assert list(rig.on_disk("f")) == ([] if asked_again else ["A"])
+
+
+async def test_an_upload_also_calls_off_a_displaced_lifetime_that_is_over(rig):
+    await rig.upload("f", "A")
+    await give_lifetime(rig, "f", rig.author)
+    await pass_time(rig, 29 * DAY)
+    await erase_held(rig)
+    await pass_time(rig, 2 * DAY)
+    await rig.start_upload("f", "A", b"physics")
+    await wait_months(rig)
+    assert list(rig.on_disk("f")) == ["A"]

@@ -13,7 +13,17 @@ from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.support.orders import DAY
 from tests.support.rig import eventually
-from tests.support.rule_steps import add_as, expire, locked_at, new_account, pass_time, revising, settle, sql
+from tests.support.rule_steps import (
+    add_as,
+    change_store,
+    expire,
+    locked_at,
+    new_account,
+    pass_time,
+    revising,
+    settle,
+    sql,
+)
 from tests.support.tapes import DATA, erase, on_two_tapes, reap, rig_with_tapes, undo
 
 
@@ -178,3 +188,39 @@ async def test_a_copy_on_disk_stays_only_if_its_rule_would_have_no_source_for_it
     await settle(rig)
     await reap(rig)
     assert set(rig.on_disk("f")) == ({"A", "T"} if source == "B" else {"T"})
+
+
+@pytest.mark.parametrize(("first", "second"), ["TU", "UT"])
+async def test_rules_that_place_each_file_alone_come_back_to_their_own_copies(rig, first, second):
+    await rig.create("set")
+    await rig.upload("f", first, DATA, "set")
+    async with rig.running():
+        await eventually(partial(sql, rig, "SELECT FROM replicas WHERE state = 'available'"))
+        for where in ("T|U", second):
+            await rig.until_state(await rig.add_rule("set", where, grouping=Grouping.NONE))
+    await erase(rig, "set")
+    await settle(rig)
+    await undo(rig, "set")
+    await settle(rig)
+    assert await locked_at(rig, "f") == "TU"
+    assert not await sql(rig, "SELECT FROM rules WHERE came_back IS NOT NULL")
+
+
+@pytest.mark.parametrize("why", ["it never moved", "the store is draining"])
+async def test_an_unmet_rule_that_came_back_lets_a_spare_copy_go(rig, why):
+    await rig.create("set")
+    for store in "AB":
+        await rig.upload("f", store, DATA, "set")
+    spare, _ = [await rig.add_rule("set", store) for store in "AB"]
+    unmet = await rig.add_rule("set", "T" if why == "it never moved" else "A|A")
+    await settle(rig)
+    if why != "it never moved":
+        await rig.db.run(revising(unmet, where="T"))
+        await settle(rig)
+    await erase(rig, "set")
+    await undo(rig, "set")
+    await rig.remove_rule(spare)
+    await change_store(rig, "A", draining=why != "it never moved")
+    await settle(rig)
+    await until_looked_at(rig)
+    assert set(rig.on_disk("f")) == {"B"}

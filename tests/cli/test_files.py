@@ -8,6 +8,7 @@ import zlib
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
+from uuid import UUID
 
 import pytest
 
@@ -302,12 +303,23 @@ def test_an_undo_brings_back_a_rule_that_lacks_quota(cluster, run):
     cluster.wait_until(lambda: cluster.client.rule(rule["id"]).state == "OK")
 
 
-def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
+def test_an_undo_brings_a_rule_back_whose_weight_is_no_longer_a_number(cluster, run):
     upload(cluster, run)
     cluster.cli("store", "set", "AWAY", "--attribute", "pull=1")
-    cluster.cli("rule", "add", run.did, "--where", "AWAY", "--weight", "pull", "--wait")
+    rule = cluster.json("rule", "add", run.did, "--where", "AWAY", "--weight", "pull", "--wait")["id"]
     cluster.cli("erase", run.did)
     cluster.cli("store", "set", "AWAY", "--attribute", "pull=strong")
+    assert f"Rule {rule} is back." in cluster.cli("erase", run.did, "--undo").stdout
+    cluster.cli("rule", "remove", rule)
+
+
+def test_an_undo_that_cannot_bring_a_rule_back_fails(cluster, run):
+    upload(cluster, run)
+    [rule] = cluster.json("erase", run.did)["ended_rules"]
+    cluster.cli("dataset", "create", other := f"{run.did}.other")
+    taker = cluster.client.add_rule(other, where="HOME").id
+    # As if the ended rule's id had been used again.
+    cluster.sql(f"UPDATE erasures SET ended = replace(ended::text, '{UUID(rule)}', '{UUID(taker)}')::jsonb")
     result = cluster.cli("erase", run.did, "--undo", check=False)
     assert (result.returncode, "Could not state again" in result.stderr) == (1, True)
     assert "will not be erased" in result.stdout

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.released import GRID, RELEASES, ReleasedCluster
+from tests.support.released import GRID, RELEASE_0_2, RELEASES, ReleasedCluster
 
 
 def test_an_inherited_order_lapses_and_a_restarted_window_stays_whole(tmp_path):
@@ -67,3 +67,15 @@ def test_an_inherited_delete_after_lapses_and_a_file_that_was_released_late_gets
         assert [(one["did"], one["cause"]) for one in cluster.json("erase", "--list")] == [
             ("demo:late", "with its dataset")
         ]
+
+
+def test_a_lifetime_does_not_end_a_rule_that_was_inherited_before_the_upgrade(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", commit=RELEASE_0_2) as cluster:
+        cluster.cli("dataset", "create", "demo:set")
+        rule = cluster.client.add_rule("demo:set", where="A", account="ada")
+        cluster.cli("dataset", "lifetime", "demo:set", "30d")
+        cluster.cli("account", "retire", "ada", "--heir", "root")
+        cluster.upgrade()
+        cluster.sql("UPDATE erasures SET due = now()")
+        cluster.wait_until(lambda: cluster.json("erase", "--list")[0]["stage"] != "scheduled")
+        assert [one.id for one in cluster.client.rules("demo:set")] == [rule.id]

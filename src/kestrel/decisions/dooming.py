@@ -40,9 +40,7 @@ class Wants(NamedTuple):
     sources: frozenset[str | None] = frozenset()  # The source expressions of its unfinished copies.
     unplaced: tuple[Sequence[Clause], ...] = ()  # The clauses of each of its stuck rules.
     for_undo: Mapping[int, datetime] = {}  # By store, until when an undo may want the copy there.
-    leaving: frozenset[int] = (
-        frozenset()
-    )  # Stores that its unmet rules may have been leaving when an erasure ended them.
+    leaving: frozenset[int] = frozenset()  # Stores that its unmet rules may have been leaving before an undo.
 
 
 def doom(
@@ -100,7 +98,7 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later("An unfinished copy needs it as its source.")
-        if replica.store in wants.leaving:
+        if replica.store in wants.leaving and not store.draining:
             return Kept("A rule that came back has yet to get its new copy.", delay=LEAVING_RETRY)
         if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
             return Kept("A stuck rule will want it.", delay=60)

@@ -109,6 +109,7 @@ class CameBack(Struct, frozen=True):
 
     leaving: tuple[int, ...] = ()  # Where it may have kept old copies until its new ones were made.
     taken: tuple[int, ...] = ()  # The chosen stores of the other rules that were ended with it.
+    rivals: tuple[Clause, ...] = ()  # The clauses of those among them whose stores are not on record.
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,7 +14,7 @@ from kestrel.model.erasure import EndedRule
 from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.names import Did
-from kestrel.model.rules import CameBack, RuleRequest, RuleState
+from kestrel.model.rules import CameBack, Progress, Rule, RuleRequest, RuleState
 
 SQL = statements_beside(__file__)
 
@@ -28,20 +28,23 @@ async def end(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[Ended
     ended: dict[int, list[EndedRule]] = defaultdict(list)
     if not (ids := [row["id"] for row in taken]):
         return ended
-    unmet = {id_ for id_, state in (await progress.of(tx, ids)).items() if state.state is not RuleState.OK}
+    states = await progress.of(tx, ids)
+    moving = {row["id"]: row["account"] for row in taken if _may_be_moving(rules.from_row(row), states[row["id"]])}
     # Only the files know where a rule that is moving still has locks. Its account's totals show where it may.
-    paying = dict(
-        map(tuple, await tx.for_all(SQL.paying_at, {(row["account"],) for row in taken if row["id"] in unmet}))
-    )
+    paying = {row[0]: row[1] for row in await tx.for_all(SQL.paying_at, {(account,) for account in moving.values()})}
     for row in taken:
         rule = rules.from_row(row)
-        leaving = tuple(paying[rule.account]) if rule.id in unmet else ()
-        if leaving and rule.came_back:
-            leaving = tuple({*leaving, *rule.came_back.leaving})
+        earlier = rule.came_back.leaving if rule.came_back else ()
+        leaving = tuple({*earlier, *(paying[rule.account] if rule.id in moving else ())})
         ended[rule.did].append(EndedRule.of(rule, by_upload=row["by_upload"], leaving=leaving))
     await tx.execute(SQL.keep_placements, ids, MOST_PLACEMENTS)
     await rules.end(tx, ids, "rule.erased")
     return ended
+
+
+def _may_be_moving(rule: Rule, state: Progress) -> bool:
+    """It is not met, has been changed or placed again, and may have an old copy."""
+    return state.state is not RuleState.OK and rule.updated_at != rule.created_at and bool(state.ok or state.pending)
 
 
 async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | None) -> tuple[list[str], list[str]]:
@@ -55,7 +58,9 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
         chosen = {one.uuid: set(one.stores or ()).union(*placed[one.uuid].values()) for one in due}
         for one in due if name else ():
             taken = set[int]().union(*(stores for uuid, stores in chosen.items() if uuid != one.uuid))
-            came_back = CameBack(one.leaving, tuple(sorted(taken)))
+            unknown = (other for other in due if other is not one and not chosen[other.uuid])
+            rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
+            came_back = CameBack(one.leaving, tuple(sorted(taken)), rivals)
             wanted.append((id_, _request(Did(*name), one, now, person, came_back, placed[one.uuid])))
     restored, refused = [], []
     requests = [request for _, request in wanted]

@@ -137,7 +137,7 @@ class _Coverage:
         return self._placers[rule.id]
 
     def _as_before(self, rule: Rule, holders: Iterable[int], used: Collection[int]) -> set[int]:
-        return likeliest(holders, used, rule.came_back, self._placer(rule)) if rule.came_back else set()
+        return likeliest(holders, used, rule.came_back, self._placer(rule), self._grid) if rule.came_back else set()
 
     def _choose_beside_others(self, rule: Rule, unit: Unit, left: Budget) -> Stores:
         """Prefers room that no earlier choice counts on. That is only a preference, since datasets may share files."""

@@ -18,7 +18,7 @@ async def plan(tx: Tx, subject: planning.Subject, budget: Budget, placer: Placer
         if stores := request.stores or (request.placements or {}).get(unit.id):
             return replace(unit, current=stores)
         complete = filter(unit.complete_at, unit.present)
-        return replace(unit, awaited=likeliest(complete, (), request.came_back or CameBack(), placer))
+        return replace(unit, awaited=likeliest(complete, (), request.came_back or CameBack(), placer, tx.grid))
 
     units = [as_before(unit) async for unit in tx.paced(subject.units)]
     made = await planning.plan_anyhow(tx, subject._replace(units=units), budget, placer)

@@ -6,6 +6,9 @@ INSERT INTO window_restarts (did) SELECT did FROM unnest($1::bigint[]) grown (di
 WHERE (SELECT stage FROM erasures e WHERE e.did = grown.did) = 'window';
 
 -- name: withdraw_orders
-INSERT INTO withdrawn_orders SELECT wanted.did, e.serial FROM unnest($1::bigint[]) wanted (did),
-    LATERAL (SELECT serial, stage, due FROM erasures WHERE did = wanted.did OFFSET 0) e
-WHERE e.stage <> 'scheduled' OR e.due <= now();
+-- A lifetime that is over would have begun, had the other order not taken its place.
+INSERT INTO withdrawn_orders SELECT wanted.did, given.serial FROM unnest($1::bigint[]) wanted (did),
+    LATERAL (SELECT serial, stage, due, displaced FROM erasures WHERE did = wanted.did OFFSET 0) e,
+    LATERAL (VALUES (e.serial, e.stage <> 'scheduled' OR e.due <= now()),
+        ((e.displaced ->> 'serial')::bigint, (e.displaced ->> 'due')::timestamptz <= now())) given (serial, begun)
+WHERE begun;
