@@ -1,0 +1,14 @@
+# Rules that place each file alone came back to one copy
+
+**Found by** an independent test of the fixes to deletion and erasure, by a model.
+
+**How it showed.** A rule for any tape took the copy of a rule for one tape, and its own was deleted.
+
+**Cause.** Neither has stores on record, so the first to be evaluated knew nothing of the other.
+
+**Fix.** A rule that comes back knows such siblings' clauses, and leaves them the copies that they can least do without.
+
+**Cost.** It is a preference, not a record, so three or more such rules with overlapping stores could still come to share a copy.
+
+**Test.** `tests/catalogue/test_tape_for_undo.py`, `test_rules_that_place_each_file_alone_come_back_to_their_own_copies`. It failed without
+the fix. The tester's script no longer shows the bug.
