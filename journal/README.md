@@ -3,6 +3,8 @@
 Each entry records a decision or an investigation: the problem, what was tried, with numbers, and what was chosen. Each starts
 with its present status. The rest is as of its time, and [docs/](../docs/architecture.md) describes the present. A folder of the same name holds an entry's prototypes and raw results.
 
+[bugs/](bugs) has a page for each bug: who found it, its cause, the fix, what that cost, and its test.
+
 ## The catalogue
 
 - [The schema: plain rows, one entrance](schema.md)

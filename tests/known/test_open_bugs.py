@@ -1,0 +1,32 @@
+"""The README's known issues, each shown by a script on real processes. `make known` runs them.
+
+A script exits with 1 while its bug shows, 0 when it does not, and 2 if its set-up failed. `--control` leaves the
+trigger out. Most take minutes, and those of `scale` gigabytes. A fix removes its script and README line.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+SCRIPTS = sorted(HERE.glob("*/*-*.py"))  # The others are their harnesses.
+
+
+@pytest.mark.known
+@pytest.mark.timeout(1800)
+@pytest.mark.xfail(raises=AssertionError, reason="an open bug")
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def test_the_bug_does_not_show(script):
+    path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
+    done = subprocess.run([sys.executable, script], cwd=HERE.parents[1], env=os.environ | {"PATH": path})
+    if done.returncode != 1:
+        done.check_returncode()
+    assert done.returncode == 0
+
+
+def test_the_readme_names_each():
+    readme = (HERE.parents[1] / "README.md").read_text()
+    assert SCRIPTS and [script.stem for script in SCRIPTS if f"`{script.stem}`" not in readme] == []
