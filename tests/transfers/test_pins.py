@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from kestrel.catalogue.lifecycle import uploads
 from kestrel.daemons import mover, verifier
 from kestrel.daemons.mover import recalls
 from kestrel.standin.spec import TapeSpec
@@ -74,6 +75,20 @@ async def test_a_mover_ends_the_request_of_a_verifier_that_is_gone(start):
     assert await rig.context.tape.poll(rig.store("T"), request) is None
     async with rig.running(verifier):
         await until_available(rig)
+
+
+async def test_the_recall_of_an_upload_lasts_until_some_process_has_copied_it(start, monkeypatch):
+    monkeypatch.setattr(verifier, "SWEEP_EVERY", 0.3)
+    rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=600)})
+    file, replica = await rig.start_upload("f", "T", b"physics")
+    rig.sites["T"].plant(file.path(replica), b"physics")
+    async with rig.running(verifier):
+        request = await rig.until("SELECT min(id) FROM stage_requests")
+        await asyncio.sleep(2)
+        assert await rig.context.tape.poll(rig.store("T"), request)
+        await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it was given up")]))
+        await rig.until(f"SELECT ({OPEN}) = 0")
+    assert await rig.context.tape.poll(rig.store("T"), request) is None
 
 
 async def test_a_destination_that_is_down_keeps_neither_the_buffer_nor_the_turn_of_others(start, monkeypatch):

@@ -215,15 +215,17 @@ def _patience(task: Task, file: File) -> float:
 
 async def main(context: Context) -> None:
     verifier = Verifier(context)
+    checker = UploadChecker(context, verifier.recalls)
     await together(
-        Worker(context, Job.UPLOAD, UploadChecker(context).unclaimed, room=2000, sift=uploads.still_open).run(),
+        Worker(context, Job.UPLOAD, checker.unclaimed, room=2000, sift=uploads.still_open).run(),
         Worker(context, Job.ARCHIVE, verifier.confirm_on_tape, room=2000).run(),
         Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(lambda: mark_new_stores(context), every=1),
         context.repeat(lambda: complete_old_keys(context), every=2),
-        context.repeat(verifier.recalls.sweep, every=SWEEP_EVERY),
+        context.repeat(verifier.recalls.end_needless, every=1),
+        context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(Spreader(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),

@@ -22,13 +22,13 @@ LOOKS, PAUSE = 15, 0.2  # At an upload that another process is copying.
 
 
 class UploadCopies:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, recalls: SingleRecalls | None = None) -> None:
         self._context = context
         self._look = looker(context)
         self._md5s = Md5s(context)
         self._scratches = Scratches(context)
         self._locality = Localities(context)
-        self._recalls = SingleRecalls(context)
+        self._recalls = recalls or SingleRecalls(context)
 
     async def finding(self, file: File, upload: Replica, *, recall: bool) -> Finding:
         """For an upload of which its store says the right size and checksum. Raises if it must be tried again.
