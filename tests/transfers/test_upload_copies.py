@@ -5,12 +5,15 @@ import hashlib
 import os
 import zlib
 from datetime import timedelta
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from kestrel.api.routes.copies import rucio_uploads
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
+from kestrel.decisions.transitions import was_pending
 from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
@@ -36,6 +39,10 @@ async def listed(rig):
 
     [replica] = await eventually(available)
     return rig.sites[rig.db.grid.stores[replica.store].name].root / (await rig.file("f")).path(replica)
+
+
+async def refuse(*_):
+    raise StorageError("COPY is not served", store=None, kind=Failure.OTHER)
 
 
 async def kinds(rig):
@@ -101,9 +108,6 @@ async def test_other_bytes_with_the_same_adler32_are_never_listed(start, size):
 
 
 async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, monkeypatch):
-    async def refuse(*_):
-        raise StorageError("COPY is not served", store=None, kind=Failure.OTHER)
-
     rig = await start()
     monkeypatch.setattr(Driver, "copy", refuse)
     file, replica, own = await written(rig)
@@ -112,6 +116,55 @@ async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, m
     async with rig.running(verifier):
         path = await listed(rig)
     assert path != own and path.read_bytes() == DATA
+
+
+async def answered_pending(rig, file, replica):
+    file = only(await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)])))
+    return file, file.still(replica)
+
+
+async def test_a_claim_by_rucios_client_that_the_store_leaves_open_counts_as_pending(start, monkeypatch):
+    async def note(_, claim):
+        return only(await rig.db.run(lambda tx: uploads.note_pending(tx, [claim])))
+
+    rig = await start()
+    file, replica, _ = await written(rig)
+    monkeypatch.setattr(rucio_uploads, "PENDING", Mock(one=note))
+    slow = Mock(check=AsyncMock(return_value=None))
+    await rucio_uploads._claim(Mock(shared=lambda _: slow), rig.store("A"), file)
+    assert was_pending((await rig.file("f")).still(replica))
+
+
+async def test_a_garbled_read_does_not_end_a_pending_upload(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    file, replica = await answered_pending(rig, file, replica)
+
+    async def garbled(*_):
+        yield bytes(len(DATA))
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(FileConsistencyMismatch):
+        patch.setattr(Driver, "get", garbled)
+        await rig.checker.claimed(file, replica, None)
+    assert (await rig.file("f")).lost
+    async with rig.running(verifier):
+        assert (await listed(rig)).read_bytes() == DATA
+
+
+@pytest.mark.parametrize("whole", [True, False])
+async def test_a_pending_upload_that_is_missing_is_lost_if_it_was_once_whole(start, monkeypatch, whole):
+    rig = await start()
+    monkeypatch.setattr(Driver, "copy", refuse)
+    file, replica, own = await written(rig)
+    if whole:
+        with pytest.raises(StorageError):
+            await rig.checker.claimed(file, replica, None)
+    file, _ = await answered_pending(rig, file, replica)
+    own.unlink()
+    assert await rig.checker.give_up(file, None)
+    assert await kinds(rig) == (["replica.bad"] if whole else [])
+    if whole:
+        assert (await rig.file("f")).lost
 
 
 async def test_a_wrong_copy_does_not_fail_a_good_upload(start):

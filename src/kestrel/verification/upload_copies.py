@@ -63,7 +63,7 @@ class UploadCopies:
         first = file.state is DidState.PROVISIONAL and sum(one.signed for one in file.replicas) <= 1
         trusted = first and file.bytes > self._context.db.grid[READ_DIRECTLY]
         if not trusted and (fault := await self._md5s.fault(file, upload)):
-            return Finding(file.id, upload, fault)
+            return Finding(file.id, upload, fault, sure=False)
         relay = len(upload_copies.tries(file, upload.store)) % 2 == 1  # Not every store can pull from itself.
         if not (copy := await self._scratches.copy_upload(file, upload, relay=relay)):
             return None
@@ -76,5 +76,5 @@ class UploadCopies:
         await self._scratches.release(file, copy)
         # A bad copy may be the fault of the write, so only the bytes themselves condemn an upload.
         if (fault := await fault_of(self._context, file, upload, read=True)) not in (None, MISSING):
-            return Finding(file.id, upload, fault)
+            return Finding(file.id, upload, fault, sure=False)
         raise Later(f"Its copy within the store is wrong: {wrong}.", blamed=upload.store)
