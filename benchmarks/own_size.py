@@ -85,7 +85,7 @@ async def change_store(db):
 
 async def remove_store(db):
     await db.run(lambda tx: tx.execute("INSERT INTO stores (name, url) VALUES ('EMPTY', 'https://empty')"))
-    await store_removal.remove(db, "EMPTY", "root")
+    await store_removal.remove(db, "EMPTY", partial(db.run, long=True))
     return 0
 
 

@@ -1,10 +1,17 @@
 import shutil
 from contextlib import ExitStack
 
+import hypothesis
 import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
+
+# The properties say nothing of speed, and a busy machine stalls any example now and then.
+hypothesis.settings.register_profile(
+    "unhurried", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("unhurried")
 
 # A worker takes a file at a time. These take minutes, so a run would wait for any of them that began late.
 LONGEST_FILES = (

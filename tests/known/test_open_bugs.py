@@ -11,17 +11,28 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.released import RELEASES, released_source
+
 HERE = Path(__file__).parent
 SCRIPTS = sorted(HERE.glob("*/*-*.py"))  # The others are their harnesses.
+
+
+@pytest.fixture(scope="module")
+def environment(tmp_path_factory):
+    """Today's `kestrel` is on the path, and RELEASED_KESTREL names that of the last release."""
+    programs, folder = Path(sys.executable).parent, tmp_path_factory.mktemp("release")
+    source = released_source(folder, RELEASES[-1])
+    (released := folder / "kestrel").write_text(f'#!/bin/sh\nPYTHONPATH="{source}" exec "{programs}/kestrel" "$@"\n')
+    released.chmod(0o755)
+    return os.environ | {"PATH": f"{programs}{os.pathsep}{os.environ['PATH']}", "RELEASED_KESTREL": str(released)}
 
 
 @pytest.mark.known
 @pytest.mark.timeout(1800)
 @pytest.mark.xfail(raises=AssertionError, reason="an open bug")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
-def test_the_bug_does_not_show(script):
-    path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
-    done = subprocess.run([sys.executable, script], cwd=HERE.parents[1], env=os.environ | {"PATH": path})
+def test_the_bug_does_not_show(script, environment):
+    done = subprocess.run([sys.executable, script], cwd=HERE.parents[1], env=environment)
     if done.returncode != 1:
         done.check_returncode()
     assert done.returncode == 0

@@ -11,6 +11,7 @@ import pytest
 
 from kestrel.launcher import roster, stalls
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha import stuck
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.stuck import end_abandoned_commits
 from kestrel.launcher.plan import Plan
@@ -142,3 +143,13 @@ async def test_a_program_that_is_stopped_while_its_command_waits_is_not_started(
             lambda: asyncio.to_thread(lambda: (starts := tmp_path / "starts").exists() and starts.read_text())
         )
     assert (tmp_path / "starts").read_text() == "2\n"
+
+
+def test_a_sender_that_is_idle_until_its_standby_has_replayed_a_timeline_is_not_watched(tmp_path):
+    with (
+        running_server(tmp_path) as server,
+        psycopg.connect(server.url(), autocommit=True) as db,
+        closing(psycopg.connect(server.url(), replication="true", application_name="standby", autocommit=True)),
+    ):
+        assert db.execute("SELECT state FROM pg_stat_replication").fetchall() == [("startup",)]
+        assert db.execute(stuck._SENDERS.replace("$1", "%s"), [["standby"]]).fetchall() == []

@@ -27,7 +27,7 @@ def main():
             def on_disk():
                 return len([path for path in disk.rglob("*") if path.is_file() and path.stat().st_size == 1000])
 
-            assert on_disk() == 4
+            assert within(90, lambda: on_disk() == 4)  # Once the clients' own paths have gone.
             if not CONTROL:  # What is left is the bare mount point.
                 disk.rename(site / "unmounted")
                 disk.mkdir()

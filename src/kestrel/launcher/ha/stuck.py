@@ -20,7 +20,9 @@ log = logging.getLogger(__name__)
 _SENDER_LOOKS = 10  # A second apart. A sender that works ends by itself once its standby has been silent for 5 s.
 _COPY_LOOKS = 900
 _DEPOSED_LOOKS = 3  # Patroni may know of a new leader before we do.
-_SENDERS = "SELECT pid, reply_time FROM pg_stat_replication WHERE application_name = ANY($1) AND state <> 'backup'"
+# In other states no replies come, as while a standby replays the rest of an old timeline.
+_SENDERS = """SELECT pid, reply_time FROM pg_stat_replication
+    WHERE application_name = ANY($1) AND state IN ('catchup', 'streaming')"""
 _COMMIT_LOOKS = 30  # Longer than the API or a daemon waits.
 _ABANDONED = """SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE wait_event = 'SyncRep' AND split_part(application_name, '@', 1) = ANY($1) AND pid = ANY($2)"""
