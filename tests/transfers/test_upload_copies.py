@@ -10,6 +10,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from kestrel.api.routes.copies import rucio_uploads
+from kestrel.catalogue.copies import loose_paths
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
@@ -116,6 +117,38 @@ async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, m
     async with rig.running(verifier):
         path = await listed(rig)
     assert path != own and path.read_bytes() == DATA
+
+
+async def test_a_second_copy_is_relayed_without_counting_on_the_failed_try(start, monkeypatch):
+    rig = await start()
+    await rig.upload("f", "B", DATA)
+    monkeypatch.setattr(Driver, "copy", refuse)
+    file, replica, _ = await written(rig)
+    after = await rig.checker.claimed(file, replica, None)
+    [copy] = after.verified(replica.store)
+    assert (rig.sites["A"].root / after.path(copy)).read_bytes() == DATA
+
+
+async def test_the_clients_path_goes_at_a_store_that_is_closed_to_readers(start):
+    rig = await start()
+    await rig.change("A", can_read=False)
+    file, replica, own = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) = 1 FROM replicas")
+    assert not own.exists() and (await listed(rig)).read_bytes() == DATA
+
+
+async def test_an_attempt_that_names_no_store_is_traced_by_its_path(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    file, failed, _ = await written(rig, "B", b"short")
+    with pytest.raises(FileConsistencyMismatch):
+        await rig.checker.claimed(file, failed, None)
+    file = await rig.file("f")
+    assert await rig.db.read(lambda tx: loose_paths.stores_of(tx, file, replica.incarnation)) == [replica.store]
+    assert await rig.db.read(lambda tx: loose_paths.stores_of(tx, file, failed.incarnation)) == []
 
 
 async def answered_pending(rig, file, replica):

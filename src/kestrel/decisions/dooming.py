@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.decisions.sparing import is_needed_source, needs_witness, spare, would_meet
+from kestrel.decisions.sparing import can_be_asked, is_needed_source, needs_witness, spare, would_meet
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
@@ -106,7 +106,7 @@ def _decide(
         vouched = intent.witnesses and all(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses
         )
-        closed = any(not grid.stores[witness.store].readable(file.seen_at) for witness in intent.witnesses)
+        closed = any(not can_be_asked(file, witness, replica, grid) for witness in intent.witnesses)
         stale = file.seen_at - intent.file.seen_at > WITNESS_VALIDITY
         if not vouched or stale or closed or (file.id, replica.incarnation) in witnessing:
             return Unvouched("Its witness must be checked again.", delay=0.2)

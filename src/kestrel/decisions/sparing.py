@@ -133,6 +133,13 @@ def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: dateti
     return witness.read_at is not None and since <= witness.read_at <= file.seen_at
 
 
+def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> bool:
+    """A store that is closed to readers still takes uploads. Its copy vouches only for what those left beside it."""
+    store = grid.stores[witness.store]
+    left_beside = doomed.store == store.id and not doomed.verified_at and not file.was_adopted(doomed)
+    return store.readable(file.seen_at) or (left_beside and store.writable(file.seen_at))
+
+
 def witnesses(file: File, doomed: Replica, grid: Grid) -> list[Replica]:
     """Other available copies whose stores can be asked, the likeliest to pass and to stay first."""
     locked = {lock.store for lock in file.locks}
@@ -141,7 +148,7 @@ def witnesses(file: File, doomed: Replica, grid: Grid) -> list[Replica]:
         for replica in file.replicas
         if replica.state is ReplicaState.AVAILABLE
         and replica.incarnation != doomed.incarnation
-        and grid.stores[replica.store].readable(file.seen_at)
+        and can_be_asked(file, replica, doomed, grid)
     ]
     return sorted(
         others,

@@ -12,7 +12,7 @@ from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Later
 from kestrel.runner.context import Context
 from kestrel.runner.worker import looker
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.checks import MISSING, fault_of
 from kestrel.verification.md5s import Md5s
 from kestrel.verification.scratch import Scratches
@@ -64,8 +64,7 @@ class UploadCopies:
         trusted = first and file.bytes > self._context.db.grid[READ_DIRECTLY]
         if not trusted and (fault := await self._md5s.fault(file, upload)):
             return Finding(file.id, upload, fault, sure=False)
-        relay = len(upload_copies.tries(file, upload.store)) % 2 == 1  # Not every store can pull from itself.
-        if not (copy := await self._scratches.copy_upload(file, upload, relay=relay)):
+        if not (copy := await self._write(file, upload)):
             return None
         try:
             if not (wrong := await fault_of(self._context, file, copy)):
@@ -78,3 +77,14 @@ class UploadCopies:
         if (fault := await fault_of(self._context, file, upload, read=True)) not in (None, MISSING):
             return Finding(file.id, upload, fault, sure=False)
         raise Later(f"Its copy within the store is wrong: {wrong}.", blamed=upload.store)
+
+    async def _write(self, file: File, upload: Replica) -> Replica | None:
+        """Not every store can pull from itself, so every second try is relayed."""
+        relay = len(upload_copies.tries(file, upload.store)) % 2 == 1
+        try:
+            return await self._scratches.copy_upload(file, upload, relay=relay)
+        except StorageError as error:
+            if relay or not file.available or error.kind not in (Failure.OTHER, Failure.DENIED):
+                raise
+        # With a witness elsewhere a failed try is deleted at once, and the next would not know of it.
+        return await self._scratches.copy_upload(file, upload, relay=True)
