@@ -307,3 +307,11 @@ async def test_copies_that_read_replicas_keep_within_their_stores_limits(start):
     rig.context.driver.copy = counted
     assert all(await asyncio.gather(*(scratches.proof_of(file, *file.available) for file in files)))
     assert max(most) <= 2
+
+
+async def test_an_upload_that_the_verifier_finishes_while_its_claim_is_checked_has_arrived(rig):
+    file, replica, path = await written(rig)
+    async with rig.running(verifier, reaper):
+        await rig.checker.claimed(file, replica, None)
+        await eventually(AsyncMock(side_effect=lambda: not path.exists()))
+    assert (await rig.checker.claimed(file, replica, None)).verified(replica.store)
