@@ -72,7 +72,7 @@ def test_the_old_primary_leads_again_if_the_new_one_loses_its_disk_before_any_st
 
 
 @pytest.mark.parametrize("which", [0, 2], ids=["primary", "spare"])
-def test_the_cluster_starts_although_one_disk_cannot_be_read(cluster, nodes, which):  # noqa: F811
+def test_the_catalogue_starts_although_one_disk_cannot_be_read(cluster, nodes, which):  # noqa: F811
     nodes.settle()
     cluster.sql("CREATE TABLE IF NOT EXISTS written AS SELECT 1 AS one")
     cluster.stop()

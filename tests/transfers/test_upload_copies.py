@@ -309,7 +309,8 @@ async def test_copies_that_read_replicas_keep_within_their_stores_limits(start):
     assert max(most) <= 2
 
 
-async def test_an_upload_that_the_verifier_finishes_while_its_claim_is_checked_has_arrived(rig):
+async def test_an_upload_that_the_verifier_finishes_while_its_claim_is_checked_has_arrived(start):
+    rig = await start()
     file, replica, path = await written(rig)
     async with rig.running(verifier, reaper):
         await rig.checker.claimed(file, replica, None)
