@@ -1,3 +1,3 @@
 """Kestrel keeps an experiment's files where its rules say."""
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"

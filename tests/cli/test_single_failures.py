@@ -11,6 +11,7 @@ from kestrel.client import Client
 from kestrel.client.connections import Server
 from kestrel.client.naming import name_files
 from kestrel.client.stores import Stores
+from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.names import Did
 
 GRID = """
@@ -174,3 +175,24 @@ def test_a_declaration_of_losses_has_its_figures_after_a_lost_answer(cluster, ru
     lost = lose_one_answer(monkeypatch, lambda _, path, body: "declare-lost" in path and b'"dry_run":false' in body)
     result = CliRunner().invoke(cli, ["audit", "declare-lost", "DOOMED", "--all", "--yes"])
     assert lost and "12 replicas" in result.output and "12 sole copies" in result.output
+
+
+@pytest.mark.parametrize("planned", [1, 2])
+def test_cancelling_a_downtime_exits_75_only_if_a_repeat_cannot_cancel_another(cluster, monkeypatch, planned):
+    for year in range(2998, 2998 + planned):
+        cluster.cli("store", "downtime", "SPARE", "--from", f"{year}-01-01T00:00Z", "--for", "2h")
+    monkeypatch.setattr(Client, "configured", lambda: Client(cluster.profile))
+    delete = Client.delete
+
+    def unanswered(self, *args, **query):
+        delete(self, *args, **query)
+        raise ServiceUnavailable("The server did not answer.")
+
+    monkeypatch.setattr(Client, "delete", unanswered)
+    result = CliRunner().invoke(cli, ["store", "downtime", "SPARE", "--cancel"])
+    if planned == 1:
+        assert result.exit_code == 75
+    else:
+        assert result.exit_code == 1
+        cluster.cli("store", "downtime", "SPARE", "--cancel", "--from", result.output.split("--from ")[1].split()[0])
+        assert cluster.json("store", "downtime", "SPARE")["start"].startswith("2999")

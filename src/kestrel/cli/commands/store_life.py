@@ -8,7 +8,7 @@ from kestrel.cli import connect, output
 from kestrel.cli.arguments import DURATION, Parsed
 from kestrel.cli.commands.store import store
 from kestrel.client import route
-from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.errors import KestrelError, ServiceUnavailable, TooManyRequests, UnsupportedOperation
 from kestrel.model.units import parse_moment
 
 MOMENT = Parsed("TIME", parse_moment)
@@ -32,16 +32,32 @@ def downtime(name: str, start: datetime | None, end: datetime | None, length: ti
     path = route("v1", "stores", name, "downtime")
     if length is not None:
         end = (start or datetime.now(UTC)) + length
-    if cancel:
-        if which := start.isoformat() if start else connect().get(path)["start"]:
-            connect().delete(path, start=which)
-    elif start or end:
-        connect().put(path, {"start": start, "end": end})
-    now = connect().get(path)
+    if cancel and not start:
+        now = _cancel_next(path)
+    else:
+        if start and cancel:
+            connect().delete(path, start=start.isoformat())
+        elif start or end:
+            connect().put(path, {"start": start, "end": end})
+        now = connect().get(path)
     span = ", and ".join(
         f"from {_utc(one['start'])} until {_utc(one['end']) or 'further notice'}" for one in (now, *now["later"])
     )
     output.show(now, f"{name} is down {span}." if now["start"] else f"{name} has no downtime scheduled.")
+
+
+def _cancel_next(path: str) -> Any:
+    """Returns the downtimes that are left. If there are any, the same command would cancel another."""
+    planned = connect().get(path)
+    try:
+        if planned["start"]:
+            connect().delete(path, start=planned["start"])
+        return connect().get(path)
+    except (ServiceUnavailable, TooManyRequests) as error:
+        if not planned["later"]:
+            raise
+        advice = f"It may have been cancelled, so repeat with --from {planned['start']} to spare the next one."
+        raise KestrelError(f"{error.message} {advice}") from error
 
 
 def _utc(moment: str | None) -> str | None:
