@@ -267,3 +267,24 @@ def test_a_rule_option_that_kestrel_lacks_is_refused_by_name(mei, dataset, optio
 
 def test_the_catalogue_adds_up_afterwards(cluster):
     cluster.check()
+
+
+def test_a_copy_that_is_wanted_and_not_begun_is_listed_as_missing(cluster, mei, new_file, dataset):
+    path = new_file()
+    mei.upload([item(path, dataset)])
+    cluster.wait_until(lambda: replicas(mei, path)["rses"])
+    with cluster.paused("mover"):
+        mei.add_replication_rule([did(dataset)], 1, "LYON_DISK")
+        cluster.wait_until(lambda: "LYON_DISK" in replicas(mei, path, all_states=True)["states"], 10)
+        listed = replicas(mei, path, all_states=True)
+        assert (listed["states"]["LYON_DISK"], list(listed["rses"])) == ("COPYING", ["GENEVA_DISK"])
+        assert "LYON_DISK" not in replicas(mei, path)["states"]
+        assert "(C) LYON_DISK" in mei.cli(
+            "replica", "list", "file", f"mei:{dataset}", "--missing", "--rses", "LYON_DISK"
+        )
+
+
+def test_a_dataset_that_is_to_be_erased_shows_when(mei, dataset):
+    mei.add_dataset("mei", dataset, lifetime=3600)
+    expiry = mei.get_metadata("mei", dataset)["expired_at"]
+    assert expiry and mei.get_did("mei", dataset)["expired_at"] == expiry

@@ -8,7 +8,7 @@ from functools import partial
 from typing import NamedTuple
 from uuid import UUID
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db.database import Database
@@ -23,6 +23,7 @@ SQL = statements_beside(__file__)
 
 PAGE = 1000
 HIDDEN = "hidden"  # Stands for the state of an available replica that an operator has hidden from readers.
+WANTED = "wanted"  # Stands for the state of a copy that a rule has locked, and that has not begun.
 WINDOW = 20_000  # File ids that a listing keeps in memory.
 _WINDOW_A_DATASET = 20  # Each window visits every dataset, so it grows with their number.
 _LAST_ID = 2**63 - 1
@@ -75,6 +76,13 @@ def _listed(packed: bytes, paths: list[tuple[int, str | None]] | None, hidden: l
         (store, HIDDEN if state == ReplicaState.AVAILABLE and id_ in (hidden or ()) else state, id_, path_of.get(id_))
         for store, state, id_, _ in replicas
     ]
+
+
+async def with_wanted(tx: Tx, files: list[Listed]) -> list[Listed]:
+    wanted: dict[int, list[ListedReplica]] = defaultdict(list)
+    for file, store in await tx.rows(SQL.wanted, [file.id for file in files]):
+        wanted[file].append((store, WANTED, 0, None))
+    return [structs.replace(file, replicas=[*file.replicas, *wanted[file.id]]) for file in files]
 
 
 async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIterator[tuple[Grid, list[Listed]]]:

@@ -30,6 +30,9 @@ WHERE id = ANY($1::bigint[]) AND state::text IN ('provisional', 'registered') OR
 -- name: replicas_of
 SELECT file, replicas, paths, hidden FROM listed_replicas WHERE file = ANY($1::bigint[]);
 
+-- name: wanted
+SELECT DISTINCT file, store FROM locks WHERE file = ANY($1::bigint[]) AND store > 0 AND NOT leaving;
+
 -- name: tops_of
 SELECT DISTINCT file, ancestor FROM contents, above(ARRAY[dataset])
 WHERE file = ANY($1::bigint[]) AND ancestor = ANY($2::bigint[]);

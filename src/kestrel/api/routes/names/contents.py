@@ -14,6 +14,7 @@ from kestrel.api.subjects import DESCRIPTIONS, ENTRIES
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.names import dids, listings
 from kestrel.catalogue.names.listings import Presence, Relative
 from kestrel.model.files import DidKind
@@ -50,6 +51,7 @@ class DidInfo(msgspec.Struct):
     adler32: str | None
     md5: str | None
     created_at: str | None
+    expired_at: str | None
 
 
 class Member(msgspec.Struct, gc=False):
@@ -129,9 +131,10 @@ def _dataset_replicas(grid: Grid, found: Iterable[Presence]) -> list[DatasetRepl
 @route("GET", "/dids/{scope}/{name}", Who.USER)
 async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo:
     one = await DESCRIPTIONS.one(call, Did(scope, name))
+    expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]))
     return DidInfo(
         *(scope, name, one.type, one.account, one.open, one.monotonic, one.length, one.bytes),
-        *(rucio_adler32(one.adler32), _hex(one.md5), rucio_date(one.created_at)),
+        *(rucio_adler32(one.adler32), _hex(one.md5), rucio_date(one.created_at), rucio_date(expiry.get(one.id))),
     )
 
 
