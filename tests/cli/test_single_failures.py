@@ -1,6 +1,7 @@
 """Each file of an upload or download ends as done, failed or unanswered, and a lost answer changes no figure."""
 
 import os
+import threading
 from pathlib import Path
 
 import pytest
@@ -196,3 +197,14 @@ def test_cancelling_a_downtime_exits_75_only_if_a_repeat_cannot_cancel_another(c
         assert result.exit_code == 1
         cluster.cli("store", "downtime", "SPARE", "--cancel", "--from", result.output.split("--from ")[1].split()[0])
         assert cluster.json("store", "downtime", "SPARE")["start"].startswith("2999")
+
+
+def test_an_upload_outlasts_a_store_that_is_down_for_some_seconds(cluster, run):
+    file = next(path for path in run.folder.rglob("*") if path.is_file())
+    cluster.fault("SPARE", "down")
+    cluster.sql("UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'SPARE'")
+    back = threading.Timer(3, cluster.fault, ["SPARE", "ok"])
+    back.start()
+    done = cluster.client.upload([file], to="SPARE", dataset=run.did)
+    back.join()
+    assert (len(done.sent), done.failed) == (1, {})

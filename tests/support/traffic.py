@@ -54,7 +54,8 @@ class Traffic:
             file = self._folder / secrets.token_hex(8)
             file.write_bytes(os.urandom(2000))
             with self._client() as client:  # A new one each time, as a new job would be, with the newest ca.pem.
-                client.upload([file], to="A", dataset=f"demo:set-{file.name}")
+                done = client.upload([file], to="A", dataset=f"demo:set-{file.name}")
+                assert done.sent, done
                 self._sent.append((file, client.add_rule(f"demo:set-{file.name}", where="B").id))
 
     def _judge(self):

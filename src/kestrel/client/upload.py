@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.names import Did
 
 TRIES = 3
+OUTAGE = 15.0  # Seconds for which a store that does not answer is waited for, as while it restarts.
 PATIENCE = 60.0  # Seconds, beyond the time that the store needs to settle.
 CHANGED = "It changed while it was being uploaded. Send it when its writer has finished."
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
@@ -31,6 +33,7 @@ class Upload:
         self._result = Uploaded()
         self._pending: dict[Any, Did] = {}  # By attempt.
         self._silences = 0
+        self._silent_since: float | None = None
         self._settled_at = 0.0  # No answer will change before then for the last file written.
 
     def run(self, patience: float | None) -> Uploaded:
@@ -70,12 +73,15 @@ class Upload:
             with self._reading(did):
                 sums[did] = sum_up(self._files[did], lambda _: self._crew.advance())
         failures: dict[Did, str] = {}
-        for attempt in range(TRIES):
+        for attempt in count():
+            if attempt >= TRIES:
+                awaited = self._silent_since and time.monotonic() < self._silent_since + OUTAGE
+                sums = {did: summed for did, summed in sums.items() if awaited and did in self._result.unanswered}
             if not sums:
                 break
-            time.sleep(0.5 * attempt)
-            failures = self._try(sums)
-            sums = {did: sums[did] for did in failures}
+            time.sleep(min(2**attempt // 2, 8) / 2)
+            failures = {did: why for did, why in failures.items() if did not in sums} | (again := self._try(sums))
+            sums = {did: sums[did] for did in again}
         self._result.failed |= failures
 
     def _try(self, sums: Mapping[Did, Summed]) -> dict[Did, str]:
@@ -88,7 +94,11 @@ class Upload:
         tickets = self._api.post("/v1/uploads", {"store": self._store, "dataset": str(self._dataset), "files": wanted})
         written, failures, meters = {}, {}, {}
         for did, ticket in zip(sums, tickets, strict=True):
-            if ticket["error"]:
+            if ticket["error"] and "store_silent" in ticket["error"]["details"]:
+                failures[did] = ticket["error"]["ExceptionMessage"]
+                self._result.unanswered.add(did)
+                self._silent_since = self._silent_since or time.monotonic()
+            elif ticket["error"]:
                 self._result.failed[did] = ticket["error"]["ExceptionMessage"]
                 if ticket["error"]["ExceptionClass"] in NAME_TAKEN:
                     self._result.names_taken.append(did)
@@ -110,7 +120,7 @@ class Upload:
                         self._crew.advance(1)
         rejected = self._finish(written)
         self._crew.advance(-len(rejected))
-        for did in failures | rejected:
+        for did in (failures | rejected).keys() & meters.keys():
             meters[did].undo()
         return failures | rejected
 
@@ -124,13 +134,14 @@ class Upload:
                 self._silences = 0
                 return f"{self._store} did not take it: {failure}."
             self._silences += 1
+            self._silent_since = self._silent_since or time.monotonic()
             away = f"{self._store} is not answering: {failure}."
             if self._silences >= SILENCES:
                 raise ServiceUnavailable(
                     f"{away} Repeat the command later to send the rest, or choose another store."
                 ) from None
             return away
-        self._silences = 0
+        self._silences, self._silent_since = 0, None
         return None
 
     def _finish(self, attempts: Mapping[Any, Did]) -> dict[Did, str]:
