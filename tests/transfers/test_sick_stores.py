@@ -7,7 +7,7 @@ import pytest
 
 from kestrel.daemons.mover import slow_stores
 from kestrel.decisions.scheduling import sources
-from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, Breakers
+from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, SAVE_EVERY, Breakers
 from kestrel.runner.context import Context
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
@@ -311,6 +311,19 @@ async def test_stores_that_fail_together_are_saved_together(start):
     breakers.close()
     assert await rig.value("SELECT count(DISTINCT xmin::text) FROM stores WHERE sickness IS NOT NULL") <= len(names) / 2
     assert await rig.value("SELECT count(*) FROM events WHERE kind = 'store.sick'") == len(names)
+
+
+async def test_verdicts_that_come_one_after_another_are_saved_together(start):
+    """As they do on a busy machine, where the pings end a little apart."""
+    names = [f"S{n}" for n in range(12)]
+    rig = await start(**{name: {} for name in names})
+    breakers, began, saving = Breakers(rig.context), time.monotonic(), []
+    for name in names:
+        saving.append(asyncio.ensure_future(breakers._record((rig.store(name).id, "away", time.monotonic()))))
+        await asyncio.sleep(0.05)
+    await asyncio.gather(*saving)
+    saves = await rig.value("SELECT count(DISTINCT xmin::text) FROM stores WHERE sickness IS NOT NULL")
+    assert 0 < saves <= 2 + (time.monotonic() - began) / SAVE_EVERY
 
 
 @pytest.mark.parametrize("cut_after", [0, 2], ids=["before the first ping", "during the second"])

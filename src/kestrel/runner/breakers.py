@@ -22,7 +22,6 @@ from kestrel.decisions.sightings import Sighting
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher
-from kestrel.runner.pace import Patience
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.redirectors import is_redirector
 
@@ -63,7 +62,7 @@ class Breakers:
         self._ours: Collection[int] = ()
         self._questions: Collection[int] = ()
         self._swept_at = -math.inf
-        self._record = Batcher(self._save, Patience(SAVE_EVERY, 1000))
+        self._saves, self._saved_at = Batcher(self._save), -math.inf
         self.suspects: set[int] = set()  # They have missed one ping, and are being given another.
 
     def heard(self, store: int, now: float) -> None:
@@ -196,6 +195,10 @@ class Breakers:
                 await asyncio.sleep(PING_EVERY)
         chart.recovered_at = time.monotonic()
 
+    async def _record(self, verdict: tuple[int, str | None, float]) -> None:
+        await asyncio.sleep(max(0, self._saved_at + SAVE_EVERY - time.monotonic()))
+        await self._saves(verdict)
+
     async def _save(self, verdicts: list[tuple[int, str | None, float]]) -> list[None]:
         """Each is a store, what is wrong with it if anything, and when that was found."""
 
@@ -207,6 +210,7 @@ class Breakers:
                 elif found_at > stale_before:
                     await health.trip(tx, id_, Direction.BOTH, problem)
 
+        self._saved_at = time.monotonic()
         await self._context.db.run(save)
         await self._context.db.refresh_grid()
         return [None] * len(verdicts)
