@@ -258,6 +258,12 @@ MUTATIONS = {
         "if False:",
         "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
     ),
+    "restore-how-far-seen": Mutation(
+        "launcher/archive/restoring.py",
+        "await source.has_seen(series, cuts)",
+        "await source.has_seen(series, [])",
+        "launcher/test_restoring_further.py::test_an_older_copy_that_was_restored_first_hides_nothing",
+    ),
     "recover-once": Mutation(
         "catalogue/restoring/refilling.py",
         "set(files) - await detached(tx, dataset, files)",

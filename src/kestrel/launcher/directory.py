@@ -53,6 +53,11 @@ class Directory:
         return self.root / "rucio.cfg"
 
     @property
+    def next_password(self) -> Path:
+        """Root's, from just before a restore's swap until it is in `client_config`."""
+        return self.root / "restoring.password"
+
+    @property
     def holds(self) -> Path:
         """The supervisor does not start a program while a file here has its name."""
         return self.root / "held"

@@ -3,6 +3,9 @@
 import asyncio
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
+
+import asyncpg
 
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
@@ -15,7 +18,8 @@ from kestrel.launcher.postgres import with_database
 from kestrel.storage.tokens import new_signing_key
 
 _NEWEST_NAME = "SELECT id, created_at FROM dids WHERE state = 'registered' ORDER BY id DESC LIMIT 1"
-_HAS_NAME = "SELECT true FROM dids WHERE id = $1 AND created_at = $2"
+_NEWEST_ACCOUNT = "SELECT id, created_at FROM accounts ORDER BY id DESC LIMIT 1"
+_HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
 
 
 class Past:
@@ -38,19 +42,25 @@ class Past:
         """Those that were replaced since the backup. They can no longer change, so the cluster need not wait."""
         async with replaced.opened(staged_url) as backup:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
-            horizon, newest = await backup.read(ledger.horizon), await backup.read(lambda tx: tx.row(_NEWEST_NAME))
+            horizon, unknown = await backup.read(ledger.horizon), await backup.read(_newest)
         found = {one.name: one for one in self._on_server if one.at > horizon}
+        live_answers = False
         with suppress(Unreadable):
             async with replaced.opened(live_url) as live:
                 found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
-                if newest and found.keys() <= done:  # With no restore since, only a disk that was put back lacks it.
-                    self._unseen |= not await live.read(lambda tx: tx.value(_HAS_NAME, *newest))
+                unknown, live_answers = await live.read(partial(_lacked, rows=unknown)), True
         for one in sorted((one for one in found.values() if one.name not in done), key=lambda one: one.at):
             self._earlier[one.name] = one
-            with suppress(Unreadable):
+            try:
                 async with replaced.opened(with_database(live_url, one.name)) as catalogue:
                     await catalogue.bring_up_to_date()
                     self._served.append(await catalogue.read(revocations.read))
+                    unknown = await catalogue.read(partial(_lacked, rows=unknown))
+            except Unreadable:
+                # It may have had the name, and orders on what nobody knows are called off. An account has no such net.
+                if not any(name.endswith(MISSING) for name in found.keys() - done):
+                    unknown.pop("dids", None)
+        self._unseen |= live_answers and bool(unknown)
         key = await asyncio.to_thread(new_signing_key)
         self._fresh = [(key.id, key.private_pem, datetime.fromtimestamp(0, UTC))]
 
@@ -80,3 +90,13 @@ class Past:
         if not self._trusted and (missing or not self._live_is_read):
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
         return list(dict.fromkeys(notes))
+
+
+async def _newest(tx: Tx) -> dict[str, asyncpg.Record]:
+    """By table. If no catalogue here has one of them, none has been as far as the backup."""
+    rows = {"dids": await tx.row(_NEWEST_NAME), "accounts": await tx.row(_NEWEST_ACCOUNT)}
+    return {table: row for table, row in rows.items() if row}
+
+
+async def _lacked(tx: Tx, rows: dict[str, asyncpg.Record]) -> dict[str, asyncpg.Record]:
+    return {table: row for table, row in rows.items() if not await tx.value(_HAS.format(table), *row)}

@@ -20,6 +20,7 @@ from kestrel.catalogue.policy import quotas
 from kestrel.catalogue.restoring import replaced, reports
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed
+from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import backup
 from kestrel.launcher.archive import upkeep
@@ -30,13 +31,14 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.past import Past
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected, quoted, with_database
-from kestrel.launcher.swap import swapping
+from kestrel.launcher.swap import Record, swapping
 from kestrel.model.accounts import ROOT
 from kestrel.model.errors import KestrelError
 from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
 
 _OWNER = "SELECT coalesce((SELECT datdba::regrole::text FROM pg_database WHERE datname = $1), quote_ident($2))"
 _NAMED = "SELECT datname FROM pg_database WHERE starts_with(datname, $1)"
+_ROOT_HASH = "SELECT password_hash FROM identities WHERE name = $1"
 _STAMP = "%Y%m%d_%H%M%S"
 
 
@@ -44,6 +46,7 @@ class Circumstances(NamedTuple):
     trusted: bool = False  # The operator says that nothing was undone or revoked unknown to the catalogues here.
     unseen: bool = False  # The backup goes further than this server has ever been.
     later: Path | None = None  # A dump of a later moment, to compare with.
+    record: Record | None = None  # For the server's administrator's database.
 
 
 async def restore(
@@ -81,20 +84,33 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
                     await migrate(later_url)
                 await past.add_later_moment(later_url, Earlier(f"{retired}_backup", now, covered=True))
             await past.read_earlier(url, staged_url)
-            async with swapping(admin_url, url, live, retired, names), AsyncExitStack() as stack:
+            async with swapping(admin_url, url, live, retired, names, given.record), AsyncExitStack() as stack:
                 old = None
                 with suppress(Unreadable):
                     old = await stack.enter_async_context(replaced.opened(url))
                 kept = await _root_password(old, plan, directory)
                 notes = await _take_over(past, old, staged_url, plan, directory, password := kept or new_password())
+                if not kept:
+                    write_private(directory.next_password, password)
         finally:
             with suppress(asyncpg.InterfaceError):
                 for name in names:
                     await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
-    if not kept:
-        write_client_config(directory, plan.api_urls, password, replace_login=True)
-        notes.append(f"root has a new password, which is in {directory.client_config}.")
-    return retired if old else None, notes
+    return retired if old else None, notes + await hand_over_password(directory)
+
+
+async def hand_over_password(directory: Directory) -> list[str]:
+    """Gives root the password that a restore made, if that came as far as its swap."""
+    if not directory.next_password.exists():
+        return []
+    plan, password = Plan.load(directory), directory.next_password.read_text()
+    with closing(Database(plan.database_url(directory), "restore", size=1)) as database:
+        current = await database.read(lambda tx: tx.value(_ROOT_HASH, ROOT))
+    if not await passwords.matches(current, password.encode()):
+        return []
+    write_client_config(directory, plan.api_urls, password, replace_login=True)
+    directory.next_password.unlink()
+    return [f"root has a new password, which is in {directory.client_config}."]
 
 
 async def _kept_databases(admin: asyncpg.Connection, live: str) -> list[Earlier]:
@@ -166,7 +182,7 @@ async def _root_password(old: Replaced | None, plan: Plan, directory: Directory)
 async def _password_among(tx: Tx, plan: Plan, directory: Directory) -> str | None:
     """The password in the cluster's folder that is root's in this catalogue."""
     assert plan.founding
-    current = await tx.value("SELECT password_hash FROM identities WHERE name = $1", ROOT)
+    current = await tx.value(_ROOT_HASH, ROOT)
     for password in filter(None, (plan.founding.root_password, read_rucio_config(directory.client_config).password)):
         if await passwords.matches(current, password.encode()):
             return password

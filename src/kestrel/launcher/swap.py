@@ -1,7 +1,7 @@
 """Puts one database in the place of another, so that nothing is acknowledged between a last look and the swap."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 
 import asyncpg
@@ -16,21 +16,24 @@ _DOOR_SHUT = """SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND granted A
     AND classid = 'pg_database'::regclass AND objid = $2)"""
 _END_SESSIONS = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE datid = $1 AND pid <> $2"
 
+Record = Callable[[asyncpg.Connection], Awaitable[None]]
+
 
 @asynccontextmanager
 async def swapping(
-    admin_url: str, live_url: str, live: str, replaced: str, staged: Mapping[str, str]
+    admin_url: str, live_url: str, live: str, replaced: str, staged: Mapping[str, str], record: Record | None
 ) -> AsyncIterator[None]:
     """Within this, every call to the live catalogue waits. On leaving it without an error, the swap is made.
 
     If this process dies or freezes first, the calls go on in the live catalogue. `staged` has the new name of each
-    database that was loaded, and one of those is `live`.
+    database that was loaded, and one of those is `live`. What `record` writes is committed with the swap.
     """
     renames = [f"ALTER DATABASE {quoted(a)} RENAME TO {quoted(b)}" for a, b in {live: replaced, **staged}.items()]
     async with connected(admin_url) as admin:
         if not (old := await admin.fetchval("SELECT oid FROM pg_database WHERE datname = $1", live)):
             yield  # It has been dropped. If one is made meanwhile, the renaming fails.
-            await admin.execute("; ".join(renames[1:]))
+            await admin.execute("; ".join([_FREEZE_LIMIT, "BEGIN", *renames[1:]]))
+            await _commit(admin, record)
             return
     async with connected(live_url) as seal, connected(admin_url) as admin, connected(admin_url) as usher:
         await _seal(seal, usher)
@@ -49,7 +52,13 @@ async def swapping(
             await renaming
         finally:
             renaming.cancel()
-        await admin.execute("COMMIT")
+        await _commit(admin, record)
+
+
+async def _commit(admin: asyncpg.Connection, record: Record | None) -> None:
+    if record:
+        await record(admin)
+    await admin.execute("COMMIT")
 
 
 async def _seal(seal: asyncpg.Connection, usher: asyncpg.Connection) -> None:

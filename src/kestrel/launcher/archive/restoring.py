@@ -4,12 +4,14 @@ import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from kestrel.decisions.backups import Cut
 from kestrel.launcher.archive import replay
-from kestrel.launcher.archive.folder import series_in
-from kestrel.launcher.archive.source import Kinship, primary
+from kestrel.launcher.archive.folder import Series, series_in
+from kestrel.launcher.archive.source import follow_on, primary
 from kestrel.launcher.comparison import Comparison, compare
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -44,34 +46,41 @@ async def restore(
         return Restored(None, *await restore_dump(plan, directory, folder, Circumstances(trusted)))
     if not plan.catalogue or not plan.founding:
         raise LaunchError("Restore on a machine that has a catalogue node.")
-    admin_url, unseen = plan.catalogue.admin_url(directory), True
-    if admin_url:
-        async with primary(admin_url) as source:
-            unseen = await source.kinship(found[-1]) is Kinship.FOREIGN
     await replay.catch_up(folder, to)
-    replay.choices(folder, to)  # It refuses what cannot be done.
+    chosen = replay.choices(folder, to)[0].series  # It refuses what cannot be done.
+    beside = series_in(chosen.root.parents[1]) or found  # A series that is named need not be the folder's last.
+    ends = {one: [*one.cuts()] for one in beside if one == chosen or one.number > chosen.number}
+    unseen = await _unseen(admin_url := plan.catalogue.admin_url(directory), ends)
     if unseen and not trusted:
         say(_UNSEEN)
     with _workplace(directory) as work:
         moment = await replay.dump(folder, to, work / "dump", plan.sizing, say)
-        later, notes = None, []
-        if to and unseen and moment < (latest := replay.last_moment(folder)):
-            # Only the backup knows what was revoked, spared and written after that moment.
-            say("This cluster has not seen the backup's latest moment, so that is read too, to compare with.")
+        later, notes, read = None, [], dict[Series, list[Cut]]({one: [] for one in beside if unseen})
+        for last in unseen[-1:]:
             try:
-                await replay.dump(folder, latest, work / "later", plan.sizing, say)
-                later = work / "later"
+                if last != chosen or (to and moment < replay.last_moment(last.root)):
+                    # Only the backup knows what was revoked, spared and written after that moment.
+                    say("This cluster has not seen the backup's latest moment, so that is read too, to compare with.")
+                    await replay.dump(last.root, replay.last_moment(last.root), work / "later", plan.sizing, say)
+                    later = work / "later"
+                reached = replay.last_moment(last.root)  # Another copy may have the WAL that this one lacks.
+                read[last] = [cut for cut in ends[last] if cut.at <= reached]
             except KestrelError as error:
                 notes = [f"The backup's latest moment could not be read, so what was lost is not known: {error}"]
         say("Loading it beside the running catalogue ...")
-        replaced, more = await swap_in(plan, directory, work / "dump", Circumstances(trusted, unseen, later))
-    if admin_url and unseen:
-        async with primary(admin_url) as source:
-            for series in series_in(found[-1].root.parents[1]) or found:  # Its own may lie beside the one named.
-                await source.inherit(series)
+        given = Circumstances(trusted, bool(unseen), later, partial(follow_on, read) if admin_url else None)
+        replaced, more = await swap_in(plan, directory, work / "dump", given)
     comparison = await compare(plan.database_url(directory), directory)
     comparison.notes[:0] = notes + more
     return Restored(moment, replaced, comparison)
+
+
+async def _unseen(admin_url: str | None, ends: dict[Series, list[Cut]]) -> list[Series]:
+    """Those that go further than any catalogue on this server has been."""
+    if not admin_url:
+        return list(ends)
+    async with primary(admin_url) as source:
+        return [series for series, cuts in ends.items() if not await source.has_seen(series, cuts)]
 
 
 @contextmanager

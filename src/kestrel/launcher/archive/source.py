@@ -3,10 +3,11 @@
 It counts each series' cuts in its administrator's database, which no restore swaps. A folder with a cut that the
 server has not counted was written by another cluster, or by this one before its disk was put back. The count is kept
 for each life of a server, since a disk that was put back begins a new one, and so can never catch up.
+A restore adds the cuts that it has read.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager
 from datetime import datetime
 from enum import Enum, auto
@@ -32,6 +33,9 @@ _TABLESPACES = "SELECT oid::text FROM pg_tablespace WHERE spcname NOT IN ('pg_de
 _KNOWN = "SELECT cuts, inherited FROM backup_series WHERE name = $1"
 _BEGIN = "INSERT INTO backup_series (name) VALUES ($1) ON CONFLICT DO NOTHING"
 _INHERIT = "INSERT INTO backup_series VALUES ($1, 0, true) ON CONFLICT (name) DO UPDATE SET inherited = true"
+_READ = """WITH counted AS (UPDATE backup_series SET cuts = greatest(cuts, $3) WHERE name = $1)
+    INSERT INTO backup_lives VALUES ($1, $2, $3)
+    ON CONFLICT (series, life) DO UPDATE SET cuts = greatest(backup_lives.cuts, excluded.cuts)"""
 _CUT = """WITH counted AS (UPDATE backup_series SET cuts = cuts + 1 WHERE name = $1 RETURNING cuts)
     INSERT INTO backup_lives SELECT $1, extract(epoch FROM pg_postmaster_start_time())::text, cuts FROM counted
     ON CONFLICT (series, life) DO UPDATE SET cuts = excluded.cuts RETURNING cuts, now(), life,
@@ -54,21 +58,27 @@ class Source:
 
     async def kinship(self, series: Series) -> Kinship:
         cuts = await asyncio.to_thread(series.cuts)  # First, since another machine may be making more.
-        for counted, inherited in await self._rows(_KNOWN, series.name):
+        for _, inherited in await self._rows(_KNOWN, series.name):
             if inherited:
                 return Kinship.INHERITED
+            if await self.has_seen(series, cuts):
+                return Kinship.OWN
+        return Kinship.FOREIGN
+
+    async def has_seen(self, series: Series, cuts: Collection[Cut]) -> bool:
+        """Whether this server made them, or a restore here read as far. Another copy of a series may go further."""
+        for counted, _ in await self._rows(_KNOWN, series.name):
             lives = {"": counted}
             if named := [cut.life for cut in cuts if cut.life]:
                 lives |= {row["life"]: row["cuts"] for row in await self._rows(_LIVES, series.name, named)}
-            if all(cut.number <= lives.get(cut.life, 0) for cut in cuts):
-                return Kinship.OWN
-        return Kinship.FOREIGN
+            return all(cut.number <= lives.get(cut.life, 0) for cut in cuts)
+        return False
 
     async def begin(self, series: Series) -> None:
         await self._rows(_BEGIN, series.name)
 
     async def inherit(self, series: Series) -> None:
-        await self._rows(_INHERIT, series.name)
+        await follow_on({series: ()}, self._connection)
 
     async def cut(self, series: Series) -> Cut:
         """It returns once the standby has it, so no failover takes a cut back."""
@@ -111,6 +121,14 @@ class Source:
 
     async def _rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
         return await self._connection.fetch(statement, *arguments, timeout=_PATIENCE)
+
+
+async def follow_on(read: Mapping[Series, Collection[Cut]], admin: asyncpg.Connection) -> None:
+    """The server writes to none of these series again, and has seen each as far as its cuts."""
+    for series, cuts in read.items():
+        await admin.execute(_INHERIT, series.name, timeout=_PATIENCE)
+        for cut in cuts:
+            await admin.execute(_READ, series.name, cut.life, cut.number, timeout=_PATIENCE)
 
 
 @asynccontextmanager

@@ -1,0 +1,98 @@
+"""A server has seen a backup only as far as it wrote or read it."""
+
+import asyncio
+import shutil
+import subprocess
+from contextlib import asynccontextmanager
+
+import pytest
+
+from kestrel.launcher import restore
+from kestrel.launcher.archive import restoring
+from kestrel.launcher.archive.folder import series_in
+from kestrel.launcher.plan import Plan
+from kestrel.model.errors import ServiceUnavailable
+from tests.launcher.test_continuous_backup import backed_up, upload  # noqa: F401
+from tests.support.backups import now, wait_until_backed_up
+from tests.support.traffic import GRID
+
+pytestmark = pytest.mark.slow
+
+
+def status(cluster, account):
+    return cluster.sql("SELECT status FROM accounts WHERE name = %s", [account])[0]["status"]
+
+
+def test_an_older_copy_that_was_restored_first_hides_nothing(backed_up, start_cluster, tmp_path):  # noqa: F811
+    old = backed_up({"backup.to": (folder := tmp_path / "backup")})
+    upload(old, tmp_path, "spared")
+    old.cli("erase", "demo:spared-set")
+    wait_until_backed_up(old)
+    with old.held("backup"):
+        shutil.copytree(folder, copy := tmp_path / "copy")
+    moment = now(old).isoformat()
+    old.cli("erase", "demo:spared-set", "--undo")
+    upload(old, tmp_path, "newer")
+    wait_until_backed_up(old)
+    old.stop()
+
+    new = start_cluster(grid=GRID)
+    new.cli("restore", copy, "--yes", "--trust-backup")
+    assert new.json("restore", folder, "--to", moment, "--yes")["lost"]["file"] == 1
+    assert new.json("erase", "--list") == []
+    assert "cannot know" not in new.cli("restore", folder, "--yes").stderr  # By now it has read all.
+
+
+def test_a_newer_dump_than_any_catalogue_here_revives_no_account(start_cluster, tmp_path):
+    old, new = start_cluster(grid=GRID), start_cluster(grid=GRID)
+    old.cli("backup", tmp_path / "older")
+    old.cli("account", "add", "mallory")
+    old.cli("backup", tmp_path / "newer")
+    old.cli("account", "suspend", "mallory")
+    new.cli("restore", tmp_path / "older", "--yes")
+    new.cli("restore", tmp_path / "newer", "--yes")
+    assert status(new, "mallory") == "suspended"
+
+
+def test_a_disk_that_was_put_back_is_noticed_when_an_earlier_series_is_named(backed_up, start_cluster, tmp_path):  # noqa: F811
+    settings = {"backup.to": (folder := tmp_path / "backup")}
+    backed_up(settings, grid=GRID + "[accounts.mei]").stop()
+    cluster = start_cluster(settings, grid=GRID)
+    cluster.cli("restore", folder, "--yes", "--trust-backup")
+    wait_until_backed_up(cluster)
+    cluster.stop()
+    subprocess.run(["cp", "-a", cluster.dir / "catalogue", tmp_path / "snapshot"], check=True)
+    cluster.start()
+    cluster.cli("account", "suspend", "mei")
+    wait_until_backed_up(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.dir / "catalogue")
+    (tmp_path / "snapshot").rename(cluster.dir / "catalogue")
+    cluster.start()
+    cluster.cli("restore", series_in(folder)[0].root, "--yes", "--trust-backup")
+    assert status(cluster, "mei") == "suspended"
+
+
+def test_a_restore_that_dies_just_after_its_swap_leaves_a_backup_and_a_way_in(
+    backed_up,  # noqa: F811
+    start_cluster,
+    tmp_path,
+    monkeypatch,
+):
+    settings = {"backup.to": (folder := tmp_path / "backup")}
+    backed_up(settings).stop()
+    new, swapping = start_cluster(settings, grid=GRID), restore.swapping
+    new.sql("UPDATE identities SET password_hash = NULL")  # So root gets a new password.
+
+    @asynccontextmanager
+    async def dying(*arguments):
+        async with swapping(*arguments):
+            yield
+        raise ServiceUnavailable("The machine has lost its power.")
+
+    monkeypatch.setattr(restore, "swapping", dying)
+    with pytest.raises(ServiceUnavailable):
+        asyncio.run(restoring.restore(Plan.load(new.directory), new.directory, folder, None, print, False))
+    assert "new password" in new.cli("recover").stderr
+    new.cli("account", "list")
+    wait_until_backed_up(new)
