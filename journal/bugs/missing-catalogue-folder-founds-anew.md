@@ -7,9 +7,12 @@
 **Cause.** `initdb` ran whenever the data folder was missing.
 
 **Fix.** `catalogue.id` records the catalogue, and a missing or other one is refused, at each start of the server. A folder of an
-earlier release counts as founded if its roster has an API process.
+earlier release counts as founded if its roster has an API process. The file also says that the database has been filled. From then on
+one that was dropped, or an empty one at `--database-url`, is refused before anything is written to it.
 
-**Cost.** After a lost disk, the operator removes that file before restoring.
+**Cost.** After a lost disk, a move to another server, or a restart with the database dropped, the operator removes that file before
+restoring. A machine with a new folder cannot know, and founds a catalogue if it finds no database.
 
 **Test.** `tests/launcher/test_belonging.py`, `test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up`, seen to
 fail without the comparison of identifiers. `test_last_release.py` covers old folders. The find's script is clean.
+`test_a_database_that_was_dropped_is_not_founded_anew_unasked` and `test_an_empty_database_at_another_url_is_not_founded` were both seen to fail without the record.

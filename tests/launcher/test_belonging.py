@@ -2,8 +2,10 @@
 
 import os
 import subprocess
+from urllib.parse import urlsplit
 
 import msgspec
+import psycopg
 import pytest
 
 from kestrel.catalogue.db.migrate import migrate
@@ -16,11 +18,12 @@ from kestrel.launcher.roster import Entry, Roster, Running
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context
-from tests.support.database import running_server
+from tests.support.backups import as_admin
+from tests.support.database import fresh_database, running_server
 
 
-def refusal(cluster):
-    result = cluster.cli("up", "--detach", f"--until-exit-of={os.getpid()}", check=False)
+def refusal(cluster, *options, **running):
+    result = cluster.cli("up", "--detach", f"--until-exit-of={os.getpid()}", *options, check=False, **running)
     assert result.returncode == 1
     return result.stderr
 
@@ -51,6 +54,31 @@ def test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up(st
     cluster.stop()
     cluster.start()
     assert cluster.sql("SELECT to_regclass('written') AS found") == [{"found": None}]
+
+
+def test_a_database_that_was_dropped_is_not_founded_anew_unasked(start_cluster, tmp_path):
+    cluster = start_cluster(grid="[stores.ONE]")
+    cluster.cli("account", "add", "kept")
+    cluster.cli("backup", tmp_path / "backup")
+    as_admin(cluster, "DROP DATABASE kestrel WITH (FORCE)")
+    cluster.stop()
+    assert "missing or empty" in refusal(cluster)
+    cluster.directory.catalogue_id.unlink()
+    cluster.start()
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    assert cluster.sql("SELECT name FROM accounts WHERE name = 'kept'")
+
+
+def test_an_empty_database_at_another_url_is_not_founded(start_cluster, database_url, postgres_server):
+    cluster = start_cluster(grid="[stores.ONE]", database_url=database_url)
+    cluster.stop()
+    with fresh_database(postgres_server) as wrong, psycopg.connect(wrong) as db:
+        password = urlsplit(wrong).password
+        option, env = f"--database-url={wrong.replace(f':{password}@', '@')}", {"PGPASSWORD": password}
+        assert "missing or empty" in refusal(cluster, option, env=cluster.environment | env)
+        assert db.execute("SELECT to_regclass('migrations')").fetchall() == [(None,)]
+    cluster.start()
+    assert cluster.database_url == database_url
 
 
 async def test_a_process_uses_no_other_catalogue_than_its_machines(database_url, tmp_path):

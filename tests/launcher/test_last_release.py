@@ -94,7 +94,7 @@ def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(t
 
 def assert_knows_its_catalogue(cluster):
     [row] = cluster.sql("SELECT system_identifier::text FROM pg_control_system()")
-    assert cluster.directory.catalogue_id.read_text().strip() == row["system_identifier"]
+    assert cluster.directory.catalogue_id.read_text().split() == [row["system_identifier"], "founded"]
 
 
 def assert_whole(cluster, contents):

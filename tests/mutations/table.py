@@ -217,6 +217,12 @@ MUTATIONS = {
         "own != system",
         "launcher/test_belonging.py::test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up",
     ),
+    "founded-anew": Mutation(
+        "launcher/machine.py",
+        "belonging.note_founded(self._directory)",
+        "pass",
+        "launcher/test_belonging.py::test_a_database_that_was_dropped_is_not_founded_anew_unasked",
+    ),
     # Restoring and migrating.
     "restore-seal": Mutation(
         "launcher/swap.py",

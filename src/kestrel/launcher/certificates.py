@@ -32,17 +32,19 @@ class Authority:
             _create(self._current)
         self._load()
 
-    def advance(self) -> int:
-        """Takes the next step, and returns its number: trust a new key, sign with it, and distrust the old one."""
-        if self._next.ca_file.exists():
+    @property
+    def next_step(self) -> int:
+        """Of three: trust a new key, sign with it, and distrust the old one."""
+        return 2 if self._next.ca_file.exists() else 3 if self._previous.folder.exists() else 1
+
+    def advance(self) -> None:
+        if self.next_step == 1:
+            _create(self._next)
+        elif self.next_step == 2:
             move_durably(self._current.folder, self._previous.folder)
             self._load()
-            return 2
-        if self._previous.folder.exists():
+        else:
             shutil.rmtree(self._previous.folder)
-            return 3
-        _create(self._next)
-        return 1
 
     def trusted(self) -> bytes:
         ages = (self._previous, self._current, self._next)

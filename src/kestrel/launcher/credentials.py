@@ -21,6 +21,19 @@ def authorities(home: Directory) -> tuple[Authority, Authority]:
     return Authority(home.authority(home.identity)), Authority(home.authority(home.consensus_identity))
 
 
+def replace_authorities(home: Directory) -> int:
+    """Takes the next step, and returns its number. One that failed before all was issued is taken again."""
+    both, unfinished = authorities(home), home.authority(home.identity).with_name("unfinished-step")
+    step = int(unfinished.read_text()) if unfinished.exists() else both[0].next_step
+    write_private(unfinished, str(step))
+    for authority in both:
+        if authority.next_step == step:
+            authority.advance()
+    issue_certificates(home, renew=True)
+    unfinished.unlink()
+    return step
+
+
 def issue_certificates(home: Directory, *, renew: bool) -> None:
     """Without `renew`, a certificate that is there stays, if it names the right hosts."""
     service, consensus = authorities(home)

@@ -1,6 +1,7 @@
 """Brings a catalogue from an empty server to one that Kestrel's processes can use."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
@@ -13,8 +14,11 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import settings, stores
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.plan import Contents, Founding
 from kestrel.launcher.postgres import OWNER, connect_when_accepting, connected
+from kestrel.model.grid_file import GridFile
+from kestrel.model.stores import Store
 from kestrel.storage.tokens import new_signing_key
 
 _FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
@@ -27,6 +31,16 @@ async def system_of(url: str) -> str:
             async with connected(url) as connection:
                 return str(await connection.fetchval(SYSTEM, timeout=5))
         await asyncio.sleep(0.05)
+
+
+async def is_founded(url: str, admin_url: str | None) -> bool:
+    """It waits for a server that is ours."""
+    if admin_url:
+        await (await connect_when_accepting(admin_url)).close()
+    with suppress(asyncpg.InvalidCatalogNameError, asyncpg.UndefinedTableError):
+        async with connected(url) as connection:
+            return bool(await connection.fetchval(_FOUNDED))
+    return False
 
 
 async def create_database(admin_url: str, url: str) -> None:
@@ -55,6 +69,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
             await bootstrap(tx, founding.root_password, key.id, key.private_pem)
             contents = founding.contents
         if contents.grid is not None:
+            _refuse_to_displace(contents.grid, await stores.hold(tx))
             await apply(tx, contents.grid)
         await stores.state_kinds(tx, changes.standin_kinds)
         await settings.change(tx, contents.settings)
@@ -62,6 +77,15 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
     await migrate(url)
     with closing(Database(url, "launcher", size=1)) as database:
         await database.run(work, long=True)
+
+
+def _refuse_to_displace(grid: GridFile, known: Mapping[str, Store]) -> None:
+    for name, entry in grid.stores.items():
+        if entry.standin is not None and name in known and known[name].url not in ("", entry.url):
+            raise LaunchError(
+                f"The store {name} is at {known[name].url}. The grid file gives it no url, which would put an empty "
+                "stand-in in its place. Add the url. Nothing was changed."
+            )
 
 
 async def wait_until_founded(url: str) -> None:

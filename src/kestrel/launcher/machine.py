@@ -12,7 +12,7 @@ import psutil
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher import belonging, founding, programs, roster
 from kestrel.launcher.archive import upkeep
-from kestrel.launcher.catalogues import External, Replicated
+from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.health import wait_until_redundant
@@ -35,7 +35,7 @@ class Machine:
     async def run(self, on_ready: Callable[[], None], owner: Running | None) -> None:
         """Runs until SIGTERM or SIGINT, or until `owner` has ended."""
         clear_leftovers(self._directory, self._plan)
-        if (catalogue := self._plan.catalogue) and not isinstance(catalogue, External):
+        if catalogue := self._plan.catalogue:
             belonging.note_earlier_release(self._directory)
             catalogue.check(self._directory)
         require_free(self._plan.bind, self._plan.ports())
@@ -103,10 +103,13 @@ class Machine:
             return False
         while True:
             try:
+                if belonging.was_founded(self._directory) and not await founding.is_founded(url, admin_url):
+                    raise belonging.gone(self._directory)
                 if admin_url:
                     await founding.create_database(admin_url, url)  # Until this commit, a founding may begin again.
                     belonging.require(self._directory, await founding.system_of(url), "the one that answers")
                 await founding.fill(url, self._plan.founding, self._changes)
+                belonging.note_founded(self._directory)
                 return await upkeep.declare(self._plan, self._directory)
             except (*CONNECTION_ERRORS, ServiceUnavailable) as error:
                 if not admin_url:  # Someone else's server, which we cannot expect to come up.

@@ -84,7 +84,8 @@ class Plan(msgspec.Struct, kw_only=True):
         table = msgspec.to_builtins(known.table) if known and entry.standin is None else entry.standin or {}
         self.standins[name] = Standin.declare(name, known.port if known else port, tape, table)
         entry.url, entry.standin = self.standins[name].url(self.host), {}
-        entry.kind = entry.kind or self.standins[name].kind
+        if not known or known.kind != self.standins[name].kind:  # Otherwise an operator's choice stays.
+            entry.kind = entry.kind or self.standins[name].kind
 
     def standin_kinds(self) -> dict[str, StoreKind]:
         """By URL. A catalogue or a backup from before stores had kinds lacks them."""

@@ -39,6 +39,7 @@ from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
 _OWNER = "SELECT coalesce((SELECT datdba::regrole::text FROM pg_database WHERE datname = $1), quote_ident($2))"
 _NAMED = "SELECT datname FROM pg_database WHERE starts_with(datname, $1)"
 _ROOT_HASH = "SELECT password_hash FROM identities WHERE name = $1"
+_ANY_TEXT = "TEMPLATE template0 ENCODING 'UTF8' LOCALE_PROVIDER libc LOCALE 'C'"  # Whatever the server's default.
 _STAMP = "%Y%m%d_%H%M%S"
 
 
@@ -74,7 +75,7 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
         try:
             for name in names:
                 await admin.execute("SELECT pg_advisory_lock(hashtext($1))", name)
-                await admin.execute(f"CREATE DATABASE {quoted(name)} OWNER {owner} TEMPLATE template0")
+                await admin.execute(f"CREATE DATABASE {quoted(name)} OWNER {owner} {_ANY_TEXT}")
             await _load(folder, staged_url := with_database(url, staged), plan)
             past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen)
             if given.later:
@@ -139,7 +140,8 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
             await access.revoke_all(tx)  # Some may have been revoked since the backup.
             await feed.restart(tx)
             await quotas.count_anew(tx)
-            known = plan.standins.keys() & (await stores.hold(tx)).keys()
+            held = await stores.hold(tx)
+            known = [name for name, one in plan.standins.items() if name in held and one.may_be(held[name])]
             await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
             await stores.state_kinds(tx, plan.standin_kinds())
             await tx.flush()

@@ -11,7 +11,7 @@ from kestrel.launcher.options import Options
 from kestrel.model.errors import InvalidObject
 from kestrel.model.names import check_store_word
 from kestrel.model.spelling import suggestion
-from kestrel.model.stores import StoreKind
+from kestrel.model.stores import Store, StoreKind
 from kestrel.model.units import parse_duration, parse_size
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import PREFIX, StoreSpec, TapeSpec
@@ -55,6 +55,10 @@ class Standin(msgspec.Struct, frozen=True):
         """That of the system which it imitates."""
         system = self.table.dialect.partition("-")[0]
         return StoreKind.STANDIN if system == "plain" else StoreKind(system)
+
+    def may_be(self, store: Store) -> bool:
+        """Whether that can be this one as another cluster ran it, and not a real store of the same name."""
+        return store.url.endswith(PREFIX) and store.kind in (None, StoreKind.STANDIN, self.kind)
 
     def url(self, host: str) -> str:
         return f"https://{host}:{self.port}{PREFIX}"

@@ -102,6 +102,13 @@ async def _missing(connection: asyncpg.Connection) -> list[Path]:
 async def _check_server(connection: asyncpg.Connection) -> None:
     if (version := connection.get_server_version().major) < OLDEST_SERVER:
         raise KestrelError(f"Kestrel needs PostgreSQL {OLDEST_SERVER} or later, and this server is {version}.")
+    encoding = connection.get_settings().server_encoding
+    # One that an earlier release founded must still open.
+    if encoding not in ("UTF8", "SQL_ASCII") and not await connection.fetchval("SELECT to_regclass('migrations')"):
+        raise KestrelError(
+            f"This database's encoding, {encoding}, cannot hold all of users' text. "
+            "Make it with: CREATE DATABASE NAME TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C'"
+        )
     slots = await connection.fetchval(
         "SELECT current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int"
     )

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import click
+from click.core import ParameterSource
 
 from kestrel.cli.root import Command
 from kestrel.launcher.directory import Directory
@@ -17,6 +18,7 @@ from kestrel.model.node import NodeConfig
 
 T = TypeVar("T")
 
+_CATALOGUE = ("KESTREL_DATABASE_URL", "KESTREL_CATALOGUE_ID")
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 
@@ -43,10 +45,21 @@ directory_option = click.option(
 
 
 def node_config(directory: Directory) -> NodeConfig:
-    if "KESTREL_DATABASE_URL" in os.environ or not directory.plan.exists():
-        return NodeConfig.from_environment(os.environ)
+    """A folder that is named on the command line outweighs the environment's catalogue."""
     from kestrel.launcher.plan import Plan
 
+    if click.get_current_context().get_parameter_source("directory") is ParameterSource.COMMANDLINE:
+        own = Plan.load(directory).environment(directory)
+        return NodeConfig.from_environment(own | dict(os.environ) | {key: own[key] for key in _CATALOGUE})
+    return process_config(directory)
+
+
+def process_config(directory: Directory) -> NodeConfig:
+    """For `kestrel run`, whose variables each outweigh the folder's."""
+    from kestrel.launcher.plan import Plan
+
+    if "KESTREL_DATABASE_URL" in os.environ or not directory.plan.exists():
+        return NodeConfig.from_environment(os.environ)
     return NodeConfig.from_environment(Plan.load(directory).environment(directory) | dict(os.environ))
 
 

@@ -29,12 +29,13 @@ def rotate() -> None:
 @click.option("--authority", is_flag=True, help="Take the next of the three steps that replace the authority too.")
 def certificates(directory: Directory, authority: bool) -> None:
     """Issue new certificates, in a local cluster's folder or in the one that `kestrel deploy` wrote."""
-    from kestrel.launcher.credentials import authorities, issue_certificates
+    from kestrel.launcher.credentials import issue_certificates, replace_authorities
 
     if not directory.authority(directory.identity).exists():
         raise LaunchError(f"{directory.root} holds no authority. Use the folder that `kestrel deploy` wrote.")
-    step = max(each.advance() for each in authorities(directory)) if authority else None
-    issue_certificates(directory, renew=True)
+    step = replace_authorities(directory) if authority else None
+    if not authority:
+        issue_certificates(directory, renew=True)
     then = (
         "Run" if directory.plan.exists() else "Copy each machine's tls folder to it, and run on one machine at a time"
     )
