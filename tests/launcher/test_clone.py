@@ -1,14 +1,16 @@
+import shutil
 import signal
 import subprocess
 import sys
 from contextlib import closing
+from types import SimpleNamespace
 
 import psutil
 import psycopg
 import pytest
 
-from kestrel.launcher import data_folder, roster
-from kestrel.launcher.ha import clone, patroni
+from kestrel.launcher import binaries, data_folder, roster, unprivileged
+from kestrel.launcher.ha import clone, half_rewound, patroni
 from kestrel.launcher.ha.copying import copies_into
 from tests.support.cluster import wait_until
 from tests.support.database import running_server
@@ -69,3 +71,45 @@ def test_a_clone_is_the_data_folder_only_when_it_is_whole_and_one_left_behind_ha
         assert list(data.parent.iterdir()) == [data]
         assert data_folder.control(data).system == data_folder.control(server.data).system
     assert roster.wait_until_gone([copy.process for copy in copies], 30)
+
+
+def clone_from(server, data):
+    data.parent.mkdir(exist_ok=True)
+    assert clone.clone([*patroni.clone_command(), f"--pgdata={data}", *AS_PATRONI, f"--dbname={server.url()}"]) == 0
+
+
+def test_a_tablespaces_folder_that_is_in_use_is_left_alone_and_stops_no_clone(tmp_path):
+    (space := tmp_path / "a=space").mkdir()
+    unprivileged.hand_over(space)
+    with running_server(tmp_path) as server, psycopg.connect(server.url(), autocommit=True) as db:
+        db.execute(f"CREATE TABLESPACE fast LOCATION '{space}'")
+        db.execute("CREATE TABLE kept TABLESPACE fast AS SELECT 1")
+        [(file,)] = db.execute("SELECT pg_relation_filepath('kept')")
+        for _ in range(3):
+            clone_from(server, data := tmp_path / "node" / "postgres")
+            aside = half_rewound.set_aside(data)
+            assert (aside / file).exists() and not (aside / file).samefile(server.data / file)
+        assert len(list(space.iterdir())) == 2  # The server's, and that of the last disk that was set aside.
+
+
+def test_a_disk_that_was_set_aside_makes_room_only_if_it_must_and_two_nodes_hold_all(tmp_path, monkeypatch):
+    (aside := half_rewound.aside_of(data := tmp_path / "node" / "postgres")).mkdir(parents=True)
+
+    def is_kept(free):
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free))
+        clone_from(server, data)
+        shutil.rmtree(data)
+        return aside.exists()
+
+    with running_server(tmp_path) as server, psycopg.connect(server.url(), autocommit=True) as db:
+        db.execute("ALTER SYSTEM SET synchronous_standby_names = '*'")
+        db.execute("SELECT pg_reload_conf()")
+        assert is_kept(free=0)
+        (wal := tmp_path / "wal").mkdir()
+        standby = subprocess.Popen([binaries.program("pg_receivewal"), "--synchronous", "-D", wal, "-d", server.url()])
+        try:
+            wait_until(lambda: db.execute("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'").rowcount)
+            assert is_kept(free=2**40) and not is_kept(free=0)
+        finally:
+            standby.kill()
+            standby.wait()

@@ -102,6 +102,19 @@ def test_a_node_that_was_short_of_room_before_it_became_the_primary_hands_over(r
     (disk / "filler").unlink()
 
 
+def test_the_lead_goes_to_the_third_node_if_both_others_are_short_of_room(replicated):
+    cluster, probe = replicated
+    primary, standby, spare = (nodes := Nodes(cluster)).settle()
+    root = Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}")
+    for name in (standby, primary):
+        with (root / name / "filler").open("wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(root / name).free - 120 * 2**20)
+        probe.wait_for_writes(500)
+    cluster.wait_until(lambda: nodes.view().leader == spare)
+    for name in (standby, primary):
+        (root / name / "filler").unlink()
+
+
 def test_calls_are_refused_while_all_three_disks_are_full(replicated):
     cluster, _ = replicated
     Nodes(cluster).settle()

@@ -1,8 +1,10 @@
 """No disk leads that may lack an acknowledged write, and no single bad disk keeps the catalogue down."""
 
+import json
 import shutil
 from contextlib import ExitStack
 
+import psycopg
 import pytest
 
 from kestrel.launcher.ha.node import NODE_NAMES
@@ -50,6 +52,60 @@ def test_a_primary_that_was_stopped_in_good_order_needs_no_other_holder(cluster,
             cluster.cli("start", primary)
             probe.wait_for_writes()
             assert cluster.primary() == primary
+
+
+def test_a_standby_that_dies_just_before_its_promotion_keeps_its_disk(cluster, nodes):  # noqa: F811
+    """The old primary is lost, and the third node has WAL that the standby never confirmed."""
+    primary, standby, spare = nodes.settle()
+    shutil.rmtree(aside := cluster.directory.postgres_data(standby).with_name("postgres.old"), ignore_errors=True)
+    cluster.sql("CREATE TABLE confirmed AS SELECT 1 AS one")
+    with ExitStack() as stack:
+        stack.enter_context(
+            cluster.paused(*(f"{each}-{role}" for each in NODE_NAMES for role in ("patroni", "watchdog")))
+        )
+        stack.enter_context(cluster.held(standby))
+        nodes.note("sync", json.dumps({"leader": standby, "quorum": 0, "sync_standby": None}).encode())
+        with psycopg.connect(cluster.database_url, target_session_attrs="primary", autocommit=True) as db:
+            db.execute("SET synchronous_commit = local")
+            db.execute("CREATE TABLE unconfirmed ()")
+            sent = "SELECT FROM pg_stat_replication WHERE application_name = %s AND flush_lsn >= %s::pg_lsn"
+            [(end,)] = db.execute("SELECT pg_current_wal_lsn()::text")
+            cluster.wait_until(lambda: db.execute(sent, [spare, end]).rowcount)
+        stack.enter_context(cluster.held(primary))
+        shutil.rmtree(cluster.directory.postgres_data(primary))
+        nodes.forget("leader")
+    nodes.settle()
+    assert cluster.sql("SELECT one FROM confirmed") == [{"one": 1}] and not aside.exists()
+
+
+def test_two_nodes_that_the_last_release_stopped_need_no_third(cluster, nodes, probe):  # noqa: F811
+    primary, standby, spare = nodes.settle()
+    with cluster.held(spare, f"{spare}-watchdog"):
+        cluster.cli("stop", standby)
+        cluster.wait_until(lambda: not nodes.view().synchronous)
+        cluster.cli("stop", primary)
+        for name in (primary, standby):
+            nodes.forget(f"starts/{name}")  # It noted none.
+        cluster.cli("start", primary, standby)
+        probe.wait_for_writes()
+
+
+def test_a_data_folder_that_is_a_link_is_cloned_and_set_aside_where_that_leads(cluster, nodes, tmp_path):  # noqa: F811
+    *_, spare = nodes.settle()
+    link = cluster.directory.postgres_data(spare)
+    with cluster.held(spare):
+        shutil.rmtree(link)
+        (target := tmp_path / "larger").mkdir()
+        link.symlink_to(target)
+    nodes.settle()
+    assert link.is_symlink() and (target / "PG_VERSION").exists()
+    with cluster.held(spare):
+        (target / "global" / "pg_control").write_bytes(b"")
+    nodes.settle()
+    assert link.is_symlink() and (target / "PG_VERSION").exists() and (tmp_path / "larger.old").exists()
+    with cluster.held(spare):
+        link.unlink()
+        target.rename(link)
 
 
 def test_the_old_primary_leads_again_if_the_new_one_loses_its_disk_before_any_standby_follows(cluster, nodes, probe):  # noqa: F811

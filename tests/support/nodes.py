@@ -2,9 +2,10 @@
 
 import asyncio
 import shutil
+from base64 import b64encode
 from contextlib import suppress
 
-from kestrel.launcher.ha.consensus import Consensus, Unanswered
+from kestrel.launcher.ha.consensus import SCOPE, Consensus, Unanswered
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
@@ -50,6 +51,13 @@ class Nodes:
     def forget_marks(self):
         """As if no position had been recorded since the disks' copies were made."""
         self._in_etcd(lambda group: group.note("status", b"{}"))
+
+    def note(self, key, value):
+        self._in_etcd(lambda group: group.note(key, value))
+
+    def forget(self, key):
+        encoded = b64encode(f"/service/{SCOPE}/{key}".encode()).decode()
+        self._in_etcd(lambda group: group.call("kv/deleterange", {"key": encoded}))
 
     def _in_etcd(self, step):
         async def take():

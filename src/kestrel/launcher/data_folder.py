@@ -18,6 +18,7 @@ _PAGE_ADDRESS = struct.Struct("=8xQ")  # In the header of each page of WAL.
 class Control(NamedTuple):
     system: str  # Made when a catalogue is founded, and shared by all its clones.
     checkpoint: int
+    shut_down: bool
 
 
 class WalEnd(NamedTuple):
@@ -25,6 +26,11 @@ class WalEnd(NamedTuple):
 
     timeline: int
     position: int
+
+
+def beside(data: Path, name: str) -> Path:
+    """For what belongs to a data folder and must not be in it. One that is linked to may have neighbours."""
+    return data.with_name(name if data.name == "postgres" else f"{data.name}.{name}")
 
 
 def is_empty(data: Path) -> bool:
@@ -40,7 +46,7 @@ def control(data: Path) -> Control | None:
         if (data / "PG_VERSION").read_bytes().strip().isdigit():
             [system] = re.findall(r"Database system identifier: +(\d+)", said.stdout)
             [checkpoint] = re.findall(r"Latest checkpoint location: +(\S+)", said.stdout)
-            return Control(system, parse_position(checkpoint))
+            return Control(system, parse_position(checkpoint), bool(re.search("state: +shut down", said.stdout)))
     return None
 
 

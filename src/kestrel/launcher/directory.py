@@ -1,5 +1,6 @@
 """Where a cluster keeps what on one machine."""
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -106,7 +107,9 @@ class Directory:
         return self.root / "stores" / store / "state"
 
     def postgres_data(self, node: str) -> Path:
-        return self.root / node / "postgres"
+        """Where it really is, if that is a link. Patroni would remove the link, and a clone cannot replace it."""
+        data = self.root / node / "postgres"
+        return Path(os.path.realpath(data)) if os.path.islink(data) else data
 
     def etcd_data(self, node: str) -> Path:
         return self.root / node / "etcd"

@@ -75,12 +75,14 @@ class Consensus:
             requests.append({"request_put": _pair(member, b"{}") | {"ignore_lease": True}})
         return await self._change(view, *requests)
 
-    async def name_successor(self, view: View, standby: str, timeline: int) -> bool:
+    async def name_successor(self, view: View, standby: str, timeline: int, *, to_follow: bool = False) -> bool:
         """Patroni also wants it on the latest timeline, and among the members that the last primary knew.
 
         So later timelines, which no disk has, are forgotten, and so is that list, which the next primary writes again.
+        A node that is `to_follow` its successor has kept its disk, and is the other holder.
         """
-        sync = {"leader": view.last_primary, "quorum": 0, "sync_standby": standby}
+        first, second = (standby, view.last_primary) if to_follow else (view.last_primary, standby)
+        sync = {"leader": first, "quorum": 0, "sync_standby": second}
         ended = [line for line in msgspec.json.decode(view.values.get("history") or b"[]") if line[0] < timeline]
         return await self._change(
             view,

@@ -8,6 +8,7 @@ import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
+DRAFT = ".new-"
 _PROGRAMS = ("pg_basebackup", "pg_rewind")
 
 
@@ -18,7 +19,7 @@ class Copy(NamedTuple):
 
 
 def draft_prefix(data: Path) -> str:
-    return f"{data.name}.new-"
+    return data.name + DRAFT
 
 
 def watchful(source: str) -> str:

@@ -104,21 +104,35 @@ class _DiskCheck:
 
     async def _compare(self, view: View) -> str | None:
         node = self._node
-        if not (others := holders.other_holders(node, view)) or holders.is_sealed(node, view):
+        if not (others := holders.other_holders(node, view)) or await asyncio.to_thread(holders.is_sealed, node, view):
             return None
         if not self._question or self._looks % _LOOKS_A_QUESTION == 0:
             latest = await holders.ask(self._consensus)
             self._question = self._question or latest
         self._end = self._end or await asyncio.to_thread(data_folder.end_of_wal, node.data) or WalEnd(0, 0)
         answers = holders.answers(node, view, self._question)
-        ahead = {name for name, end in answers.items() if end and end > self._end}
+        ahead = {name: end for name, end in answers.items() if end and end > self._end}
         if ahead and node.name == view.last_primary:
-            return await self._set_aside(view, f"lacks writes that {min(ahead)} holds")
-        if ahead & others:  # A primary is often ahead. Once it leads, this node is named again when it has caught up.
+            if not self._was_never_promoted(view, max(ahead.values())):
+                return await self._set_aside(view, f"lacks writes that {min(ahead)} holds")
+            if others <= answers.keys():
+                return await self._hand_over(view, max(ahead, key=ahead.__getitem__), self._end.timeline)
+        elif ahead.keys() & others:  # A primary is often ahead. This node is named again once it has caught up.
             return f"{view.last_primary} has later writes, and must lead first"
         if silent := sorted(others - answers.keys()):
             return f"it was not stopped in good order, and must first compare its disk with {' and '.join(silent)}"
         return None
+
+    def _was_never_promoted(self, view: View, furthest: WalEnd) -> bool:
+        """Patroni notes a new primary before it promotes it. Others may then be ahead with what nobody confirmed."""
+        same_timeline = self._end is not None and self._end.timeline == furthest.timeline
+        return same_timeline and not view.synchronous and (self._node.data / "standby.signal").exists()
+
+    async def _hand_over(self, view: View, successor: str, timeline: int) -> str:
+        """That node has all that this disk has, and whatever it may have lost that any disk still holds."""
+        await asyncio.to_thread(giving_up.keep, self._node, view)
+        await self._consensus.name_successor(view, successor, timeline, to_follow=True)
+        return f"{successor} has later writes, and must lead first"
 
     async def _set_aside(self, view: View, flaw: str) -> str | None:
         await asyncio.to_thread(giving_up.set_aside, self._node, view, flaw)

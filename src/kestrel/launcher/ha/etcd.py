@@ -1,6 +1,7 @@
 """Starts a node's etcd member, and replaces the member if its disk is empty, old or damaged."""
 
 import asyncio
+import itertools
 import logging
 import shutil
 from collections import deque
@@ -15,6 +16,12 @@ from kestrel.launcher.ha.stepping_out import wait_until_in
 
 log = logging.getLogger(__name__)
 
+_LOOKS_IN_SILENCE = 50
+_WAITING = (
+    "%s does not start: its etcd member has no disk, and can join again only while both others run. If two disks are "
+    "lost for good, move the folders of all three catalogue machines aside, start them anew, and restore a backup."
+)
+
 
 async def command(node: Node, gave_up: bool) -> list[str]:
     """Waits until the member may start.
@@ -26,7 +33,10 @@ async def command(node: Node, gave_up: bool) -> list[str]:
     await wait_until_in(node)
     async with node.session() as session:
         others = Consensus(session, node.others)
+        looks = itertools.count(1)
         while not (state := await _way_in(node, others, gave_up)):
+            if next(looks) == _LOOKS_IN_SILENCE:
+                log.warning(_WAITING, node.name)
             await asyncio.sleep(0.2)
     return [str(await asyncio.to_thread(binaries.program, "etcd")), *_options(node), f"--initial-cluster-state={state}"]
 

@@ -25,6 +25,11 @@ def set_aside(node: Node, view: View, flaw: str) -> None:
             node.data, f"of-{found.system}" if found and found.system != view.system else "old"
         )
         log.warning("The disk of %s %s. It is kept as %s.", node.name, flaw, aside)
+    keep(node, view)
+
+
+def keep(node: Node, view: View) -> None:
+    """The disk that is there now is not the one that is given up, if a successor is named in this view."""
     write_private(_since(node), str(view.revisions.get("sync", 0)))
 
 
@@ -36,4 +41,4 @@ def was_given_up(node: Node, view: View) -> bool:
 
 
 def _since(node: Node) -> Path:
-    return node.data.with_name("since")
+    return data_folder.beside(node.data, "since")

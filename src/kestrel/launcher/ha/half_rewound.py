@@ -8,12 +8,14 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from kestrel.client.private_files import sync
+from kestrel.launcher.data_folder import beside
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.ha.copying import draft_prefix
 
 
 def _sign(data: Path) -> Path:
     """Outside the folder, which pg_rewind would clear of it. As a hard link, it does not apply to a later clone."""
-    return data.with_name("rewinding")
+    return beside(data, "rewinding")
 
 
 @contextmanager
@@ -45,8 +47,20 @@ def is_spoilt(data: Path) -> bool:
 
 def set_aside(data: Path, suffix: str = "old") -> Path:
     """Patroni clones a node that has no data folder."""
-    aside = data.with_name(f"postgres.{suffix}")
-    shutil.rmtree(aside, ignore_errors=True)
-    data.rename(aside)
+    discard(data, suffix)
+    data.rename(aside := aside_of(data, suffix))
     sync(data.parent)
     return aside
+
+
+def aside_of(data: Path, suffix: str = "old") -> Path:
+    return data.with_name(f"{data.name}.{suffix}")
+
+
+def discard(data: Path, suffix: str = "old") -> None:
+    """The disk that was set aside, with those folders of tablespaces that its clone made for it alone."""
+    in_use = {link.resolve() for link in data.glob("pg_tblspc/*")}
+    for folder in {link.resolve() for link in aside_of(data, suffix).glob("pg_tblspc/*")} - in_use:
+        if folder.name.startswith(draft_prefix(data)):
+            shutil.rmtree(folder, ignore_errors=True)
+    shutil.rmtree(aside_of(data, suffix), ignore_errors=True)

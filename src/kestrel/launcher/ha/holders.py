@@ -66,6 +66,8 @@ def _answer_of(name: str, view: View) -> _Answer | None:
 
 
 def is_sealed(node: Node, view: View) -> bool:
+    if f"starts/{node.name}" not in view.values:  # It last ran under version 0.2, which wrote none.
+        return bool((found := data_folder.control(node.data)) and found.shut_down)
     with suppress(OSError):
         return _seal(node.data).read_bytes() == view.values.get(f"starts/{node.name}")
     return False
@@ -85,7 +87,7 @@ def seal(data: Path) -> None:
 
 
 def _token(data: Path) -> Path:
-    return data.with_name("start")
+    return data_folder.beside(data, "start")
 
 
 def _seal(data: Path) -> Path:

@@ -16,7 +16,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.postgres import ADMIN
 
 NODE_NAMES = ("catalogue-1", "catalogue-2", "catalogue-3")
-_LEAST_ROOM = 128 * 2**20  # Etcd takes its room in steps of half of this.
+LEAST_ROOM = 128 * 2**20  # Etcd takes its room in steps of half of this.
 
 
 class Address(msgspec.Struct, frozen=True):
@@ -66,7 +66,8 @@ class Node:
     @property
     def disk_is_full(self) -> bool:
         with suppress(FileNotFoundError):
-            return shutil.disk_usage(self.data.parent).free < _LEAST_ROOM
+            disks = {self.data.parent, self.directory.etcd_data(self.name).parent}
+            return any(shutil.disk_usage(disk).free < LEAST_ROOM for disk in disks)
         return False
 
     def file(self, suffix: str) -> Path:

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from kestrel.client.private_files import sync
 from kestrel.decisions.backups import SEGMENT, parse_position, segment_name
-from kestrel.launcher.data_folder import SEGMENT_NAMES
+from kestrel.launcher.data_folder import SEGMENT_NAMES, beside
 from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.copying import watchful
 
@@ -37,7 +37,7 @@ def rewind(command: list[str]) -> int:
 
 
 def _keeping_wal(command: list[str], data: Path) -> subprocess.CompletedProcess[bytes]:
-    wal, kept = data / "pg_wal", data.with_name("wal.kept")
+    wal, kept = data / "pg_wal", beside(data, "wal.kept")
     shutil.rmtree(kept, ignore_errors=True)
     kept.mkdir()
     try:

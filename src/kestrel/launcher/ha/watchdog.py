@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 _REFUSAL = 1.0  # The seconds of silence for which a refused connection counts: that server is not slow but dead.
 _STRANDED_LOOKS = 30  # A second apart.
 _SLOW_LOOKS = 1800  # If it has the WAL. A fresh clone on a slow disk may spend minutes on one segment.
+_TO_GIVE_WAY = 10.0
 _FAILED_STARTS = 6  # In a row, some seconds apart.
 _LOOKS_WITHOUT_SERVER = 30  # While Patroni tries to start one.
 
@@ -47,6 +48,7 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.rescue_stranded_standby(),
             watchdog.rescue_broken_standby(),
             watchdog.step_down_when_full(stepping_out.reports),
+            watchdog.give_way_when_full(stepping_out.reports),
             stuck.end_stuck_processes(node, watchdog.leader_now),
             stepping_out.run(),
         )
@@ -175,6 +177,19 @@ class _Watchdog:
                 log.warning("The disk of %s is full, so it hands over to %s.", view.leader, view.synchronous)
                 roles = {"leader": view.leader, "candidate": view.synchronous}
                 await ask_patroni(self._session, self._node.address, "POST", "switchover", roles)
+
+    async def give_way_when_full(self, reports: NodeReports) -> None:
+        """A full primary can hand over only to its synchronous standby. Patroni names another for a restart."""
+        while True:
+            await asyncio.sleep(1)
+            view, node = self.view, self._node
+            primary = reports.latest.get(view.leader or "")
+            if view.synchronous != node.name or not primary or primary.has_room or not node.disk_is_full:
+                continue
+            if any(report.has_room and report.replicating for report in reports.latest.values()):
+                log.warning("%s is as full as %s, so it gives way to the other standby.", node.name, view.leader)
+                await ask_patroni(self._session, node.address, "POST", "restart", {"role": "replica"})
+                await asyncio.sleep(_TO_GIVE_WAY)
 
     async def _stranded_at(self) -> int | str | None:
         """Our position in the WAL, if we are a standby that nothing depends on and that is not being fed."""
