@@ -12,6 +12,7 @@ from kestrel.launcher.archive import restoring
 from kestrel.launcher.archive.folder import series_in
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import ServiceUnavailable
+from tests.launcher.test_after_restore import SETTINGS
 from tests.launcher.test_continuous_backup import backed_up, upload  # noqa: F401
 from tests.support.backups import now, wait_until_backed_up
 from tests.support.traffic import GRID
@@ -80,8 +81,8 @@ def test_a_restore_that_dies_just_after_its_swap_leaves_a_backup_and_a_way_in(
     monkeypatch,
 ):
     settings = {"backup.to": (folder := tmp_path / "backup")}
-    backed_up(settings).stop()
-    new, swapping = start_cluster(settings, grid=GRID), restore.swapping
+    backed_up(SETTINGS | settings).stop()
+    new, swapping = start_cluster(SETTINGS | settings, grid=GRID), restore.swapping
     new.sql("UPDATE identities SET password_hash = NULL")  # So root gets a new password.
 
     @asynccontextmanager
