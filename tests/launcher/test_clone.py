@@ -103,6 +103,7 @@ def test_a_disk_that_was_set_aside_makes_room_only_if_it_must_and_two_nodes_hold
 
     with running_server(tmp_path) as server, psycopg.connect(server.url(), autocommit=True) as db:
         db.execute("ALTER SYSTEM SET synchronous_standby_names = '*'")
+        db.execute("ALTER SYSTEM SET wal_keep_size = '1GB'")  # For the standby.
         db.execute("SELECT pg_reload_conf()")
         assert is_kept(free=0)
         (wal := tmp_path / "wal").mkdir()

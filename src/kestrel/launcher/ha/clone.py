@@ -25,7 +25,7 @@ from kestrel.launcher.ha import half_rewound
 from kestrel.launcher.ha.copying import DRAFT, draft_prefix, watchful
 from kestrel.launcher.ha.node import LEAST_ROOM
 
-_PATIENCE = 10
+_PATIENCE = 20
 _ABOUT = """SELECT json_build_object('size', pg_tablespace_size('pg_default'),
     'redundant', NOT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync'),
     'tablespaces', ARRAY(SELECT path FROM pg_tablespace, pg_tablespace_location(oid) path WHERE path LIKE '/%'))"""
