@@ -93,7 +93,7 @@ def test_a_tablespaces_folder_that_is_in_use_is_left_alone_and_stops_no_clone(tm
 
 
 def test_a_disk_that_was_set_aside_makes_room_only_if_it_must_and_two_nodes_hold_all(tmp_path, monkeypatch):
-    (aside := half_rewound.aside_of(data := tmp_path / "node" / "postgres")).mkdir(parents=True)
+    (aside := (data := tmp_path / "node" / "postgres").with_suffix(".old")).mkdir(parents=True)
 
     def is_kept(free):
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free))
