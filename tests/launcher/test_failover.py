@@ -114,7 +114,8 @@ def test_a_node_with_an_empty_disk_is_filled_again(cluster, nodes, probe, which)
 
 def test_an_old_primary_that_returns_first_does_not_lead(cluster, nodes, probe):
     primary, *standbys = nodes.settle()
-    nodes.copy_disk(primary)
+    with cluster.paused(*(f"{name}-watchdog" for name in standbys)):  # Or a slow copy would cause a failover.
+        nodes.copy_disk(primary)
     probe.wait_for_writes()
     time.sleep(MARKED)
     primary, *standbys = nodes.settle()

@@ -223,6 +223,12 @@ MUTATIONS = {
         "pass",
         "launcher/test_belonging.py::test_a_database_that_was_dropped_is_not_founded_anew_unasked",
     ),
+    "old-disk-kept-while-needed": Mutation(
+        "launcher/ha/clone.py",
+        "if source.redundant and aside",
+        "if aside",
+        "launcher/test_clone.py::test_a_disk_that_was_set_aside_makes_room_only_if_it_must_and_two_nodes_hold_all",
+    ),
     # Restoring and migrating.
     "restore-seal": Mutation(
         "launcher/swap.py",

@@ -1,6 +1,6 @@
 # `--dir X` acted on another catalogue
 
-**Found by** a model that tested the operator's tools, as a lead.
+**Found by** a model that tested the operator's tools, as a lead, and shown by another that tested the clients.
 
 **How it showed.** With `KESTREL_DATABASE_URL` set, `migrate`, `rotate keys`, `backup` and `recover` used that, whatever folder
 was named.
@@ -12,4 +12,4 @@ was named.
 **Cost.** None.
 
 **Test.** `tests/launcher/test_operators_slips.py`, `test_a_folder_that_is_named_outweighs_the_environments_catalogue`. Seen to
-fail without the fix.
+fail without the fix. The find's script is clean.
