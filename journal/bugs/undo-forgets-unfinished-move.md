@@ -6,11 +6,8 @@
 
 **Cause.** Only the ended rule's leaving locks had guarded them.
 
-**Fix.** The erasure notes where a rule that may be moving could have locks: wherever its account pays, since only the files know more.
-Those tape copies stay while the erasure waits. After an undo, a file's copies there stay until that rule has its own, except at a draining
-store.
-
-**Cost.** Such a rule may keep other spare copies of its files until it is met.
+**Fix.** The rule takes its former locks again: see [undo-guesses-former-locks](undo-guesses-former-locks.md), which also has the cost,
+and the first fix, which failed.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_a_rule_that_was_moving_keeps_its_old_copy_until_it_has_the_new_one`. It failed
 without the fix. The tester's script no longer shows the bug.

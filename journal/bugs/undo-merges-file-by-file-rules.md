@@ -6,9 +6,10 @@
 
 **Cause.** Neither has stores on record, so the first to be evaluated knew nothing of the other.
 
-**Fix.** A rule that comes back knows such siblings' clauses, and leaves them the copies that they can least do without.
+**Fix.** Each takes its [former locks](undo-guesses-former-locks.md) again. One that 0.2 ended has no record of those. It knows its
+siblings' clauses, and leaves them the copies that they can least do without.
 
-**Cost.** It is a preference, not a record, so three or more such rules with overlapping stores could still come to share a copy.
+**Cost.** That is only a preference, so three or more overlapping rules that 0.2 ended could still come to share a copy.
 
 **Test.** `tests/catalogue/test_tape_for_undo.py`, `test_rules_that_place_each_file_alone_come_back_to_their_own_copies`. It failed without
 the fix. The tester's script no longer shows the bug.

@@ -6,8 +6,7 @@
 
 **Cause.** The fix for moving rules took every unmet rule for one, made no exception for drains, and never forgot.
 
-**Fix.** A rule counts as moving only if it has been changed or placed again, and may have a copy. It keeps nothing at a draining store, and
-forgets all this when it is first met.
+**Fix.** A rule keeps only the copies that it [had locked](undo-guesses-former-locks.md).
 
 **Cost.** None.
 

@@ -206,13 +206,13 @@ async def test_rules_that_place_each_file_alone_come_back_to_their_own_copies(ri
     assert not await sql(rig, "SELECT FROM rules WHERE came_back IS NOT NULL")
 
 
-@pytest.mark.parametrize("why", ["it never moved", "the store is draining"])
+@pytest.mark.parametrize("why", ["it never moved", "it left another store", "the store is draining"])
 async def test_an_unmet_rule_that_came_back_lets_a_spare_copy_go(rig, why):
     await rig.create("set")
     for store in "AB":
         await rig.upload("f", store, DATA, "set")
     spare, _ = [await rig.add_rule("set", store) for store in "AB"]
-    unmet = await rig.add_rule("set", "T" if why == "it never moved" else "A|A")
+    unmet = await rig.add_rule("set", "T" if why == "it never moved" else "B|B")
     await settle(rig)
     if why != "it never moved":
         await rig.db.run(revising(unmet, where="T"))
@@ -220,7 +220,7 @@ async def test_an_unmet_rule_that_came_back_lets_a_spare_copy_go(rig, why):
     await erase(rig, "set")
     await undo(rig, "set")
     await rig.remove_rule(spare)
-    await change_store(rig, "A", draining=why != "it never moved")
+    await change_store(rig, "A", draining=why == "the store is draining")
     await settle(rig)
     await until_looked_at(rig)
     assert set(rig.on_disk("f")) == {"B"}

@@ -53,6 +53,16 @@ MUTATIONS = {
         "file.id in released",
         "catalogue/test_orders.py::test_a_file_that_is_released_late_in_its_datasets_window_gets_its_own",
     ),
+    "former-locks-noted": skipping(
+        "catalogue/policy/former_locks.py",
+        "rule in self._was",
+        "catalogue/test_undo_model.py::test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had",
+    ),
+    "former-locks-guessed": skipping(
+        "catalogue/policy/former_locks.py",
+        "rule.came_back.unrecorded",
+        "catalogue/test_undo_model.py::test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_there",
+    ),
     "wanted-again": skipping(
         ENDING,
         "order.serial in subject.withdrawn",

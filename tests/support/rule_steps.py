@@ -71,6 +71,7 @@ async def pass_time(rig, minutes):
         "rights_given": ["at"],
         "clock": ["restarted"],
         "order_reviews": ["due"],
+        "former_rules": ["due"],
         "event_batches": ["at"],
     }.items():
         earlier = ", ".join(f"{column} = {column} - $1::interval" for column in columns)

@@ -15,7 +15,7 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
-from kestrel.catalogue.policy import keepers, revision, rules
+from kestrel.catalogue.policy import former_locks, keepers, revision, rules
 from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
@@ -31,6 +31,7 @@ STEPS = (
     erasing.make_final,
     erasing.empty_datasets,
     keepers.review,
+    former_locks.forget,
 )
 
 

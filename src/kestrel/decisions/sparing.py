@@ -64,8 +64,12 @@ def kept_for_undo(file: File, store: Store, erasures: Iterable[Undoable], grid: 
     if store.draining:
         return None
     dates = []
-    for stage, due, ended in erasures:
-        wanting = [rule for rule in ended if store.id in grid.index.matching(rule.terms.expression) | {*rule.leaving}]
+    for stage, due, ended, had in erasures:
+        wanting = [
+            rule
+            for rule in ended
+            if store.id in had.get(rule.uuid, ()) or store.id in grid.index.matching(rule.terms.expression)
+        ]
         if not store.tape and all(_keeps_a_source(file, rule.terms.source_expression, grid) for rule in wanting):
             continue
         if stage != "waiting":

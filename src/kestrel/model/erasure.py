@@ -1,5 +1,6 @@
 """The stages of an erasure, what it keeps for an undo, and what it takes with it."""
 
+from collections.abc import Mapping
 from datetime import datetime
 from typing import Literal, NamedTuple
 from uuid import UUID
@@ -21,12 +22,13 @@ class EndedRule(msgspec.Struct):
     by_upload: bool
     clause_ends: tuple[datetime | None, ...] | None = None
     stores: tuple[int, ...] | None = None
-    leaving: tuple[int, ...] = ()  # As in `CameBack`.
+    ended_at: datetime | None = None  # None if version 0.2 ended it.
+    unrecorded: bool = True  # As in `CameBack`.
 
     @classmethod
-    def of(cls, rule: Rule, *, by_upload: bool = False, leaving: tuple[int, ...] = ()) -> "EndedRule":
-        kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, leaving
-        return cls(rule.uuid, rule.account, rule.terms, *kept)
+    def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
+        kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
+        return cls(rule.uuid, rule.account, rule.terms, *kept, bool(rule.came_back and rule.came_back.unrecorded))
 
 
 class Undoable(NamedTuple):
@@ -35,6 +37,7 @@ class Undoable(NamedTuple):
     stage: Stage
     due: datetime
     ended: list[EndedRule]
+    had: Mapping[UUID, frozenset[int]] = {}  # The stores at which such rules had the file in question locked.
 
 
 WHAT_GOES = {

@@ -105,9 +105,9 @@ OPTIONS = tuple(one.name for one in fields(Terms) if one.name != "clauses")  # T
 
 
 class CameBack(Struct, frozen=True):
-    """What is known of the locks that a rule had before an erasure ended it, besides its chosen stores."""
+    """Marks a rule that an erasure had ended, from when it is stated again until it is met."""
 
-    leaving: tuple[int, ...] = ()  # Where it may have kept old copies until its new ones were made.
+    unrecorded: bool = False  # Version 0.2 ended it, and kept no record of its locks.
     taken: tuple[int, ...] = ()  # The chosen stores of the other rules that were ended with it.
     rivals: tuple[Clause, ...] = ()  # The clauses of those among them whose stores are not on record.
 

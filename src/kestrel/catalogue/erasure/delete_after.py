@@ -1,6 +1,5 @@
 """The order of a rule that says "delete after". It lies on the rule until that expires, and lapses like any other."""
 
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 
 import asyncpg
@@ -8,10 +7,8 @@ import msgspec
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import orders, recording, subjects
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.erasure import ended_rules, orders, recording, subjects
 from kestrel.decisions.ending import Order
-from kestrel.model.erasure import EndedRule
 from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
@@ -27,15 +24,15 @@ async def take_over(tx: Tx, expired: Collection[int]) -> None:
     The rules count among those that the erasure ended, so that it keeps their tape copies. An undo skips them.
     """
     records = {}
-    ended: dict[int, list[EndedRule]] = defaultdict(list)
-    for row, order in await _in_force(tx, await tx.rows(SQL.among, list(expired))):
+    standing = await _in_force(tx, await tx.rows(SQL.among, list(expired)))
+    for row, order in standing:
         did, person = row["did"], row["order_person"]
         records[did] = recording.Record(did, order, person)
-        ended[did].append(EndedRule.of(rules.from_row(row)))
         tx.events.append(
             Event("erasure.asked", did, row["uuid"], detail="its rule said to delete it by now", actor=person)
         )
     await recording.unless_begun(tx, records.values())
+    ended = await ended_rules.remember(tx, [row for row, _ in standing])
     await tx.for_all(SQL.add_ended, ((did, msgspec.json.encode(kept).decode()) for did, kept in ended.items()))
 
 

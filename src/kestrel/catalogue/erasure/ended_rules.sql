@@ -1,7 +1,3 @@
--- name: paying_at
-SELECT account, ARRAY(SELECT part FROM totals WHERE kind = 'usage' AND subject = account AND files > 0)
-FROM unnest($1::int[]) account;
-
 -- name: keep_placements
 INSERT INTO ended_placements SELECT r.did, r.uuid, p.dataset, p.stores FROM rules r JOIN placements p ON p.rule = r.id
 WHERE r.id = ANY($1::bigint[]) AND p.rule = ANY($1) AND r.grouping = 'DATASET' LIMIT $2;

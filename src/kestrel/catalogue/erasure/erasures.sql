@@ -29,7 +29,7 @@ INSERT INTO erasure_requests VALUES ($1) ON CONFLICT DO NOTHING RETURNING true;
 
 -- name: cancel
 DELETE FROM erasures e WHERE did = ANY($1::bigint[]) AND stage <> 'final'
-RETURNING did, ended, now(), (SELECT ARRAY[scope, name] FROM names WHERE id = e.did), displaced::text;
+RETURNING did, ended, asked_at, (SELECT ARRAY[scope, name] FROM names WHERE id = e.did), displaced::text;
 
 -- name: put_back
 INSERT INTO erasures SELECT (jsonb_populate_record(NULL::erasures, displaced::jsonb)).* FROM unnest($1::text[]) displaced

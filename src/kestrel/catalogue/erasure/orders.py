@@ -11,6 +11,7 @@ import msgspec
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import subjects
+from kestrel.catalogue.policy import former_locks
 from kestrel.decisions import ending, sparing
 from kestrel.decisions.ending import Cause, Giver, Order, Parent, Subject, Verdict
 from kestrel.model.erasure import EndedRule, Undoable
@@ -98,9 +99,11 @@ async def kept_for_undo(tx: Tx, replicas: Iterable[tuple[File, int]]) -> dict[in
     if not all(store.tape for _, store in asked) and not await tx.value(SQL.any_with_sources):
         asked = [(file, store) for file, store in asked if store.tape]
     erasures: dict[int, list[Undoable]] = defaultdict(list)
-    for row in await tx.for_all(SQL.begun_above, {(file.id,) for file, _ in asked}):
+    begun = await tx.for_all(SQL.begun_above, {(file.id,) for file, _ in asked})
+    had = await former_locks.of(tx, {row["file"] for row in begun})
+    for row in begun:
         ended = msgspec.convert(row["ended"], list[EndedRule])
-        erasures[row["file"]].append(Undoable(row["stage"], row["due"], ended))
+        erasures[row["file"]].append(Undoable(row["stage"], row["due"], ended, had[row["file"]]))
     kept: dict[int, dict[int, datetime]] = {}
     for file, store in asked:
         if until := sparing.kept_for_undo(file, store, erasures[file.id], tx.grid):

@@ -10,7 +10,7 @@ from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
 
-RULES = "SELECT id, source_expression, clauses, came_back -> 'leaving' FROM rules WHERE id = ANY($1::bigint[])"
+RULES = "SELECT id, source_expression, clauses FROM rules WHERE id = ANY($1::bigint[])"
 
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
@@ -21,9 +21,8 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
         waiting = {file.id: waiting_rules(file) for file in held.values()}
         stuck = {file.id: stuck_rules(file) for file in held.values()}
         rules = await tx.for_all(RULES, [(rule,) for rule in set().union(*waiting.values(), *stuck.values())])
-        sources = {id_: source for id_, source, _, _ in rules}
-        clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored, _ in rules}
-        leaving = {id_: stores or () for id_, _, _, stores in rules}
+        sources = {id_: source for id_, source, _ in rules}
+        clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored in rules}
         kept = await orders.kept_for_undo(
             tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held)
         )
@@ -33,7 +32,6 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
                 frozenset(map(sources.get, waiting[id_])),
                 tuple(clauses.get(rule, ()) for rule in stuck[id_]),
                 kept.get(id_, {}),
-                frozenset(store for rule in waiting[id_] | stuck[id_] for store in leaving.get(rule, ())),
             )
             for id_ in waiting
         }

@@ -12,6 +12,7 @@ from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import neighbours, pending, planning, quotas, room, rules
+from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.decisions import draining
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.locking import Purse, Relocking
@@ -68,12 +69,17 @@ class _Coverage:
     """The live rules above a set of held files, and the means to pay for their locks."""
 
     def __init__(
-        self, tx: Tx, found: dict[int, Rule], above: dict[int, dict[int, Stores | None]], purse: Purse
+        self,
+        tx: Tx,
+        found: dict[int, Rule],
+        above: dict[int, dict[int, Stores | None]],
+        purse: Purse,
+        former: FormerLocks,
     ) -> None:
         self._grid, self._draining = tx.grid, neighbours.draining_stores(tx.grid)
         self._rules = found
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
-        self._purse = purse
+        self._purse, self._former = purse, former
         self._placers: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._unclaimed: dict[int, int] = {}
@@ -96,14 +102,16 @@ class _Coverage:
             for did, stores in row["covered"]:
                 above[did][rule.id] = rule.stores if stores is None else tuple(stores)
         tx.stirred.update(found)
-        coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held))
+        former = await FormerLocks.read(tx, held.values(), found, releasing=bool(everything or named - found.keys()))
+        coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held), former)
         if coverage._draining and any(rule.each_file_alone for rule in found.values()):
             coverage._departures = await neighbours.departures(tx, (file.locks for file in held.values()))
         if any(rule.stores is None for rule in found.values()):
-            await coverage._place_new_datasets(tx, set().union(*{file.datasets for file in held.values()}))
+            await coverage._place_new_datasets(tx, held.values())
         return coverage
 
-    async def _place_new_datasets(self, tx: Tx, datasets: Collection[int]) -> None:
+    async def _place_new_datasets(self, tx: Tx, held: Collection[File]) -> None:
+        datasets = set[int]().union(*{file.datasets for file in held})
         self._free = await planning.free_space(tx)
         self._runs = await planning.runs_of(
             tx, [id_ for id_ in self._purse.reserved if self._rules[id_].each_file_alone]
@@ -122,7 +130,10 @@ class _Coverage:
         for rule, dataset in sorted(unplaced, key=lambda pair: -units[pair[1]][0].bytes):
             [unit] = units[dataset]
             before = self._as_before(rule, filter(unit.complete_at, unit.present), awaited[dataset])
-            unit = replace(unit, awaited=before or awaited[dataset])
+            had = (
+                (self._former.stores(file, rule) for file in held if dataset in file.datasets) if rule.came_back else ()
+            )
+            unit = replace(unit, current=set[int]().union(*had), awaited=before or awaited[dataset])
             if stores := self._choose_beside_others(rule, unit, left[rule.account]):
                 awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
@@ -170,11 +181,13 @@ class _Coverage:
         self, relocking: Relocking, rule: Rule, lot: list[File], present: Stores, reserved_at: Stores
     ) -> Stores:
         size, held, placer = sum([file.bytes for file in lot]), relocking.paid_at(rule), self._placer(rule)
-        current = relocking.locked_at(rule)
+        current, regained = relocking.locked_at(rule), relocking.regained_at(rule)
+        if rule.came_back and rule.came_back.unrecorded:  # Those were a guess, and may be other rules' copies.
+            current -= regained
         unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), current, dict.fromkeys(held, size))
         if rule.came_back:
             unit = replace(unit, awaited=self._as_before(rule, present, relocking.used_by_others(rule, lot[0])))
-        if kept := placer.keeps(unit):
+        if not regained and (kept := placer.keeps(unit)):
             self._purse.free_up(rule, set(kept) - held, size)  # If the rule has changed hands.
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)
@@ -183,7 +196,8 @@ class _Coverage:
                 draining.beside(relocking.locks_of(file), rule.id, left, self._departures, draining.since_when(file))
                 for file in lot
             )
-            unit = replace(unit, taken={lock.store for locks in others for lock in locks or ()})
+            taken = {lock.store for locks in others for lock in locks or ()}
+            unit = replace(unit, taken=taken | self._former.of_others(lot[0], rule, left))
         leaving = [store for store in held if store in rule.avoid or store not in placer.stores]
         self._purse.refund_unmet(rule.account, lot, leaving)
         chosen = self._choose(rule, unit)
@@ -196,7 +210,8 @@ class _Coverage:
     def likeness(self, file: File) -> Hashable:
         """Files that agree in this get the same locks."""
         alone = file.id if file.id in self._above or not file.datasets else None
-        return alone, file.locks, file.datasets, file.state in LIVE, self._purse.joinings.likeness(file.id)
+        history = self._purse.joinings.likeness(file.id), self._former.likeness(file)
+        return alone, file.locks, file.datasets, file.state in LIVE, history
 
     def _routes(self, file: File) -> dict[int, dict[int, Stores | None]]:
         return {did: self._above[did] for did in (file.id, *file.datasets) if did in self._above and file.state in LIVE}
@@ -214,6 +229,8 @@ class _Coverage:
                 choices[id_].add(route[id_])
                 if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
                     promised.setdefault(id_, set()).update(route[id_] or ())
+        for id_ in choices:
+            self._former.give_back(alike, self._rules[id_])
         if self._draining:
             self._departing.update(
                 (lock.rule, lock.store)
@@ -223,6 +240,7 @@ class _Coverage:
         relocking = Relocking(alike, self._purse, self._draining)
         for id_ in asked:
             if id_ not in choices:
+                self._former.note_release(alike, id_)
                 relocking.release(id_)
             elif (rule := self._rules[id_]).stores is not None:
                 relocking.apply(alike, rule, rule.stores, promised.get(id_, ()))

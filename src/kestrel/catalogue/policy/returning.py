@@ -14,11 +14,13 @@ from kestrel.model.rules import CameBack, Grouping, RuleRequest
 async def plan(tx: Tx, subject: planning.Subject, budget: Budget, placer: Placer, request: RuleRequest) -> Plan:
     """Its old stores come before a reservation, since its ended self may still be using the quota there."""
 
+    came_back = request.came_back or CameBack()
+
     def as_before(unit: Unit) -> Unit:
         if stores := request.stores or (request.placements or {}).get(unit.id):
-            return replace(unit, current=stores)
+            return replace(unit, current=stores, taken=came_back.taken)
         complete = filter(unit.complete_at, unit.present)
-        return replace(unit, awaited=likeliest(complete, (), request.came_back or CameBack(), placer, tx.grid))
+        return replace(unit, awaited=likeliest(complete, (), came_back, placer, tx.grid))
 
     units = [as_before(unit) async for unit in tx.paced(subject.units)]
     made = await planning.plan_anyhow(tx, subject._replace(units=units), budget, placer)
