@@ -57,7 +57,7 @@ def feed(cluster, count, files):
     assert read == count
     [total] = cluster.sql("SELECT count(*) FROM events")
     with timed("Events trimmed", total["count"]):
-        cluster.client.put("/v1/settings", {"history.keep": "1s", "deletion.token_life": "1s"})
+        cluster.client.put("/v1/settings", {"history.keep": "1s"})
         cluster.wait_until(lambda: not cluster.sql("SELECT FROM events LIMIT 1"), timeout=600, every=0.5)
 
 
@@ -68,7 +68,7 @@ def feed(cluster, count, files):
 def main(drained, others, events):
     held = Dataset("held", drained, ("OLD",), ruled=False)
     elsewhere = [Dataset(f"set{n}", 200, ("OTHER",), "mei") for n in range(others // 200)]
-    settings = {"standin.synthetic": "true", "standin.sync": "false"}
+    settings = {"standin.synthetic": "true", "standin.sync": "false", "deletion.token_life": "1s"}
     with tempfile.TemporaryDirectory() as folder, Cluster(folder, settings, grid=GRID) as cluster:
         background.load(cluster.database_url, "bench", [*elsewhere, held], jobs=2)
         drain(cluster, held)

@@ -7,8 +7,8 @@
 **Cause:** A repeat finds nothing left to do, and the client told of its doubt only in a refusal.
 
 **Fix:** A repeated rule is answered with its stores and figures, all but `quota_left`. `declare-lost` counts each page first, and
-reports that count if the answer was lost. `erase --undo` and `held erase` only say that the first try is left out, since nothing
-records what it did.
+reports that count if the answer was lost. A repeat of `erase --undo` or of a change to a rule gets the first try's answer.
+`held erase` only says that the first try is left out, since its answer is too long to keep.
 
 **Cost:** `declare-lost` makes two calls for each page.
 

@@ -8,9 +8,10 @@
 
 **Fix:** A call's row in `tries` says what has committed. For every route that answers with no body, a repeat succeeds without
 doing the work. `held erase` keeps the last id that it reached, and only lists up to there. The client keeps a call's id across a
-new login. Routes that answer with a body and have no id of their own, such as `PUT /v1/rules/ID`, are still carried out again.
+new login. A change to a rule and the undo of an erasure keep their answers there, and a repeat only gives that again.
+Rucio's client sends no id, so nothing tells its repeat from a new call.
 
 **Cost:** A row in `tries` for each numbered attachment and creation, whose first tries wrote none.
 
-**Test:** `tests/scenarios/test_late_tries.py`, the three tests that begin `test_a_repeat_`. They failed without the fix. The
+**Test:** `tests/scenarios/test_late_tries.py`, the tests that begin `test_a_repeat_`. They failed without the fix. The
 find's script now exits with 0.

@@ -7,16 +7,16 @@ a closed tape store was placed elsewhere, and its kept copies went before it had
 
 **Cause.** Only the files knew where a rule had locks, and the erasure released those. Each earlier fix added a guess.
 
-**Fix.** A released lock of a rule that an erasure ended goes into `former_locks`. A rule that comes back takes those again, and any that
-its ended self still has, before it is applied to a file. From then on it is like any rule that is placed again. Until it has paid for such
-a lock, that is a leaving lock of no account, so an undo gains no quota. A rule that 0.2 ended has no record, and is given the tape copies
-that its expression allows.
+**Fix.** A released lock of a rule that an erasure ended goes into `former_locks`. A rule that comes back takes over the locks that its
+ended self still has, and returns to the stores on record. No copy at those is deleted until the rule is met for that file. A rule that 0.2
+ended has no record, and keeps the tape copies that its expression allows.
 
 **Cost.** A row for each file of each such rule, until a day after no undo can want it. An evaluation that releases locks asks one more
-question. A lock of no account counts towards no quota while its rule is stuck.
+question.
 
 **Test.** `tests/catalogue/test_undo_model.py`: `test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had` runs 30 random
 histories, and `test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_there`. Both failed without the fix.
 
 **Tried and failed.** Noting the stores at which the account of a moving rule paid. That kept copies which the rule never had, so drains
-were exempt, and then lost those which it did have.
+were exempt, and then lost those which it did have. Giving the old locks back as leaving locks of no account: a last copy was then billed to
+nobody, and the test of limits under churn failed.

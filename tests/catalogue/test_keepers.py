@@ -76,7 +76,7 @@ async def test_the_bill_passes_from_keeper_to_keeper_and_to_an_heir(rig, mei):
     assert await payers(rig, 1, mei, raj) == [0, 0, 7]
     who = await rig.db.read(lambda tx: handover.parties(tx, "raj", "heir"))
     await rig.db.run(lambda tx: handover.shut_out(tx, who))
-    async for _ in handover.hand_over(rig.db, who, "root"):
+    async for _ in handover.hand_over(rig.db, who, rig.db.run):
         pass
     assert await payers(rig, 1, raj, heir) == [0, 0, 7]
 

@@ -1,4 +1,5 @@
 import asyncio
+from datetime import timedelta
 
 from kestrel.catalogue.erasure import pausing
 from kestrel.catalogue.lifecycle import deletion
@@ -35,3 +36,11 @@ async def test_no_deletion_can_land_after_the_time_that_a_pause_names(rig, monke
     assert warrant.expires <= quiet_at
     [refusal] = await rig.db.run(lambda tx: deletion.commit(tx, intents))
     assert isinstance(refusal, Later) and "paused" in refusal.reason
+
+
+async def test_a_pause_allows_for_the_tokens_that_were_signed_before_their_life_was_shortened(rig):
+    await rig.upload("f", "A")
+    await rig.set("deletion.token_life", "10min")
+    signed_until = await rig.db.read(lambda tx: tx.now()) + timedelta(minutes=10)
+    await rig.set("deletion.token_life", "1s")
+    assert await rig.db.run(lambda tx: pausing.pause(tx, None)) > signed_until

@@ -172,6 +172,16 @@ async def test_a_moving_rule_that_says_delete_after_keeps_its_old_copy_while_the
     assert await world.copies() == [{"A", "T"}]
 
 
+async def test_a_moving_rule_keeps_its_old_copy_however_often_it_is_erased_and_comes_back(rig):
+    world, _ = await moving_from_t_to_u(rig)
+    for step in (erase, undo) * 3:
+        await step(rig, "set")
+        await settle(rig)
+        await world.reap()
+        await rig.set_quota("*", 0)
+    assert await world.copies() == [{"A", "T"}]
+
+
 @pytest.mark.parametrize("grouping", list(Grouping))
 async def test_a_rule_that_must_leave_a_draining_store_keeps_its_copy_and_shares_no_other(rig, grouping):
     world = await World(rig).fill(8)

@@ -1,6 +1,6 @@
 """Data ends only after a whole undo window, which an expirer watched, and in which nothing kept it."""
 
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -9,9 +9,10 @@ from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.people import scopes
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
-from tests.support.orders import DAY, attach_as, erase, second_account, under_way
+from kestrel.net.clock import clock
+from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way
 from tests.support.rig import did, only
-from tests.support.rule_steps import END_WINDOWS, expire, new_account, pass_time, retire, sql
+from tests.support.rule_steps import END_WINDOWS, add_as, expire, new_account, pass_time, retire, sql
 
 
 @pytest.fixture(autouse=True)
@@ -138,3 +139,28 @@ async def test_an_open_window_grows_with_the_setting_and_ends_when_it_is_shown_t
     assert abs(left - timedelta(days=days)) < timedelta(minutes=5)
     assert await after(rig, days * DAY - 10) == {"f"}
     assert await after(rig, 20) == set()
+
+
+@pytest.mark.parametrize("order", ["lifetime", "delete after"])
+async def test_an_erasure_that_a_fast_clock_began_is_not_final_before_its_date(rig, order, monkeypatch):
+    await rig.create("set")
+    if order == "lifetime":
+        await give_lifetime(rig, "set", rig.author)
+    else:
+        await add_as(rig, 1, "set", "A", lifetime=30 * 86400, erases=True)
+
+    async def a_year_ahead(tx):
+        await tx.execute("SET LOCAL search_path = fast, pg_catalog, public")
+        await erasing.expire_rules(tx)
+        await erasing.begin_due(tx)
+
+    await sql(rig, "CREATE SCHEMA fast")
+    await sql(rig, "CREATE FUNCTION fast.now() RETURNS timestamptz RETURN pg_catalog.now() + interval '1 year'")
+    with monkeypatch.context() as patch:
+        patch.setattr(clock, "surely_reached", lambda: datetime.max.replace(tzinfo=UTC))
+        await rig.db.run(a_year_ahead)
+    assert await sql(rig, "SELECT stage::text FROM erasures") == [("window",)]
+    await pass_time(rig, 4 * DAY)
+    await expire(rig)
+    [erasure] = await under_way(rig)
+    assert erasure.due > clock.now() + timedelta(days=25)

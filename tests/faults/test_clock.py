@@ -31,3 +31,26 @@ def test_work_queued_under_a_fast_clock_does_not_wait_for_the_right_one(start_cl
     cluster.wait_until(lambda: [each.state for each in cluster.client.rules("demo:set")] == ["OK", "OK"])
     assert not cluster.sql("SELECT FROM workers WHERE seen_at > now() + interval '1 minute'")
     cluster.check()
+
+
+def test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead(start_cluster, monkeypatch, tmp_path):
+    with monkeypatch.context() as patch:
+        for name, value in clocks.preloaded(tmp_path, "host").items():
+            patch.setenv(name, value)
+        cluster = start_cluster()
+    set_clock = clocks.file_clock(tmp_path / "host.clock")
+    for name in ("dated", "ruled", "brief"):
+        cluster.client.create_dataset(f"demo:{name}")
+    cluster.cli("dataset", "lifetime", "demo:dated", "1h")
+    cluster.client.add_rule("demo:ruled", where="GENEVA_DISK", lifetime="1h")
+    cluster.client.add_rule("demo:ruled", sentence="one copy at GENEVA_DISK for 1 hour, one on tape forever")
+    # It ends some seconds after the leap, and so shows that the expirer has looked since.
+    cluster.client.add_rule("demo:brief", where="GENEVA_DISK", lifetime="70s")
+    ends = "SELECT expires_at, clause_ends FROM rules r JOIN dids d ON d.id = did WHERE NOT ended AND name = 'ruled'"
+    before = cluster.sql(f"{ends} ORDER BY r.id")
+
+    set_clock(7200)
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM rules WHERE NOT ended OFFSET 2"))
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM workers WHERE seen_at < now() - interval '1 minute'"))
+    assert cluster.sql(f"{ends} ORDER BY r.id") == before
+    assert cluster.sql("SELECT FROM erasures WHERE stage = 'scheduled'")

@@ -79,3 +79,16 @@ def test_a_lifetime_does_not_end_a_rule_that_was_inherited_before_the_upgrade(tm
         cluster.sql("UPDATE erasures SET due = now()")
         cluster.wait_until(lambda: cluster.json("erase", "--list")[0]["stage"] != "scheduled")
         assert [one.id for one in cluster.client.rules("demo:set")] == [rule.id]
+
+
+def test_a_delete_after_lapses_for_a_suspension_after_it_and_not_for_one_before(tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", commit=RELEASE_0_2) as cluster:
+        for name in ("before", "after"):
+            with cluster.client_as("ada", "ada's password") as ada:
+                ada.post(f"/dids/ada/{name}", {"type": "DATASET"})
+                ada.add_rule(f"ada:{name}", sentence="one copy at A, delete after 9 days")
+            for status in ("SUSPENDED", "ACTIVE") if name == "before" else ():
+                cluster.client.put("/accounts/ada", {"status": status})
+        cluster.upgrade()
+        cluster.wait_until(lambda: not cluster.sql("SELECT FROM order_reviews WHERE due <= now()"))
+        assert [rule.did for rule in cluster.client.rules(account="ada") if rule.erases] == ["ada:after"]

@@ -58,10 +58,21 @@ MUTATIONS = {
         "rule in self._was",
         "catalogue/test_undo_model.py::test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had",
     ),
-    "former-locks-guessed": skipping(
+    "earlier-record-kept": skipping(
         "catalogue/policy/former_locks.py",
-        "rule.came_back.unrecorded",
+        "rule in self._had_come_back",
+        "catalogue/test_undo_model.py::test_a_moving_rule_keeps_its_old_copy_however_often_it_is_erased_and_comes_back",
+    ),
+    "kept-until-met-again": skipping(
+        DOOMING,
+        "replica.store in wants.leaving",
         "catalogue/test_undo_model.py::test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_there",
+    ),
+    "not-final-before-its-date": Mutation(
+        "catalogue/erasure/erasures.sql",
+        "WHEN 'lifetime' THEN due",
+        "WHEN 'lifetime' THEN NULL",
+        "catalogue/test_windows.py::test_an_erasure_that_a_fast_clock_began_is_not_final_before_its_date",
     ),
     "wanted-again": skipping(
         ENDING,

@@ -288,3 +288,14 @@ def test_a_dataset_that_is_to_be_erased_shows_when(mei, dataset):
     mei.add_dataset("mei", dataset, lifetime=3600)
     expiry = mei.get_metadata("mei", dataset)["expired_at"]
     assert expiry and mei.get_did("mei", dataset)["expired_at"] == expiry
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_uploading_a_file_again_calls_off_its_erasure(cluster, mei, new_file, late):
+    path = new_file()
+    mei.upload([item(path)])
+    cluster.wait_until(lambda: [rule.state for rule in cluster.client.rules(f"mei:{path.name}")] == ["OK"])
+    cluster.cli("erase", f"mei:{path.name}")
+    mei.upload([item(path) | {"register_after_upload": late}])
+    cluster.wait_until(lambda: not list(cluster.client.get("/v1/erasures", did=f"mei:{path.name}")))
+    assert len(list(cluster.client.rules(f"mei:{path.name}"))) == 1

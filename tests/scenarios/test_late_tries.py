@@ -170,3 +170,43 @@ def test_a_dry_run_that_would_be_overlooked_is_refused(cluster, query, body):
     reply = send(cluster, "POST", f"/v1/erasures/{did.replace(':', '/')}{query}", body, secrets.token_hex(16), 0)
     assert reply.status == 400 and b"dry_run" in reply.data
     assert list(cluster.client.get("/v1/erasures", did=did)) == []
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("PUT", "/v1/rules/{}", {"where": "CHICAGO_DISK", "lifetime": "1h"}),
+        ("POST", "/rules/{}/move", {"rse_expression": "CHICAGO_DISK"}),
+    ],
+)
+def test_a_repeat_of_a_change_to_a_rule_has_the_first_answer_and_overrides_no_later_one(cluster, method, path, body):
+    cluster.client.create_dataset(did := f"demo:changed.{method}")
+    rule = cluster.client.add_rule(did, where="GENEVA_DISK").id
+    change = method, path.format(rule), body, secrets.token_hex(16)
+    first = send(cluster, *change, 0)
+    cluster.client.put(f"/v1/rules/{rule}", {"where": "GENEVA_DISK", "lifetime": None})
+    repeat = send(cluster, *change, 1)
+    assert first.status < 300 and (repeat.status, repeat.data) == (first.status, first.data)
+    now = cluster.client.get(f"/rules/{rule}")
+    assert (now["rse_expression"], now["expires_at"]) == ("GENEVA_DISK", None)
+
+
+def test_a_repeat_of_an_undo_says_what_it_restored_and_cancels_no_later_erasure(cluster):
+    cluster.client.create_dataset("demo:undone")
+    rule = cluster.client.add_rule("demo:undone", where="GENEVA_DISK").id
+    undo = "DELETE", "/v1/erasures/demo/undone", None, secrets.token_hex(16)
+    answers = []
+    for number in (0, 1):
+        cluster.cli("erase", "demo:undone")
+        answers.append(send(cluster, *undo, number).json())
+    assert [one["restored_rules"] for one in answers] == [[rule], [rule]]
+    assert len(list(cluster.client.get("/v1/erasures", did="demo:undone"))) == 1
+
+
+def test_a_repeat_of_a_retirement_does_not_shut_out_someone_who_has_been_let_in_again(cluster):
+    cluster.client.post("/accounts/back", {"type": "USER"})
+    retire = "POST", "/v1/accounts/back/retire", {"heir": "root"}, secrets.token_hex(16)
+    assert send(cluster, *retire, 0).status == 200
+    cluster.client.put("/accounts/back", {"status": "ACTIVE"})
+    assert b"active again" in send(cluster, *retire, 1).data
+    assert cluster.client.get("/accounts/back")["status"] == "ACTIVE"

@@ -91,7 +91,7 @@ async def retire(rig, leaver, heir):
     """Returns what was done."""
     who = await rig.db.read(lambda tx: handover.parties(tx, leaver, heir))
     await rig.db.run(lambda tx: handover.shut_out(tx, who))
-    return [item async for items in handover.hand_over(rig.db, who, "root") for item in items]
+    return [item async for items in handover.hand_over(rig.db, who, rig.db.run) for item in items]
 
 
 async def locked_at(rig, name, *, leaving=False):

@@ -12,6 +12,7 @@ from kestrel.model.settings import DELETE_TOKEN_LIFE
 from kestrel.model.tasks import LONGEST_RETRY, Kept, Later
 
 WITNESS_VALIDITY = timedelta(seconds=30)
+LEAVING_RETRY = 20.0
 FOR_UNDO = "An undo may want it."
 
 
@@ -39,6 +40,7 @@ class Wants(NamedTuple):
     sources: frozenset[str | None] = frozenset()  # The source expressions of its unfinished copies.
     unplaced: tuple[Sequence[Clause], ...] = ()  # The clauses of each of its stuck rules.
     for_undo: Mapping[int, datetime] = {}  # By store, until when an undo may want the copy there.
+    leaving: frozenset[int] = frozenset()  # Where its unmet rules had it before an erasure that was undone.
 
 
 def doom(
@@ -96,6 +98,8 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later("An unfinished copy needs it as its source.")
+        if replica.store in wants.leaving:
+            return Kept("A rule that came back has yet to get its new copy.", delay=LEAVING_RETRY)
         if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
             return Kept("A stuck rule will want it.", delay=60)
     if needs_witness(file):

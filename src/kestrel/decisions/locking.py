@@ -9,7 +9,7 @@ from kestrel.decisions.budget import Budget
 from kestrel.decisions.consequences import guards
 from kestrel.decisions.payers import unlocked_for
 from kestrel.decisions.reservations import Joinings
-from kestrel.model.files import NOBODY, File, Lock
+from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
 
 LOTS = 10_000  # So many draws spread a rule over its stores to within a few per cent of their weights.
@@ -122,10 +122,6 @@ class Relocking:
     def locked_at(self, rule: Rule) -> set[int]:
         """Under any account."""
         return {lock.store for lock in self._old.get(rule.id, ()) if lock.store > 0}
-
-    def regained_at(self, rule: Rule) -> set[int]:
-        """Where an undo has given it a lock back for which it has yet to pay."""
-        return {lock.store for lock in self._old.get(rule.id, ()) if lock.account == NOBODY}
 
     def weigh(self, rule: Rule, files: list[File]) -> None:
         """Held bytes count against new locks, unless a drain or a handover forces those on the rule."""

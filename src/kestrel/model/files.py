@@ -51,9 +51,6 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
         return self.incarnation & SIGNED == SIGNED and not self.verified_at
 
 
-NOBODY = 0  # The account of a leaving lock that an undo has given back, and for which its rule has not paid.
-
-
 class Lock(Struct, frozen=True, array_like=True, gc=False):
     rule: int
     store: int  # Negative for a copy that could not be placed.

@@ -10,6 +10,8 @@ from datetime import UTC, datetime
 
 TOLERANCE = 2.0  # Seconds. A machine whose clock is this close to the cluster's uses its own.
 CONVINCING = 4  # Readings in a row. When the catalogue's clock leaps, the machines' votes are stale for one heartbeat.
+LEAP = 60.0  # Seconds. A larger step ahead may be a mistake, which someone will put right.
+LEAP_DOUBTED = 3600.0  # Seconds for which it ends no lifetime.
 _STEADY = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 
@@ -28,6 +30,8 @@ class Clock:
     def __init__(self) -> None:
         self._origin: float | None = None  # The cluster's time when `steady` read zero.
         self._contradicted = 0
+        self._trusted: float | None = None  # The latest origin that did not come of a leap, or has lasted.
+        self._trusted_at = 0.0  # When the origin last agreed with that, by `steady`.
 
     def seconds(self) -> float:
         own = time.time()
@@ -38,6 +42,11 @@ class Clock:
 
     def now(self) -> datetime:
         return datetime.fromtimestamp(self.seconds(), UTC)
+
+    def surely_reached(self) -> datetime:
+        """No date after this has come, whatever the catalogue's clock says. What cannot be undone goes by both."""
+        seconds = self.seconds() if self._trusted is None else min(self.seconds(), self._trusted + steady())
+        return datetime.fromtimestamp(seconds + LEAP, UTC)
 
     def error(self) -> float:
         """Seconds by which this machine's own clock is wrong."""
@@ -53,6 +62,9 @@ class Clock:
         self._contradicted += 1
         if abs(nearest - self._origin) < TOLERANCE or self._contradicted >= CONVINCING:
             self._origin, self._contradicted = nearest, 0
+        trusted = self._origin if self._trusted is None else self._trusted
+        if self._origin < trusted + LEAP or answered - self._trusted_at > LEAP_DOUBTED:
+            self._trusted, self._trusted_at = max(trusted, self._origin), answered
 
 
 clock = Clock()

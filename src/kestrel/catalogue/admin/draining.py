@@ -15,7 +15,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
-from kestrel.catalogue.grid import stores
+from kestrel.catalogue.grid import rule_sources, stores
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
@@ -41,6 +41,7 @@ SQL = statements_beside(__file__)
 ACCOUNT = "kestrel-drain"  # Owns the rules that carry last copies away. Nobody can sign in as it.
 FILES_A_STEP = 500
 MOVES_A_STEP = 2000
+SOURCES_A_PASS = 500
 
 
 class Drain(NamedTuple):
@@ -103,7 +104,8 @@ async def _step(tx: Tx, store: int) -> Step | None:
     drain = Drain(store, row["destination"], row["move_rules"], row["pass"])
     empty = not (await stores.contents(tx, [store]))[store][0]
     if empty or not (ids := await by_store.page(tx, store, row["after_file"], FILES_A_STEP)):
-        done = empty and not await tx.value(SQL.drifting, store)
+        widened = drain.move_rules and await _widen_sources(tx, drain)
+        done = empty and not widened and not await tx.value(SQL.drifting, store)
         await tx.execute(SQL.end_pass, store, drain.pass_number, done)
         if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
@@ -127,6 +129,18 @@ async def _step(tx: Tx, store: int) -> Step | None:
     moving = {file for file, _ in moves}
     last_copies = [file for file in remains.get(Remainder(Cause.LAST_COPY), ()) if file.id not in moving]
     return Step(drain, last_copies, {})
+
+
+async def _widen_sources(tx: Tx, drain: Drain) -> bool:
+    """Lets some rules that may copy only from draining stores copy from the destination too. False if none needs it."""
+    if all(tx.grid.stores[id_].draining for id_ in tx.grid.index.matching(drain.destination)):
+        return False
+    pinned = partial(draining.pins, store=drain.store, grid=tx.grid)
+    found = await rule_sources.some_rules(tx, pinned, SOURCES_A_PASS)
+    for id_, _ in found:
+        if (rule := await revision.take(tx, id_)) and (source := rule.terms.source_expression) and pinned(source):
+            await revision.redirect_source(tx, rule, f"({source})|({drain.destination})")
+    return bool(found)
 
 
 async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:

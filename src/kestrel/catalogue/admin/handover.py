@@ -5,12 +5,12 @@ Each step commits by itself and moves only what the leaver still has, so an inte
 
 from collections.abc import AsyncIterator, Iterable
 from functools import partial
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.database import Database, T, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
@@ -41,8 +41,17 @@ class Parties(NamedTuple):
     heir: Account
 
 
+class Write(Protocol):
+    async def __call__(self, work: Work[T], *, long: bool = False) -> T: ...
+
+
+async def _leaver(tx: Tx, name: str) -> Account:
+    """A deleted account keeps its rules and data, so it needs an heir too."""
+    return (await accounts.find(tx, [name])).get(name) or await accounts.named(tx, name)
+
+
 async def parties(tx: Tx, leaver: str, heir: str) -> Parties:
-    known = await accounts.require(tx, [leaver, heir])
+    known = {leaver: await _leaver(tx, leaver), heir: await accounts.named(tx, heir)}
     if leaver in (heir, ROOT):
         raise UnsupportedOperation(f"{leaver} cannot be handed over{' to itself' * (leaver == heir)}.")
     if known[heir].status != "active":
@@ -61,28 +70,37 @@ async def preview(tx: Tx, who: Parties) -> list[Item]:
     ]
 
 
-async def hand_over(db: Database, who: Parties, actor: str) -> AsyncIterator[list[Item]]:
+async def hand_over(db: Database, who: Parties, write: Write) -> AsyncIterator[list[Item]]:
     """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it."""
     leaver, heir = who.leaver.id, who.heir.id
+
+    async def step(work: Work[T], *, long: bool = False) -> T:
+        async def while_shut_out(tx: Tx) -> T:
+            if (await _leaver(tx, who.leaver.name)).status == "active":
+                raise UnsupportedOperation(f"{who.leaver.name} is active again, so nothing more is handed over.")
+            return await work(tx)
+
+        return await write(while_shut_out, long=long)
+
     # First, since the rules that they ended come back, need the leaver's quota, and go to the heir.
-    while count := await db.run(lambda tx: erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE), actor=actor):
+    while count := await step(lambda tx: erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE)):
         yield [Item("erasures", count)]
-    yield await db.run(partial(_give_rights, who=who), actor=actor)
-    yield [Item("collections", await db.run(lambda tx: tx.value(SQL.collections, leaver, heir), long=True))]
+    yield await step(partial(_give_rights, who=who))
+    yield [Item("collections", await step(lambda tx: tx.value(SQL.collections, leaver, heir), long=True))]
     after = 0
     while page := await db.read(partial(_rules_after, account=leaver, after=after)):
-        yield [await _give_rule(db, id_, uuid, who, actor) for id_, uuid in page]
+        yield [await _give_rule(step, id_, uuid, who) for id_, uuid in page]
         after = page[-1][0]
-    await db.run(partial(_remove_limits, leaver=who.leaver), actor=actor)
+    await step(partial(_remove_limits, leaver=who.leaver))
     # Before the registered files, since an upload may become one of those at any moment.
-    arriving = await db.run(lambda tx: tx.column(SQL.arriving, leaver), long=True)
+    arriving = await step(lambda tx: tx.column(SQL.arriving, leaver), long=True)
     for start in range(0, len(arriving), files.MOST_HELD):
-        yield [await db.run(partial(_give_files, who=who, ids=arriving[start : start + files.MOST_HELD]))]
+        yield [await step(partial(_give_files, who=who, ids=arriving[start : start + files.MOST_HELD]))]
     after = 0
     while ids := await db.read(partial(files_of, account=leaver, after=after)):
-        yield [await db.run(partial(_give_files, who=who, ids=ids))]
+        yield [await step(partial(_give_files, who=who, ids=ids))]
         after = ids[-1]
-    await db.run(lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
+    await step(lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
 
 
 async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
@@ -95,7 +113,9 @@ async def _memberships(tx: Tx, leaver: Account) -> list[tuple[str, str]]:
 
 
 async def shut_out(tx: Tx, who: Parties) -> list[Item]:
-    await accounts.change(tx, who.leaver.name, status="suspended", admin=False)
+    await accounts.hold(tx)
+    deleted = (await _leaver(tx, who.leaver.name)).status == "deleted"
+    await accounts.save(tx, {who.leaver.name: {"status": "deleted" if deleted else "suspended", "admin": False}})
     memberships = await _memberships(tx, who.leaver)
     for identity, name in memberships:
         await access.remove_member(tx, identity, name)
@@ -141,14 +161,14 @@ async def _remove_limits(tx: Tx, leaver: Account) -> None:
     """A rule that stays in force needs them for the files that join it."""
     if not await _rules_after(tx, leaver.id, 0):
         for expression in (await limits.of(tx, [leaver.id]))[leaver.id]:
-            await limits.remove(tx, leaver.name, expression)
+            await limits.remove_of(tx, leaver, expression)
 
 
 async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]]:
     return [(id_, uuid.hex) for id_, uuid in await tx.rows(SQL.rules, account, after, RULES_A_PAGE)]
 
 
-async def _give_rule(db: Database, id_: int, uuid: str, who: Parties, actor: str) -> Item:
+async def _give_rule(step: Write, id_: int, uuid: str, who: Parties) -> Item:
     """A rule that the heir cannot take stays in force under the leaver's name."""
 
     async def give(tx: Tx) -> Item:
@@ -158,7 +178,7 @@ async def _give_rule(db: Database, id_: int, uuid: str, who: Parties, actor: str
         return Item("rules", 0)
 
     try:
-        return await db.run(give, actor=actor)
+        return await step(give)
     except (Conflict, InvalidObject) as refusal:
         return Item("refused", detail=f"Rule {uuid}: {refusal.message}")
 

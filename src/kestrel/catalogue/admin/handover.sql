@@ -13,10 +13,10 @@ SELECT l.name FROM leavers l JOIN accounts a ON a.id = l.account
 WHERE l.name = ANY($1::text[]) AND a.status <> 'active' ORDER BY 1;
 
 -- name: limits_to_give
-SELECT expression, bytes FROM limits WHERE account = $1 AND heir IS DISTINCT FROM $2;
+SELECT expression, bytes FROM limits WHERE account = $1 AND ($2 = ANY(heirs)) IS NOT TRUE;
 
 -- name: note_limits_given
-UPDATE limits SET heir = $2 WHERE account = $1;
+UPDATE limits SET heirs = heirs || $2::int WHERE account = $1 AND ($2 = ANY(heirs)) IS NOT TRUE;
 
 -- name: subscriptions
 UPDATE subscriptions s SET account = $2, updated_at = now(),

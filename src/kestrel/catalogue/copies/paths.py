@@ -11,10 +11,10 @@ from typing import NamedTuple
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import File, Replica
 from kestrel.model.names import SIGNED, incarnation_of
-from kestrel.model.settings import DELETE_TOKEN_LIFE
 
 SQL = statements_beside(__file__)
 
@@ -84,7 +84,7 @@ async def just_deleted(tx: Tx, store: int, paths: Iterable[str]) -> list[str]:
 
     A client's path counts for as long as it is loose: its deletion has no event, and its token may still write it.
     """
-    life = tx.grid[DELETE_TOKEN_LIFE] + trust_in(tx.grid.stores[store]).token_overrun
+    life = await settings.token_life(tx) + trust_in(tx.grid.stores[store]).token_overrun
     rows = [
         (store, path, suffix[0], life, suffix[1] & SIGNED == SIGNED)
         for path in paths

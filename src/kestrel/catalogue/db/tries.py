@@ -10,6 +10,9 @@ from datetime import timedelta
 from typing import NamedTuple
 from uuid import UUID
 
+import msgspec
+
+from kestrel.catalogue.db.database import T, Work
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.errors import Conflict, KestrelError
 
@@ -19,6 +22,8 @@ ENTER = """
 FINISH = "UPDATE tries SET done = true WHERE call = ANY($1::uuid[])"
 REACHED = "SELECT reached FROM tries WHERE call = $1"
 REACH = "UPDATE tries SET reached = $2 WHERE call = $1"
+ANSWER = "SELECT answer FROM tries WHERE call = $1"
+KEEP_ANSWER = "UPDATE tries SET answer = $2 WHERE call = $1"
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
 FORGET = "DELETE FROM tries WHERE at < now() - $1::interval"
 KEPT_AT_LEAST = timedelta(days=7)
@@ -50,6 +55,20 @@ async def enter(tx: Tx, *these: Try) -> None:
 def finish(tx: Tx, these: Iterable[Try]) -> None:
     """For tries that have been entered, and whose work has succeeded."""
     tx.defer(FINISH, ((this.call,) for this in these if this.whole))
+
+
+def once(this: Try | None, answer_type: type[T], work: Work[T]) -> Work[T]:
+    """Work for an entered try, whose repeats only give its answer again. That must be small, and have no secret."""
+
+    async def unless_done(tx: Tx) -> T:
+        assert this
+        if (kept := await tx.value(ANSWER, this.call)) is not None:
+            return msgspec.json.decode(kept, type=answer_type)
+        answer = await work(tx)
+        await tx.execute(KEEP_ANSWER, this.call, msgspec.json.encode(answer))
+        return answer
+
+    return unless_done if this else work
 
 
 async def reached(tx: Tx, this: Try | None) -> int:

@@ -15,6 +15,7 @@ from kestrel.decisions.ending import Order, Subject
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, File
 from kestrel.model.settings import ERASURE_WINDOW
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -51,7 +52,7 @@ async def review_withdrawn(tx: Tx) -> bool:
 
 
 async def begin_due(tx: Tx) -> bool:
-    due = await orders.cases(tx, await tx.column(SQL.take_due, "scheduled", BATCH))
+    due = await orders.cases(tx, await tx.column(SQL.take_due, "scheduled", BATCH, clock.surely_reached()))
     if await erasures.lapse(tx, due):
         return True
     if due:
@@ -60,7 +61,7 @@ async def begin_due(tx: Tx) -> bool:
 
 
 async def look_at_waiting(tx: Tx) -> bool:
-    due = await orders.cases(tx, await tx.column(SQL.take_due, "waiting", BATCH))
+    due = await orders.cases(tx, await tx.column(SQL.take_due, "waiting", BATCH, None))
     if await erasures.lapse(tx, due):
         return True
     await erasures.reconsider(tx, due)
@@ -80,7 +81,7 @@ async def make_final(tx: Tx) -> bool:
     it holds the file. With every gate above taken and the files held, the rules that we then read are all there are.
     """
     await watch_clock(tx)
-    due = await tx.rows(SQL.take_due, "window", BATCH)
+    due = await tx.rows(SQL.take_due, "window", BATCH, None)
     if not (ids := [row["did"] for row in due]):
         return False
     gates = set(await tx.column(SQL.gates, ids))
@@ -116,7 +117,7 @@ async def empty_datasets(tx: Tx) -> bool:
 
     A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
     """
-    if not (due := await tx.rows(SQL.take_due, "final", 1)):
+    if not (due := await tx.rows(SQL.take_due, "final", 1, None)):
         return False
     dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):

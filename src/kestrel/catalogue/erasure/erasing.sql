@@ -1,6 +1,6 @@
 -- name: take_due
 SELECT did, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
-WHERE stage = $1 AND due <= (SELECT CASE WHEN $1 = 'window' THEN watched_now() ELSE now() END)
+WHERE stage = $1 AND due <= (SELECT CASE WHEN $1 = 'window' THEN watched_now() ELSE least(now(), $3) END)
 ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 
 -- name: watch_clock

@@ -4,6 +4,7 @@
 INSERT INTO erasures AS e (did, account, giver, person, cause, stage, due)
 VALUES ($1, $2, $3, $4, $5, 'scheduled', now() + $6)
 ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5, serial = excluded.serial, displaced = NULL,
+    dated = NULL,
     (stage, due) = (
         SELECT CASE WHEN goes_on THEN e.stage ELSE excluded.stage END, CASE WHEN goes_on THEN e.due ELSE excluded.due END
         FROM (SELECT e.stage = 'window' AND e.account = $2 AND NOT EXISTS (
@@ -12,7 +13,8 @@ ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $
 WHERE e.stage <> 'final' RETURNING now() + $6;
 
 -- name: begin
-UPDATE erasures e SET ended = e.ended || new.ended::jsonb, asked_at = now()
+UPDATE erasures e SET ended = e.ended || new.ended::jsonb, asked_at = now(),
+    dated = CASE cause WHEN 'lifetime' THEN due ELSE dated END
 FROM unnest($1::bigint[], $2::text[]) new (did, ended) WHERE e.did = new.did AND e.did = ANY($1);
 
 -- name: wait

@@ -34,6 +34,10 @@ async def of(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     return await _read(tx, ids, ())
 
 
+async def has_begun(tx: Tx, did: int) -> bool:
+    return bool(await tx.value(SQL.has_begun, did))
+
+
 async def of_rules(tx: Tx, ids: Collection[int]) -> dict[int, Order]:
     """For those of these rules that say "delete after"."""
     return await _read(tx, (), ids)

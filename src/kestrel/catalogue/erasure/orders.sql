@@ -8,6 +8,9 @@ FROM (SELECT did AS key, cause, account, serial, giver, person FROM erasures WHE
     LEFT JOIN accounts g ON g.id = e.giver,
     LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later;
 
+-- name: has_begun
+SELECT stage <> 'scheduled' OR due <= now() FROM erasures WHERE did = $1;
+
 -- name: erasing_rules
 SELECT id, did, uuid FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND erases ORDER BY id;
 

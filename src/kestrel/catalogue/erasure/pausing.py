@@ -10,7 +10,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.events import Event
-from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESUME_AFTER
+from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER
 
 SQL = statements_beside(__file__)
 
@@ -39,7 +39,7 @@ async def pause(tx: Tx, reason: str | None) -> datetime:
     tx.events.append(Event("deletion.paused", detail=reason))
     # This transaction may take that long to commit, and one that begins just before may take as long again to decide.
     decided = await tx.now() + timedelta(seconds=2 * DEADLINE)
-    return decided + tx.grid[DELETE_TOKEN_LIFE] + longest_overrun(tx.grid.stores.values())
+    return decided + await settings.token_life(tx) + longest_overrun(tx.grid.stores.values())
 
 
 async def resume(tx: Tx) -> None:

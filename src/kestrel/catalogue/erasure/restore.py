@@ -31,7 +31,7 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
     """
     await tx.execute("UPDATE clock SET restarted = watched_now()")
     await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
-    await _pause_for(tx, max(old_token_life, tx.grid[DELETE_TOKEN_LIFE]) + longest_overrun(tx.grid.stores.values()))
+    await _pause_for(tx, max(old_token_life, await settings.token_life(tx)) + longest_overrun(tx.grid.stores.values()))
 
 
 async def _pause_for(tx: Tx, least: timedelta) -> None:

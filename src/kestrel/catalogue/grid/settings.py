@@ -3,12 +3,19 @@
 from collections.abc import Mapping
 from datetime import timedelta
 
+from kestrel.catalogue.db.database import DEADLINE
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
+from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER, check_setting
+from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESUME_AFTER, check_setting
 from kestrel.model.units import format_duration
+
+NOTE_TOKEN_LIFE = """
+    WITH over AS (DELETE FROM former_token_lives WHERE until < now())
+    INSERT INTO former_token_lives SELECT $1, now() + $2 WHERE EXISTS (SELECT FROM dids)"""
+FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > now()"
 
 
 async def change(tx: Tx, values: Mapping[str, str]) -> None:
@@ -26,11 +33,20 @@ async def change(tx: Tx, values: Mapping[str, str]) -> None:
             "The last restore has not finished sparing what was saved since its backup. "
             "If it is no longer running, finish it on a catalogue machine: kestrel recover"
         )
+    life = values.get(DELETE_TOKEN_LIFE.key)
+    if life and DELETE_TOKEN_LIFE.parse(life) < (former := tx.grid[DELETE_TOKEN_LIFE]):
+        landing = timedelta(seconds=2 * DEADLINE) + former + longest_overrun(tx.grid.stores.values())
+        await tx.execute(NOTE_TOKEN_LIFE, former, landing)
     await tx.for_all(
         "INSERT INTO settings SELECT * FROM unnest($1::text[], $2::text[]) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value",
         values.items(),
     )
+
+
+async def token_life(tx: Tx) -> timedelta:
+    """The longest that a delete token which is still good may have. The setting may just have been lowered."""
+    return max(tx.grid[DELETE_TOKEN_LIFE], await tx.value(FORMER_TOKEN_LIFE) or timedelta())
 
 
 async def old_tokens_left(tx: Tx) -> timedelta:

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.grid import stores
+from kestrel.catalogue.grid import rule_sources, stores
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.stores import Store
@@ -18,7 +18,8 @@ SQL = statements_beside(__file__)
 async def remove(db: Database, name: str, write: Callable[[Work[None]], Awaitable[None]]) -> None:
     """Invariant: no replica, lock or rule is left pointing at a store that is gone.
 
-    The store is closed to new data first. It is judged again only after every transaction that saw it open has ended.
+    The store is closed to new data first, as for a drain, and cancelling that opens it again should this be cut short.
+    It is judged again only after every transaction that saw it open has ended.
     `write` runs each step as a long transaction.
     """
     await write(lambda tx: _close(tx, name))
@@ -33,14 +34,14 @@ async def remove(db: Database, name: str, write: Callable[[Work[None]], Awaitabl
 
 async def _close(tx: Tx, name: str) -> None:
     await _refuse_if_used(tx, tx.grid.store_named(name))
-    await stores.change(tx, name, can_write=False, draining=True)
+    await stores.change(tx, name, draining=True)
 
 
 async def _remove(tx: Tx, name: str) -> None:
     store = tx.grid.store_named(name)
     await tx.lock(Gate.STORE, [store.id])
     await _refuse_if_used(tx, store)
-    if (await stores.hold(tx)).get(name, store).can_write:
+    if not (await stores.hold(tx)).get(name, store).draining:
         raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")
     await tx.execute(SQL.remove, store.id, name)
     tx.events.append(Event("store.removed", detail=f"{name} at {store.url}"))
@@ -55,4 +56,9 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
             replicas=replicas,
             locks=locks,
             rules=rules,
+        )
+    for _, rule in await rule_sources.some_rules(tx, lambda source: {*tx.grid.index.matching(source)} == {store.id}, 1):
+        raise UnsupportedOperation(
+            f"Some rules may copy only from {store.name}, and could never make or replace a copy again. Drain it with "
+            f"--move-rules, or give each another source, as in: kestrel rule update {rule.hex} --source STORES"
         )

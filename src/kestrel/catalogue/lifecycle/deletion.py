@@ -3,14 +3,14 @@
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders
-from kestrel.catalogue.policy import pending
+from kestrel.catalogue.policy import former_locks, pending
 from kestrel.decisions.dooming import Intent, Wants, Warrant, doom
 from kestrel.decisions.sparing import stuck_rules, waiting_rules
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import Later
 
-RULES = "SELECT id, source_expression, clauses FROM rules WHERE id = ANY($1::bigint[])"
+RULES = "SELECT id, source_expression, clauses, came_back IS NOT NULL FROM rules WHERE id = ANY($1::bigint[])"
 
 
 async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
@@ -21,8 +21,10 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
         waiting = {file.id: waiting_rules(file) for file in held.values()}
         stuck = {file.id: stuck_rules(file) for file in held.values()}
         rules = await tx.for_all(RULES, [(rule,) for rule in set().union(*waiting.values(), *stuck.values())])
-        sources = {id_: source for id_, source, _ in rules}
-        clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored in rules}
+        sources = {id_: source for id_, source, _, _ in rules}
+        clauses = {id_: [Clause(**clause) for clause in stored] for id_, _, stored, _ in rules}
+        unmet = {id_: waiting[id_] | stuck[id_] for id_ in waiting}
+        leaving = await former_locks.still_needed(tx, unmet) if any(back for *_, back in rules) else {}
         kept = await orders.kept_for_undo(
             tx, ((held[i.file.id], i.replica.store) for i in intents if i.file.id in held)
         )
@@ -32,6 +34,7 @@ async def commit(tx: Tx, intents: list[Intent]) -> list[Warrant | Later | None]:
                 frozenset(map(sources.get, waiting[id_])),
                 tuple(clauses.get(rule, ()) for rule in stuck[id_]),
                 kept.get(id_, {}),
+                leaving.get(id_, frozenset()),
             )
             for id_ in waiting
         }

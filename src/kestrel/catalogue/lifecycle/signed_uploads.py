@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.files import File, Replica
+from kestrel.catalogue.policy import windows
+from kestrel.model.files import DidState, File, Replica
 
 SQL = statements_beside(__file__)
 
@@ -24,6 +25,9 @@ class Signed(NamedTuple):
 async def note(tx: Tx, file: File, replica: Replica, account: int) -> None:
     await tx.execute(SQL.forget_expired)
     await tx.execute(SQL.note, file.id, replica.incarnation, replica.store, account, list(file.datasets), KEPT)
+    if file.state is DidState.REGISTERED:  # As for any upload of a known file. Its claim will hold the file.
+        windows.note_wanted(tx, [file.id])
+        windows.note_release(tx, [file.id])
 
 
 async def at(tx: Tx, file: int, store: int) -> list[Signed]:

@@ -21,7 +21,7 @@ from kestrel.decisions.plans import Plan
 from kestrel.decisions.portions import Portion
 from kestrel.decisions.returning import likeliest
 from kestrel.model.errors import KestrelError
-from kestrel.model.files import LIVE, File
+from kestrel.model.files import LIVE, File, Lock
 from kestrel.model.rules import Grouping, Rule
 from kestrel.model.tasks import Urgency
 
@@ -181,9 +181,8 @@ class _Coverage:
         self, relocking: Relocking, rule: Rule, lot: list[File], present: Stores, reserved_at: Stores
     ) -> Stores:
         size, held, placer = sum([file.bytes for file in lot]), relocking.paid_at(rule), self._placer(rule)
-        current, regained = relocking.locked_at(rule), relocking.regained_at(rule)
-        if rule.came_back and rule.came_back.unrecorded:  # Those were a guess, and may be other rules' copies.
-            current -= regained
+        regained = self._former.to_regain(lot[0], rule)  # These are not paid for.
+        current = relocking.locked_at(rule) | regained
         unit = Unit(lot[0].id, len(lot), size, dict.fromkeys(present, size), current, dict.fromkeys(held, size))
         if rule.came_back:
             unit = replace(unit, awaited=self._as_before(rule, present, relocking.used_by_others(rule, lot[0])))
@@ -192,12 +191,17 @@ class _Coverage:
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)
         if left := current & {*self._draining, *(rule.avoid if rule.redirected else ())}:
+            had = [Lock(rule.id, store, rule.account) for store in regained]
             others = (
-                draining.beside(relocking.locks_of(file), rule.id, left, self._departures, draining.since_when(file))
+                draining.beside(
+                    relocking.locks_of(file) + had, rule.id, left, self._departures, draining.since_when(file)
+                )
                 for file in lot
             )
             taken = {lock.store for locks in others for lock in locks or ()}
             unit = replace(unit, taken=taken | self._former.of_others(lot[0], rule, left))
+        elif regained:
+            unit = replace(unit, taken=self._former.of_others(lot[0], rule, regained))
         leaving = [store for store in held if store in rule.avoid or store not in placer.stores]
         self._purse.refund_unmet(rule.account, lot, leaving)
         chosen = self._choose(rule, unit)

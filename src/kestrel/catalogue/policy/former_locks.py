@@ -1,16 +1,21 @@
 """The locks of rules that an erasure has ended.
 
-Invariant: each such lock is on its file or on record here, and the rule takes it again if it comes back. It is then
-like any rule that is placed again: it stays where it can, and leaves no copy until it has the new ones.
+Invariant: each such lock is on its file or on record here. A rule that comes back returns to those stores where it can,
+and none of its copies of a file goes until it is met for that file.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Mapping
+from collections.abc import Collection, Hashable, Mapping, Sequence
 from uuid import UUID
+
+import asyncpg
+from msgspec.structs import replace
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.files import NOBODY, File, Lock
+from kestrel.catalogue.policy import rules
+from kestrel.decisions.sparing import stuck_rules, waiting_rules
+from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
@@ -21,9 +26,9 @@ LOCKS_AT_ONCE = 20_000
 Record = dict[UUID, frozenset[int]]  # A file's stores, by rule.
 
 
-async def keep(tx: Tx, rules: Collection[int]) -> None:
+async def keep(tx: Tx, ids: Collection[int]) -> None:
     """For taken rules that an erasure ends."""
-    await tx.execute(SQL.begin, list(rules))
+    await tx.execute(SQL.begin, list(ids))
 
 
 async def of(tx: Tx, files: Collection[int]) -> dict[int, Record]:
@@ -31,6 +36,22 @@ async def of(tx: Tx, files: Collection[int]) -> dict[int, Record]:
     for file, rule, stores in await tx.rows(SQL.of_files, list(files)) if files else ():
         found[file][rule] = frozenset(tx.grid.stores.keys() & stores)
     return found
+
+
+async def still_needed(tx: Tx, unmet: Mapping[int, Collection[int]]) -> dict[int, frozenset[int]]:
+    """For each file, where those of its unmet rules that have come back had it. With no record, that is any tape."""
+    back = {row["id"]: rules.from_row(row) for row in await tx.rows(SQL.came_back, list(set().union(*unmet.values())))}
+    records = await of(tx, unmet)
+
+    def had(file: int, rule: Rule) -> frozenset[int]:
+        unrecorded = rule.came_back and rule.came_back.unrecorded
+        allowed = tx.grid.index.matching(rule.terms.expression) if unrecorded else ()
+        return frozenset(id_ for id_ in allowed if tx.grid.stores[id_].tape).union(records[file].get(rule.uuid, ()))
+
+    return {
+        file: frozenset[int]().union(*(had(file, back[id_]) for id_ in ids if id_ in back))
+        for file, ids in unmet.items()
+    }
 
 
 async def forget(tx: Tx) -> bool:
@@ -46,35 +67,37 @@ async def forget(tx: Tx) -> bool:
 class FormerLocks:
     """Those of the held files of one evaluation. Files that are passed together agree in their `likeness`."""
 
-    def __init__(self, tx: Tx, was: Mapping[int, UUID], records: Mapping[int, Record], *, guessing: bool) -> None:
-        self._tx, self._was, self._records, self._guessing = tx, was, records, guessing
+    def __init__(self, tx: Tx, ended: Sequence[asyncpg.Record], records: Mapping[int, Record]) -> None:
+        self._tx, self._records = tx, records
+        self._was: dict[int, UUID] = {id_: was for id_, was, _ in ended}
+        self._had_come_back = {id_ for id_, _, back in ended if back}
 
     @classmethod
     async def read(cls, tx: Tx, files: Collection[File], live: Mapping[int, Rule], *, releasing: bool) -> "FormerLocks":
-        back = [rule.came_back for rule in live.values() if rule.came_back]
+        back = any(rule.came_back for rule in live.values())
         locks = frozenset[Lock]().union(*{file.locks for file in files}) if back or releasing else ()
         others = list({lock.rule for lock in locks} - live.keys())
-        was = {row[0]: row[1] for row in await tx.rows(SQL.ended_by_erasure, others)} if others else {}
-        records = await of(tx, [file.id for file in files] if back else ())
-        return cls(tx, was, records, guessing=any(one.unrecorded for one in back))
+        ended = await tx.rows(SQL.ended_by_erasure, others) if others else []
+        return cls(tx, ended, await of(tx, [file.id for file in files] if back else ()))
 
     def likeness(self, file: File) -> Hashable:
         record = self._records.get(file.id)
-        return frozenset(record.items()) if record else None, file.holders if self._guessing else None
+        return frozenset(record.items()) if record else None
 
     def note_release(self, alike: list[File], rule: int) -> None:
         if rule in self._was and (own := [lock.store for lock in alike[0].locks if lock.rule == rule]):
             stores = array_text([store for store in own if store > 0])
-            self._tx.defer(SQL.note, ((file.id, self._was[rule], stores) for file in alike))
+            for file in alike:
+                unmet = rule in self._had_come_back and rule in waiting_rules(file) | stuck_rules(file)
+                self._tx.defer(SQL.note, [(file.id, self._was[rule], stores, unmet)])
 
     def _lingering(self, file: File, rule: Rule) -> set[Lock]:
         return {lock for lock in file.locks if self._was.get(lock.rule) == rule.uuid}
 
     def stores(self, file: File, rule: Rule) -> frozenset[int]:
         """Where a rule that has come back had the file."""
-        if lingering := self._lingering(file, rule):
-            return frozenset(lock.store for lock in lingering if lock.store > 0)
-        return self._records.get(file.id, {}).get(rule.uuid, frozenset())
+        lingering = frozenset(lock.store for lock in self._lingering(file, rule) if lock.store > 0)
+        return lingering or self._records.get(file.id, {}).get(rule.uuid, frozenset())
 
     def of_others(self, file: File, rule: Rule, shared: Collection[int]) -> set[int]:
         """Where other rules had the file, but for those that had it at one of the `shared` stores."""
@@ -82,18 +105,13 @@ class FormerLocks:
         return set[int]().union(*(stores for uuid, stores in had if uuid != rule.uuid and stores.isdisjoint(shared)))
 
     def give_back(self, alike: list[File], rule: Rule) -> None:
-        """The rule must be applied next. A lock that was released is nobody's to pay for, until the rule has quota."""
-        first, grid = alike[0], self._tx.grid
-        if not rule.came_back or any(lock.rule == rule.id for lock in first.locks):
-            return
-        if lingering := self._lingering(first, rule):
-            regained = {Lock(rule.id, lock.store, lock.account, lock.leaving) for lock in lingering}
-        else:
-            stores = self.stores(first, rule)
-            if rule.came_back.unrecorded:
-                allowed = grid.index.matching(rule.terms.expression)
-                stores |= {store for store in first.holders if store in allowed and grid.stores[store].tape}
-            regained = {Lock(rule.id, store, NOBODY, leaving=True) for store in stores}
-        locks = first.locks - lingering | regained
-        for file in alike:
-            file.locks = locks
+        """Hands the rule the locks that its ended self still has. It must be applied next."""
+        if lingering := self._lingering(alike[0], rule):
+            locks = alike[0].locks - lingering | {replace(lock, rule=rule.id) for lock in lingering}
+            for file in alike:
+                file.locks = locks
+
+    def to_regain(self, file: File, rule: Rule) -> frozenset[int]:
+        """Its stores on record, until it has chosen all its stores for the file again."""
+        own = [lock.store for lock in file.locks if lock.rule == rule.id]
+        return self.stores(file, rule) if rule.came_back and min(own, default=-1) < 0 else frozenset()

@@ -3,13 +3,20 @@ WITH marked AS (UPDATE rules SET was = uuid WHERE id = ANY($1::bigint[]) RETURNI
 INSERT INTO former_rules SELECT * FROM marked ORDER BY uuid ON CONFLICT (rule) DO UPDATE SET due = excluded.due;
 
 -- name: ended_by_erasure
-SELECT id, was FROM rules WHERE id = ANY($1::bigint[]) AND was IS NOT NULL;
+SELECT id, was, came_back IS NOT NULL FROM rules WHERE id = ANY($1::bigint[]) AND was IS NOT NULL;
+
+-- name: came_back
+SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND came_back IS NOT NULL;
 
 -- name: of_files
 SELECT file, rule, stores FROM former_locks WHERE file = ANY($1::bigint[]);
 
 -- name: note
-INSERT INTO former_locks SELECT file, rule, stores::int[] FROM unnest($1::bigint[], $2::uuid[], $3::text[]) new (file, rule, stores)
+-- A rule that had come back and was not met still needed the copies of its earlier record.
+INSERT INTO former_locks
+SELECT file, rule, ARRAY(SELECT DISTINCT unnest(new.stores::int[] || (
+    SELECT stores FROM former_locks old WHERE unmet AND (old.file, old.rule) = (new.file, new.rule))))
+FROM unnest($1::bigint[], $2::uuid[], $3::text[], $4::boolean[]) new (file, rule, stores, unmet)
 ON CONFLICT (file, rule) DO UPDATE SET stores = excluded.stores;
 
 -- name: take_due

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.people import accounts
+from kestrel.model.accounts import Account
 from kestrel.model.errors import NotFound
 from kestrel.model.events import Event
 from kestrel.model.expressions import StoreIds, StoreIndex
@@ -71,8 +72,11 @@ async def _await_charges(tx: Tx, changed: Iterable[int], tightened: list[int]) -
 
 
 async def remove(tx: Tx, name: str, expression: str) -> None:
-    account = await accounts.named(tx, name)
+    await remove_of(tx, await accounts.named(tx, name), expression)
+
+
+async def remove_of(tx: Tx, account: Account, expression: str) -> None:
     await _await_charges(tx, [account.id], [account.id])
     if not await tx.value(SQL.remove, account.id, expression):
-        raise NotFound(f"Account {name} has no limit on {expression!r}.")
-    tx.events.append(Event("quota.removed", detail=f"{name} on {expression}"))
+        raise NotFound(f"Account {account.name} has no limit on {expression!r}.")
+    tx.events.append(Event("quota.removed", detail=f"{account.name} on {expression}"))

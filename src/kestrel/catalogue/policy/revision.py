@@ -22,6 +22,7 @@ from kestrel.model.errors import DuplicateRule, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
 from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleState, Terms
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -63,6 +64,11 @@ async def redirect(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> None:
     await _place_again(tx, rule, changed(new, redirected=True), best_effort=False, by_drain=True)
 
 
+async def redirect_source(tx: Tx, rule: Rule, source: str) -> None:
+    """For an expression that a drain has worded."""
+    await _set_terms(tx, rule, changed(rule, terms=changed(rule.terms, source_expression=source)), None)
+
+
 def _check_unlocked(rule: Rule, new: Rule) -> None:
     if rule.terms.locked and new.terms.locked and _placing(new.terms) != _placing(rule.terms):
         raise UnsupportedOperation(
@@ -88,7 +94,7 @@ async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None, *, by_per
 
 async def end_clauses(tx: Tx) -> bool:
     """Takes from one rule the clauses whose lifetimes are over. Their copies go once the other clauses are met."""
-    if not (row := await tx.row(SQL.take_with_clause_due)):
+    if not (row := await tx.row(SQL.take_with_clause_due, clock.surely_reached())):
         return False
     rule = rules.from_row(row)
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)

@@ -15,7 +15,8 @@ UPDATE rules SET account = $2, clauses = $3::text::jsonb, grouping = $4, weight 
 WHERE id = $1;
 
 -- name: take_with_clause_due
-SELECT *, now() FROM rules WHERE earliest(clause_ends) <= now() AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
+SELECT *, least(now(), $1) AS now FROM rules
+WHERE earliest(clause_ends) <= least(now(), $1) AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
 ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: keep_clause_ends

@@ -37,6 +37,7 @@ from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import OPTIONS, CameBack, Clause, ClauseLifetimes, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -287,7 +288,7 @@ async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = Non
 
 async def expire(tx: Tx, limit: int) -> list[int]:
     """Ends the rules whose time has come, and returns them. The caller must see to those that say "delete after"."""
-    due = await tx.column(SQL.due, limit)
+    due = await tx.column(SQL.due, limit, clock.surely_reached())
     await end(tx, due, "rule.expired")
     return due
 

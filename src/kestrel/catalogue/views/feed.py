@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
 from kestrel.catalogue.views import history
 from kestrel.catalogue.views.history import Happening
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.errors import CursorExpired, InvalidObject
 from kestrel.model.events import Event
-from kestrel.model.settings import DELETE_TOKEN_LIFE
 
 SQL = statements_beside(__file__)
 
@@ -78,7 +78,7 @@ async def trim(tx: Tx, age: timedelta) -> bool:
     """
     if not (trimmed := await tx.row(SQL.bounds)):
         return False
-    landing = tx.grid[DELETE_TOKEN_LIFE] + longest_overrun(tx.grid.stores.values())
+    landing = await settings.token_life(tx) + longest_overrun(tx.grid.stores.values())
     last = await tx.row(SQL.last_old, *trimmed, age, TRIMMED_AT_ONCE, landing)
     return last is not None and await tx.value(SQL.trim, *trimmed, *last) == TRIMMED_AT_ONCE
 

@@ -4,7 +4,7 @@ from uuid import uuid4
 
 import click
 
-from kestrel.cli import cli, connect, failures, output
+from kestrel.cli import cli, connect, output
 from kestrel.cli.arguments import DID, confirm, will_ask, yes_option
 from kestrel.cli.root import Exit
 from kestrel.client import route
@@ -83,7 +83,6 @@ def _undo(did: Did) -> None:
     else:
         lines = [f"{did} will not be erased." if undone["cancelled"] else f"{did} was not being erased."]
     output.show(undone, "\n".join(lines + [f"Rule {rule} is back." for rule in undone["restored_rules"]]))
-    failures.note_doubt()
     for refusal in undone["refused_rules"]:
         output.warn(f"Could not state again the rule for {refusal}")
     if threats or undone["refused_rules"]:

@@ -7,6 +7,7 @@ from kestrel.api.authentication import TRUSTED_FOR
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import handover
+from kestrel.catalogue.db import tries
 from kestrel.model.errors import UnsupportedOperation
 
 
@@ -24,7 +25,7 @@ async def retire_account(call: Call, account: str, body: Retiring) -> AsyncItera
     if body.dry_run:
         yield await call.write(lambda tx: handover.preview(tx, who), long=True)
         return
-    yield await call.write(lambda tx: handover.shut_out(tx, who))
+    yield await call.write(tries.once(call.numbered_try, list[handover.Item], lambda tx: handover.shut_out(tx, who)))
     await asyncio.sleep(TRUSTED_FOR)  # Until the API processes have forgotten the tokens.
-    async for items in handover.hand_over(call.context.db, who, call.caller.person):
+    async for items in handover.hand_over(call.context.db, who, call.write):
         yield items

@@ -54,7 +54,8 @@ async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
 @route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER)
 async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
     """The rules that the erasure ended are stated again, under their old ids."""
-    return await call.write(lambda tx: erasures.undo(tx, Did(scope, name), call.author))
+    work = partial(erasures.undo, did=Did(scope, name), author=call.author)
+    return await call.write(tries.once(call.numbered_try, Undone, work))
 
 
 @route("GET", "/v1/erasures", Who.USER)
