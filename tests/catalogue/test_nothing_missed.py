@@ -63,3 +63,13 @@ async def test_a_file_keeps_the_history_of_the_rules_that_were_above_it(rig, how
     await rig.set("audit.grace", "0s")
     await history.forget_findings(rig.db, timedelta())
     assert await sql(rig, "SELECT FROM former_parents") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erased-file-loses-rule-history")
+async def test_a_file_does_not_have_the_history_of_a_rule_that_ended_before_it_joined(rig):
+    await rig.upload("f", "A")
+    await rig.create("set")
+    await rig.remove_rule(await rig.add_rule("set", "C"))
+    await rig.attach("set", "f")
+    pages = [page async for page in history.pages(rig.db, did("f"), with_files=False)]
+    assert not [event for page in pages for event in page if event.rule]

@@ -54,3 +54,19 @@ def test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead(start_cl
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM workers WHERE seen_at < now() - interval '1 minute'"))
     assert cluster.sql(f"{ends} ORDER BY r.id") == before
     assert cluster.sql("SELECT FROM erasures WHERE stage = 'scheduled'")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KL11-fast-clock-ends-lifetimes")
+def test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead(start_cluster, monkeypatch, tmp_path):
+    for name, value in clocks.preloaded(tmp_path, "host").items():
+        monkeypatch.setenv(name, value)
+    cluster = start_cluster()
+    for name, lifetime in (("ruled", "1h"), ("brief", "1s")):
+        cluster.client.create_dataset(f"demo:{name}")
+        cluster.client.add_rule(f"demo:{name}", where="GENEVA_DISK", lifetime=lifetime)
+        if name == "ruled":
+            cluster.stop()
+            clocks.file_clock(tmp_path / "host.clock")(7200)
+            cluster.start()
+    cluster.wait_until(lambda: not list(cluster.client.rules("demo:brief")))
+    assert list(cluster.client.rules("demo:ruled"))

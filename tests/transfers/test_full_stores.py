@@ -111,3 +111,32 @@ async def test_a_rule_leaves_a_store_that_says_it_has_no_room_and_new_rules_pass
         await rig.add_rule(f"new{n}", "B|C")
     await rig.evaluate()
     assert {await locked_at(rig, f"new{n}") for n in range(10)} == {"C"}
+
+
+@pytest.mark.parametrize(("first", "second"), [("top", "set"), ("set", "top")])
+async def test_rules_that_ask_the_same_share_their_store_though_another_has_opened_in_between(start, first, second):
+    rig = await start()
+    await rig.change("C", can_write=False)
+    for n in range(10):  # Each has luck of its own.
+        await rig.create(f"top{n}", DidKind.CONTAINER)
+        await rig.create(f"set{n}")
+        await rig.attach(f"top{n}", f"set{n}")
+        await rig.add_rule(f"{first}{n}", "B|C")
+    await rig.change("C", can_write=True)
+    for n in range(10):
+        await rig.add_rule(f"{second}{n}", "B|C")
+        await rig.upload(f"f{n}", "A", dataset=f"set{n}")
+    await rig.evaluate()
+    assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"BB"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kp2-rooms-add-up")
+async def test_a_dataset_that_fits_no_store_whole_is_divided_under_a_containers_rule(start):
+    rig = await start()
+    await placed_at_b(rig, "top")
+    await rig.change("C", can_write=True, capacity=700)
+    await grow(rig)
+    [(id_,)] = await sql(rig, "SELECT id FROM rules")
+    await rig.db.run(lambda tx: revision.replace(tx, id_, [rig.store("B").id]))
+    await rig.evaluate()
+    assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B", "C"}

@@ -223,7 +223,9 @@ def merged(units: list[Unit]) -> Unit:
     current = set.intersection(*(set(unit.current) for unit in units)) if units else ()
     first = min((unit.id for unit in units), default=0)
     files, size = sum(unit.files for unit in units), sum(unit.bytes for unit in units)
-    return Unit(first, files, size, present, current, paid, taken={store for unit in units for store in unit.taken})
+    awaited = set.intersection(*(set(unit.awaited) for unit in units)) if units else ()
+    taken = {store for unit in units for store in unit.taken}
+    return Unit(first, files, size, present, current, paid, awaited=awaited, taken=taken)
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:

@@ -55,6 +55,11 @@ def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
     return found
 
 
+async def chosen_by_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict[tuple[int, str], Stores]:
+    """For each dataset and stored clauses: where a rule that asks the same has it. The stores may have changed since."""
+    return {(dataset, clauses): tuple(stores) for dataset, clauses, stores in await tx.for_all(SQL.of_the_same, asked)}
+
+
 async def wider_than(tx: Tx, dids: Collection[int], most: int) -> set[int]:
     """Those with more than `most` collections beneath them."""
     return set(await tx.column(SQL.wider_than, list(dids), most) if dids else ())

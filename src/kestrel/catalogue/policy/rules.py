@@ -139,6 +139,11 @@ async def add(
     digests = {uuid: asked[1] for _, uuid, asked in found if asked}
     live = await get(tx, stated) if stated else {}
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
+    few = {id_: some for id_, some in units.items() if id_ not in held and len(some) <= planning.MANY_UNITS}
+    choosing = (key for key, request in zip(keys, requests, strict=True) if request.terms.grouping is not Grouping.NONE)
+    same = await planning.chosen_by_the_same(
+        tx, {(unit.id, key[3]) for key in choosing for unit in few.get(key[1], ())}
+    )
     holdings = {account: Holdings(account) for account in budgets}
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
@@ -165,7 +170,10 @@ async def add(
                 request = replace(request, by_upload=True)
             placer = planning.placer_for(request.terms, tx.grid, space.left_for(target.id), seed=target.id)
             grouping, own = plans.unit_of(target.kind, request.terms.grouping), holdings[request.account]
-            subject = planning.Subject(target.id, grouping, units[target.id], holdings=None if anyhow else own)
+            parts = units[target.id]
+            if same and target.id in few:
+                parts = [replace(unit, awaited=same.get((unit.id, key[3]), ())) for unit in parts]
+            subject = planning.Subject(target.id, grouping, parts, holdings=None if anyhow else own)
             planner = partial(returning.plan, request=request) if anyhow else partial(planning.plan, briefly=briefly)
             plan = await planner(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
