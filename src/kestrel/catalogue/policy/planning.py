@@ -56,7 +56,7 @@ def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
 
 
 async def chosen_by_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict[tuple[int, str], Stores]:
-    """For each dataset and stored clauses: where a rule that asks the same has it. The stores may have changed since."""
+    """For each dataset and stored clauses: where a rule that asks the same has it."""
     return {(dataset, clauses): tuple(stores) for dataset, clauses, stores in await tx.for_all(SQL.of_the_same, asked)}
 
 
