@@ -98,10 +98,10 @@ def _decide(
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
             return Later("An unfinished copy needs it as its source.")
-        if replica.store in wants.leaving:
-            return Kept("A rule that came back has yet to get its new copy.", delay=LEAVING_RETRY)
         if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
             return Kept("A stuck rule will want it.", delay=60)
+        if replica.store in wants.leaving:
+            return Kept("A rule that came back has yet to get its new copy.", delay=LEAVING_RETRY)
     if needs_witness(file):
         vouched = intent.witnesses and all(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses
