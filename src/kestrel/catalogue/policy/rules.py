@@ -122,7 +122,7 @@ async def add(
             request.uuid,
             targets[request.did].id if request.did in targets else 0,
             request.account,
-            columns_of(request.terms)[0],
+            str(columns_of(request.terms)[0]),
         )
         async for request in tx.paced(requests)
     ]
