@@ -60,6 +60,20 @@ def test_the_standby_takes_over_from_a_lost_machine(cluster, nodes, probe, fault
     assert f"{primary} has been silent" in cluster.log(f"{standby}-watchdog")
 
 
+def test_a_standby_that_gets_the_lease_is_not_promoted_unless_it_is_named(cluster, nodes, probe):
+    """A standby that has just lost its name is in the same state, if it then wins the race that it had begun."""
+    primary, _, spare = nodes.settle()
+    before = len(cluster.log(f"{spare}-patroni"))
+
+    def said(words):
+        return words in cluster.log(f"{spare}-patroni")[before:]
+
+    with cluster.paused(f"{primary}-patroni"):
+        nodes.give_lease(spare)
+        cluster.wait_until(lambda: said("Leader key released") or said("promoted self"))
+        assert not said("promoted self")
+
+
 def test_a_spare_that_is_ahead_of_the_new_primary_needs_no_rewind(cluster, nodes, probe):
     primary, standby, spare = nodes.settle()
     server = cluster.processes(spare)[0]["pid"]

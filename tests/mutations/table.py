@@ -225,6 +225,12 @@ MUTATIONS = {
         "_ANY_STANDBY = None",
         "launcher/test_stuck_processes.py::test_a_node_promoted_with_a_busy_checkpointer_waits_for_a_standby",
     ),
+    "promoted-unnamed": Mutation(
+        "launcher/ha/patient_patroni.py",
+        "sync.matches(server.name, True)",
+        "True",
+        "launcher/test_failover.py::test_a_standby_that_gets_the_lease_is_not_promoted_unless_it_is_named",
+    ),
     "other-holder-silent": skipping(DISK_CHECK, "silent := sorted(others - answers.keys())", STEPPED_BACK),
     "primary-behind": skipping(DISK_CHECK, "ahead and node.name == view.last_primary", STEPPED_BACK),
     "founding-by-two": Mutation(

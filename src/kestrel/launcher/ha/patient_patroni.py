@@ -18,7 +18,7 @@ _ANY_STANDBY = "*"
 
 _divide = Client._calculate_timeouts
 _parameters, _name_standbys = ConfigHandler.get_server_parameters, ConfigHandler.set_synchronous_standby_names
-_is_healthiest = Ha.is_healthiest_node
+_is_healthiest, _enforce_primary_role = Ha.is_healthiest_node, Ha.enforce_primary_role
 
 
 def _divide_a_round(client: Client, members: int, timeout: float | None = None) -> Any:
@@ -50,11 +50,25 @@ def _may_lead(ha: Ha) -> bool:
     return bool(ha.cluster.initialize and _is_healthiest(ha))
 
 
+def _lead_only_if_named(ha: Ha, message: str, promote_message: str) -> Any:
+    """Patroni asks whether a standby is the synchronous one before it races for the lease, and not once it has won.
+
+    A primary that wakes in between can drop that name, and have the third node confirm its commits. The promotion
+    replaces the key that is read here, and only if it is unchanged, so one of the two always finds that it has lost.
+    """
+    server, sync = ha.state_handler, ha.cluster.sync
+    if sync.is_empty or sync.matches(server.name, True) or server.is_primary():
+        return _enforce_primary_role(ha, message, promote_message)
+    ha.release_leader_key_voluntarily()
+    return "not promoting because I am not the synchronous standby"
+
+
 if __name__ == "__main__":
     Client._calculate_timeouts = _divide_a_round
     ConfigHandler.get_server_parameters = _fenced_parameters
     ConfigHandler.set_synchronous_standby_names = _name_some_standby
     Ha.is_healthiest_node = _may_lead
+    Ha.enforce_primary_role = _lead_only_if_named
     data = Path(msgspec.json.decode(Path(sys.argv[1]).read_bytes())["postgresql"]["data_dir"])
     try:
         main()
