@@ -5,12 +5,13 @@ import hashlib
 import os
 import zlib
 from datetime import timedelta
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from kestrel.api.routes.copies import rucio_uploads
-from kestrel.catalogue.copies import loose_paths
+from kestrel.catalogue.copies import files, loose_paths
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
@@ -70,6 +71,25 @@ async def test_the_clients_path_goes_with_no_event(start):
     async with rig.running(reaper):
         await rig.until("SELECT count(*) = 1 FROM replicas")
     assert not own.exists() and await kinds(rig) == ["replica.uploaded"]
+
+
+async def test_the_clients_path_has_no_event_even_if_it_outlives_the_replica(start):
+    rig = await start()
+    await rig.set("upload.keep", "0s")
+    file, replica, own = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    await rig.add_rule("f", "B")
+
+    async def keep_clients_path(tx, until):
+        async with files.hold(tx, [file.id]) as held:
+            [signed] = [one for one in held[file.id].replicas if one.signed]
+            held[file.id].change(signed, keep_until=held[file.id].seen_at + until)
+
+    await rig.db.run(partial(keep_clients_path, until=timedelta(seconds=4)))
+    async with rig.running():
+        await rig.until("SELECT count(*) = 1 FROM events WHERE kind = 'replica.deleted'")
+        await rig.until("SELECT count(*) = 1 FROM replicas")
+    assert not own.exists() and (await kinds(rig)).count("replica.deleted") == 1
 
 
 async def test_checks_that_race_make_one_copy(start):

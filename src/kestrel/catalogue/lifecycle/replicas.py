@@ -76,8 +76,9 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         loose_paths.watch_forgotten(
             tx, file, replica, tx.grid[PATIENCE] if verdict is Verdict.NOT_FOUND else timedelta()
         )
-        # The client's path goes after every upload, and that must not read as the end of the replica.
-        return None if replica.signed and file.verified(replica.store) else "replica.deleted"
+        # The client's path goes after every upload, before or after its copy, and must not read as the end of that.
+        handed_in = replica.signed and (replica.read_at or file.verified(replica.store))
+        return None if handed_in else "replica.deleted"
     if replica.state is ReplicaState.AVAILABLE:
         if verdict is Verdict.FAULTY:
             transitions.condemn(file, replica)
