@@ -177,6 +177,10 @@ def test_an_interrupted_import_resumes_and_moves_no_byte(cluster, rucio, tmp_pat
     assert [event for store in cluster.stores for event in cluster.store_log(store)] == []
     cluster.check()
 
+    with cluster.faulty("A", "unmounted"):  # What is listed already is not checked again, so A's word does not matter.
+        status, result = run()
+    assert (status, result["problems"], result["imported"]["files"]) == (0, {}, len(FILES))
+
     [ending] = [rule for rule in map(json.loads, rucio.answers["/rules/"]) if rule["expires_at"]]
     for change in ({"expires_at": "Fri, 01 Jan 2100 12:00:00 UTC"}, {"locked": True}):
         rucio.answers["/rules/"] = [json.dumps(ending := ending | change)]

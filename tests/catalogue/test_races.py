@@ -107,7 +107,8 @@ async def test_without_the_hold_two_reapers_doom_the_last_copy(rig, monkeypatch)
     only_look = "SELECT NULL, clock_timestamp(), * FROM look_at($1::bigint[] || $2::bigint[])"
     monkeypatch.setattr(files.SQL, "hold", only_look)
     assert await two_reapers(rig) == [True, True]
-    assert await rig.breaches()  # The second also writes over the first's change to the file's row.
+    # The second also writes over the first's change to the file's row, so that is the breach which shows.
+    assert "every counter equals a recount" in [outcome.invariant for outcome in await rig.breaches()]
     await rig.db.run(lambda tx: tx.execute("TRUNCATE dids, file_states, counters"))  # The fixture checks again.
 
 

@@ -219,7 +219,7 @@ def test_the_stock_clients_webdav_code_works_with_signed_urls(issuer, site, path
     (tmp_path / "up").write_bytes(DATA)
     webdav.connect()
     assert not webdav.exists(read)
-    if habits_of(site.store).redirects_uploads:  # Kestrel refuses its uploads there: see test_dialects.py.
+    if habits_of(site.store).redirects_uploads:  # Kestrel refuses its uploads there: see test_storage_systems.py.
         site.plant(path, DATA)
     else:
         webdav.put("up", create, str(tmp_path))

@@ -62,6 +62,18 @@ async def test_the_log_the_fault_and_deleted_background_files_survive_a_kill(dri
     assert list(old.root.iterdir()) == []
 
 
+async def test_a_bare_mount_point_takes_writes_that_vanish_when_the_mount_returns(driver, tmp_path, issuer):
+    with Standins(tmp_path, issuer, {"old": {"synthetic": True}, "new": {}}) as sites:
+        old, new = sites["old"], sites["new"]
+        await driver.copy(old.store, BACKGROUND, new.store, "a/above")
+        set_fault(new.state, "bare")
+        await driver.copy(old.store, BACKGROUND, new.store, "a/beneath")
+        for mode, shown in [("bare", "a/beneath"), ("ok", "a/above")]:
+            set_fault(new.state, mode)
+            assert [path for path in ("a/above", "a/beneath") if await driver.stat(new.store, path)] == [shown]
+        assert [event.path for event in read_log(new.state)] == ["a/above"]
+
+
 def test_background_files_have_1_to_16_kib_and_differ():
     files = [synthetic.content(f"file{number}") for number in range(1000)]
     assert all(1024 <= len(data) <= 16384 for data in files)

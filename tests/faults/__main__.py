@@ -19,6 +19,7 @@ from tests.faults.record import Fault, Recorder, read_record
 from tests.support.cluster import Cluster
 
 CALM_SECONDS = 25  # Users go on after the last fault, so that even a starved machine sees their stories end.
+WIDE = "With the faults and stories of schedule.WIDE and WIDE_STORIES. A timed run has none of them."
 PATH = click.Path(path_type=Path, resolve_path=True)
 SETTINGS = click.option(
     "--set", "settings", multiple=True, callback=lambda _, __, pairs: dict(p.split("=") for p in pairs)
@@ -35,6 +36,7 @@ def _options(*decorators):
 
 
 TIMED = click.option("--timed", is_flag=True, help="One fault at a time, small files and no dumps, to see their cost.")
+RESTORED = click.option("--restored", is_flag=True, help="For the second time, after a restore.")
 OF_A_RUN = _options(
     click.option("--seed", required=True),
     click.option("--seconds", default=120.0),
@@ -60,6 +62,7 @@ def main():
 @click.argument("folder", type=PATH)
 @OF_A_RUN
 @SETTINGS
+@click.option("--wide/--narrow", default=True, help=WIDE)
 @click.option("--plant", help="A bug from planted/sitecustomize.py.")
 @click.option("--patience", default=240.0, help="Seconds in which the cluster must come to rest.")
 def run(folder, **options):
@@ -87,16 +90,16 @@ def describe(folder, settings, timed, **groups):
 @OF_A_RUN
 @click.option("--start", type=float, required=True, help="In Unix time, the same on every machine.")
 @click.option("--system-clock", is_flag=True, help="Skew sets this machine's real clock.")
-def play(folder, record, cluster, client, seed, seconds, k, without, sick, timed, start, system_clock):
+@click.option("--wide/--narrow", default=False, help=WIDE)
+def play(folder, record, cluster, client, seed, seconds, k, without, sick, timed, start, system_clock, wide):
     """On every machine: its faults and, at a site, its users. Run it again after a power loss."""
     here, layout = Cluster(folder), read_layout(cluster)
-    without = [*without, *schedule.OUTSIDE * ("outside" in without)]
-    plan = schedule.one_at_a_time if timed else partial(schedule.draw, seed)
+    without = [*without, *schedule.OUTSIDE * ("outside" in without), *schedule.WIDE_STORIES * (timed or not wide)]
+    plan = schedule.one_at_a_time if timed else partial(schedule.draw, seed, wide=wide)
     faults = plan(layout, seconds, without, sick=sick)
     set_clock = clocks.system_clock(record) if system_clock else clocks.file_clock(os.environ.get("SKEWED_CLOCK"))
-    users = machine.start_users(
-        here, layout, client, record, k=k, seed=seed, until=start + seconds + CALM_SECONDS, timed=timed
-    )
+    until = start + seconds + CALM_SECONDS
+    users = machine.start_users(here, layout, client, record, k=k, seed=seed, until=until, timed=timed, without=without)
     Inflicter(here, layout, Recorder(record, "faults"), set_clock).run(faults, start, timed=timed)
     for process in users:
         process.join()
@@ -106,16 +109,18 @@ def play(folder, record, cluster, client, seed, seconds, k, without, sick, timed
 @main.command()
 @OF_A_MACHINE
 @click.option("--patience", default=240.0)
-def census(record, client, patience, **_):
+@RESTORED
+def census(record, client, patience, restored, **_):
     """At every site, after the play: wait for rest, and ask about everything."""
-    machine.census(client, record, patience)
+    (machine.census_after_restore if restored else machine.census)(client, record, patience)
 
 
 @main.command()
 @OF_A_MACHINE
-def gather(folder, record, **_):
+@RESTORED
+def gather(folder, record, restored, **_):
     """At every site, after all have done the census: add the stores' logs and disks to the record."""
-    machine.gather(Cluster(folder), record)
+    machine.gather(Cluster(folder), record, restored=restored)
 
 
 @main.command()

@@ -25,8 +25,8 @@ async def take_census(user, lines, patience):
         await user.resume_deletion()
     deadline, quiet = time.monotonic() + patience, 0
     while quiet < 3 and time.monotonic() < deadline:
-        await _each(lambda damage: user.read(file_of(damage.path), damage.store), damaged)
-        answers = await _each(user.progress, batches)
+        await each(lambda damage: user.read(file_of(damage.path), damage.store), damaged)
+        answers = await each(user.progress, batches)
         settled = all(
             call.done and all(id_ not in mortal and rule["state"] == "OK" for id_, rule in call.answer.items())
             for call in answers
@@ -35,16 +35,16 @@ async def take_census(user, lines, patience):
         quiet = quiet + 1 if settled and await _idle(user.session) else 0
         await asyncio.sleep(2)
 
-    await _each(lambda batch: user.progress(batch, final=True), batches)
+    await each(lambda batch: user.progress(batch, final=True), batches)
     if drains:
         await user.drained(final=True)
-    await _each(lambda name: user.list_files(name, final=True), collections)
-    await _each(lambda name: user.look_up([name], final=True), collections)
+    await each(lambda name: user.list_files(name, final=True), collections)
+    await each(lambda name: user.look_up([name], final=True), collections)
     subscribed = [name for name in collections if name.startswith(SUBSCRIBED)]
-    await _each(user.labels, subscribed)
-    await _each(lambda name: user.list_rules(name, final=True), subscribed)
+    await each(user.labels, subscribed)
+    await each(lambda name: user.list_rules(name, final=True), subscribed)
     tried = [call.about for call in calls if call.op == ONCE]
-    await _each(lambda about: single_tries.ask(user.session, about["write"], about["did"]), tried)
+    await each(lambda about: single_tries.ask(user.session, about["write"], about["did"]), tried)
     pages = sorted((call for call in calls if call.op == "events" and call.done), key=lambda call: call.sent)
     for reader, cursor in {call.about["reader"]: call.answer["cursor"] for call in pages}.items():
         await _finish_feed(user, reader, cursor, time.monotonic() + patience)
@@ -68,7 +68,7 @@ async def _idle(session):
     )
 
 
-async def _each(work, items):
+async def each(work, items):
     slots = asyncio.Semaphore(16)
 
     async def one(item):

@@ -7,7 +7,15 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import combinations
 
-from tests.faults import further_checks, leaving_checks, side_checks, single_tries
+from tests.faults import (
+    answer_checks,
+    further_checks,
+    leaving_checks,
+    operator_stories,
+    restoring,
+    side_checks,
+    single_tries,
+)
 from tests.faults.history import file_of
 from tests.faults.record import NEVER
 from tests.faults.terms import ERASURE_WINDOW, GRACE, TIGHT_QUOTA, UPLOAD_WINDOW
@@ -21,9 +29,10 @@ class Verdict:
     breaches: dict[str, list[str]]
 
 
-def judge(history):
+def judge(history, *, waits=True):
+    """Without `waits`, calls need not be answered in time, as suits a machine that is busy with other work."""
     verdict = Verdict(Counter(), defaultdict(list))
-    for check in CHECKS:
+    for check in CHECKS + answer_checks.OF_WAITS * waits:
         for promise, complaint in check(history):
             verdict.cases[promise] += 1
             if complaint:
@@ -54,7 +63,7 @@ def reads_give_the_right_bytes(h):
     for call in h.calls["get"]:
         store, copy = call.about["store"], h.copies.get((call.about["store"], call.about["path"]))
         spoilt = copy and min(copy.damaged, copy.deleted) <= call.answered + h.slack
-        lying = h.spells(store, ("corrupt", "unmounted"), call.sent, call.answered)
+        lying = h.spells(store, ("unmounted", "bare") if call.status == 404 else ("corrupt",), call.sent, call.answered)
         if call.status in (200, 404) and not spoilt and not lying:
             wrong = tuple(call.answer) != h.files[call.about["file"]].facts
             yield "P1 a read gives the file's bytes", wrong and f"{call}"
@@ -298,5 +307,8 @@ CHECKS = [
     *further_checks.CHECKS,
     *leaving_checks.CHECKS,
     *side_checks.CHECKS,
+    answer_checks.late_tries_are_refused,
+    *operator_stories.CHECKS,
+    restoring.a_restore_loses_no_file,
     single_tries.single_tries_are_told_the_truth,
 ]

@@ -5,6 +5,7 @@ from datetime import datetime
 
 from tests.faults.history import file_of
 from tests.faults.record import NEVER
+from tests.faults.session import LATE
 from tests.faults.terms import ARCHIVE_DELAY, SUBSCRIBED
 
 REVOCATION_SECONDS = 1  # Four of the API's polls.
@@ -24,7 +25,8 @@ def uploads_stay_listed(h):
             )
             damaged = any(copy.store == store and copy.damaged <= call.answered + h.slack for copy in file.copies)
             doubted = damaged or h.spells(store, ("corrupt",), upload.sent, call.answered)
-            if upload.answered <= call.sent and locked and not doubted:
+            hidden = h.maybe_in_downtime(store, call.sent, call.answered)
+            if upload.answered <= call.sent and locked and not doubted and not hidden:
                 yield "P2 an acknowledged upload stays listed", store not in row["rses"] and f"{call.id}: {row}"
 
 
@@ -71,7 +73,8 @@ def sound_calls_are_accepted(h):
             yield "P7 a rule that fits is accepted", refused and f"{call}"
     for op, calls in h.calls.items():
         for call in calls if op not in ("get", "put", "use token", "sign out") else []:
-            yield "P2 a sign-in is remembered", call.status == 401 and f"{call}"
+            if not (op == LATE and call.about["account"].startswith("token-")):  # Those are revoked on purpose.
+                yield "P2 a sign-in is remembered", call.status == 401 and f"{call}"
 
 
 def quotas_are_exact(h):
@@ -157,6 +160,7 @@ def replica_events_match_the_stores(h):
     """Each copy that was listed has its event, and no event tells of a write or a deletion that did not happen.
 
     A copy that was given up, and later found good, arrives as `recovered`. So may one that has arrived before.
+    A client's path was no replica, and only that of an upload that failed may be told of as deleted.
     """
     listed = {(store, path) for _, _, _, store, path in h.listings()}
     deletions, swept = Counter(), set()
@@ -176,11 +180,14 @@ def replica_events_match_the_stores(h):
         for place, copies in places.items():
             heard, surely = seen[place], [copy for copy in copies if (copy.store, copy.path) in listed]
             arrivals = heard["uploaded"] + heard["copied"]
+            own = [copy for copy in copies if copy not in h.files[place[0]].sent]
+            sent = sorted(deletions[copy.store, copy.path] for copy in copies if copy not in own)
+            failed = sum(sent[heard["uploaded"] :])
             right = (
                 sum(copy.written < read_until for copy in surely) <= arrivals + heard["recovered"]
-                and arrivals <= sum(copy.written < NEVER for copy in copies if copy not in h.files[place[0]].sent)
+                and arrivals <= sum(copy.written < NEVER for copy in own)
                 and sum(copy.deleted < read_until for copy in surely) <= heard["deleted"]
-                and heard["deleted"] <= sum(deletions[copy.store, copy.path] for copy in copies)
+                and heard["deleted"] <= sum(deletions[copy.store, copy.path] for copy in own) + failed
             )
             yield "A replica's event comes exactly once", not right and f"{reader} heard {dict(heard)} of {copies}"
 

@@ -10,7 +10,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from tests.faults.record import NEVER, Call, Damage, Fault, OnDisk, Rejoined, StoreEvent
+from tests.faults.record import NEVER, Call, Damage, Fault, Kept, OnDisk, Rejoined, StoreEvent
 from tests.faults.terms import ERASURE_WINDOW
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
@@ -82,6 +82,7 @@ class History:
         self.rejoined = {line.fault_began: line.seconds for line in lines if isinstance(line, Rejoined)}
         self.skews = [fault for fault in self.faults if (fault.kind, fault.part) == ("skew", "catalogue machine")]
         self.damage = [line for line in lines if isinstance(line, Damage)]
+        self.kept = [line for line in lines if isinstance(line, Kept)]
         self.events = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
         self.files = {
             call.about["file"]: File(call.about["file"], (call.about["bytes"], int(call.about["adler32"], 16)))
@@ -126,6 +127,23 @@ class History:
         """Each acknowledged pause of deletion, with the calls to resume that followed it."""
         pauses = (call for call in self.calls["pause"] if call.done)
         return [(pause, [call for call in self.calls["resume"] if pause.sent < call.answered]) for pause in pauses]
+
+    @cached_property
+    def downtimes(self):
+        """(call, the calls that cancelled it) for each. A store's operator tells one such story at a time."""
+        cancellations = defaultdict(list)
+        for call in self.calls["cancel downtime"]:
+            cancellations[call.about["downtime"]].append(call)
+        return [(call, cancellations[call.id]) for call in self.calls["downtime"]]
+
+    def maybe_in_downtime(self, store, start, end):
+        """A try that was never answered may have begun one at any later time."""
+        return any(
+            call.about["store"] == store
+            and call.sent <= end
+            and not (call.status and any(each.done and each.answered < start for each in cancellations))
+            for call, cancellations in self.downtimes
+        )
 
     def seen_ok(self):
         for call in self.calls["progress"]:

@@ -6,18 +6,23 @@ import signal
 import time
 from contextlib import contextmanager, suppress
 
+import psutil
+
 from kestrel.launcher.ha.health import wait_until_redundant
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.roster import Roster, find_postmaster
 from tests.faults import network, power, sickness
 from tests.faults.record import Fault, Rejoined
 from tests.faults.schedule import (
+    BARE,
+    CHILDREN,
     CUTS,
     DAEMONS,
     DISKS,
     OVERLOAD,
     POWER,
+    SHUTDOWN,
     SICK_CUTS,
     SICK_DISKS,
     SKEWS,
@@ -28,6 +33,17 @@ from tests.faults.schedule import (
 from tests.support.nodes import Nodes
 
 REJOIN_SECONDS = 180
+
+
+@contextmanager
+def _signalled_child(kind, child):
+    with suppress(psutil.Error):
+        child.suspend() if kind == "pause" else child.terminate()
+    try:
+        yield
+    finally:
+        with suppress(psutil.Error):
+            child.resume()
 
 
 class Inflicter:
@@ -109,7 +125,16 @@ class Inflicter:
         if fault.kind in DISKS:
             possible = (fault.kind == "empty disk" or self._has_old_disk) and self._redundant()
             return possible and (self._other_disk(fault.kind), self._node)
-        if fault.kind in STORE_MODES:
+        if fault.kind == SHUTDOWN:
+            everything = pick([False, True])
+            running = Roster.load(self._machine.directory).find_supervisor()
+            return running and (power.shut_down(self._machine.directory, everything=everything), everything)
+        if fault.part == "child of postgres":
+            if not (children := self._children()):
+                return None
+            title = pick(sorted(children))
+            return _signalled_child(fault.kind, children[title]), title
+        if fault.kind in (*STORE_MODES, BARE):
             store = pick(self._machine.stores)
             return self._machine.faulty(store, "down" if fault.kind == "refuse" else fault.kind), store
         whole = {
@@ -125,13 +150,25 @@ class Inflicter:
             return (self._machine.held if fault.kind == "down" else self._machine.paused)(*names), names
         return self._signalled(fault.kind, rows[0]), names
 
+    def _children(self):
+        """One process of this node's PostgreSQL for each kind that it has."""
+        found = {}
+        with suppress(psutil.Error):
+            server = find_postmaster(self._machine.directory.postgres_data(self._node))
+            for child in server.children() if server else []:
+                with suppress(psutil.Error):
+                    words = " ".join(child.cmdline()).rpartition(": ")[2]
+                    found |= {title: child for title in CHILDREN if words.startswith(title)}
+        return found
+
     @contextmanager
     def _signalled(self, kind, row):
         if kind == "kill":
             self._machine.kill(row["name"])
         else:
             with suppress(ProcessLookupError):
-                os.kill(row["pid"], signal.SIGINT if row["role"] == "catalogue" else signal.SIGTERM)
+                fast = row["role"] == "catalogue" and kind == "restart"
+                os.kill(row["pid"], signal.SIGINT if fast else signal.SIGTERM)
         yield
 
     @contextmanager

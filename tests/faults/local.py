@@ -1,6 +1,7 @@
 """A whole run on this machine."""
 
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -12,12 +13,27 @@ from kestrel.launcher import binaries
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.ports import free_ports
-from tests.faults import clocks, network, power
-from tests.faults.deployment import write_cluster_file
+from tests.faults import clocks, network, power, restoring
+from tests.faults.deployment import store_names, write_cluster_file
+from tests.faults.record import Recorder
 from tests.faults.schedule import CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
+from tests.faults.terms import DRAINED
 
 
-def run_here(folder, *, seed, seconds, k, settings=None, without=(), sick=False, timed=False, patience=240, plant=None):
+def run_here(
+    folder,
+    *,
+    seed,
+    seconds,
+    k,
+    settings=None,
+    without=(),
+    sick=False,
+    timed=False,
+    wide=False,
+    patience=240,
+    plant=None,
+):
     """Leaves the record in folder/record. Partitions and power losses need root, and clock skew a C compiler."""
     folder, isolated, skewed = Path(folder).resolve(), network.available(), shutil.which("cc")
     net = "192.0.2" if isolated else "127.0.0"
@@ -26,7 +42,9 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), sick=False,
     hosts = [host for group in layout.values() for host in group]
     ports = dict(zip(("api", "postgres", "patroni", "etcd", "etcd_peer", "stores"), free_ports(6), strict=True))
     home = Directory(folder / "home")
-    deploy(write_cluster_file(folder, layout, settings or {}, ports, timed=timed), home)
+    restores = wide and not timed and "restore" not in without
+    settings = ({"backup.to": folder / "backup"} if restores else {}) | (settings or {})
+    deploy(write_cluster_file(folder, layout, settings, ports, timed=timed), home)
     without = [*without, OVERLOAD, *([] if isolated else [*CUTS, *SPLITS, *SICK_CUTS]), *([] if skewed else ["skew"])]
     without += [] if (own_disks := isolated and power.available()) else [*POWER, *SICK_DISKS]
     for program in ("postgres", "etcd"):  # The machines reach no network from which to install them.
@@ -67,11 +85,19 @@ def run_here(folder, *, seed, seconds, k, settings=None, without=(), sick=False,
         try:
             up = ["kestrel", "up", "--detach", f"--until-exit-of={os.getpid()}", "--dir"]
             everywhere(hosts, lambda _, root: [*up, root], environment)
-            options = [f"--start={time.time() + 8}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
-            options += ["--sick"] * sick
+            options = [f"--start={(start := time.time() + 8)}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
+            options += ["--sick"] * sick + ["--wide"] * wide
             step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
             step("census", layout["stores"], f"--patience={patience}")
             step("gather", layout["stores"])
+            if restores:
+                moment = start + seconds * random.Random(f"{seed}/restore").uniform(0.3, 0.9)
+                operator = restoring.Operator(
+                    prefixes[hosts[0]], home, hosts[0], Recorder(folder / "record", "restore")
+                )
+                if operator.restore(settings["backup.to"], moment, [*store_names(layout), DRAINED], patience):
+                    step("census", layout["stores"], f"--patience={patience}", "--restored")
+                    step("gather", layout["stores"], "--restored")
         finally:
             everywhere(hosts, lambda _, root: ["kestrel", "down", "--dir", root])
     return folder / "record"

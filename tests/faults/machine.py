@@ -5,9 +5,11 @@ import multiprocessing
 import random
 import zlib
 
+from tests.faults import restoring
 from tests.faults.census import take_census
 from tests.faults.deployment import store_names
-from tests.faults.record import OnDisk, Recorder, StoreEvent, read_record
+from tests.faults.operator_stories import OperatorStories
+from tests.faults.record import Kept, OnDisk, Recorder, StoreEvent, read_record
 from tests.faults.session import Session
 from tests.faults.side_stories import SideStories
 from tests.faults.user import ACCOUNTS, User
@@ -16,7 +18,7 @@ from tests.faults.workload import Workload, files_under
 K_A_PROCESS = 1.5
 
 
-def start_users(machine, layout, config_file, record, *, k, seed, until, timed):
+def start_users(machine, layout, config_file, record, *, k, seed, until, timed, without):
     """Returns their processes. The load is shared between the sites."""
     roots = {store: machine.directory.store_root(store) for store in machine.stores if store.startswith("DISK")}
     share = k / len(layout["stores"])
@@ -28,11 +30,12 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed):
             workload = Workload(user, rng, store_names(layout), roots, large_files=not timed)
             audits, side_rng = not timed and number == 0, random.Random(f"{seed}/{min(roots)}/side")
             side = SideStories(user, side_rng, store_names(layout), roots, large_files=False)
-            await asyncio.gather(
-                workload.run(share / count, until, audits=audits), *[side.tell(until)] if audits else []
-            )
+            operator_rng = random.Random(f"{seed}/{min(roots)}/operator")
+            operator = OperatorStories(user, operator_rng, store_names(layout), roots, large_files=False)
+            stories = [side.tell(until), operator.act(until, without)] if audits else []
+            await asyncio.gather(workload.run(share / count, until, audits=audits), *stories)
 
-        _as_user(config_file, record, play)
+        _as_user(config_file, record, play, proxy="proxy" not in without)
 
     processes = [multiprocessing.get_context("fork").Process(target=work, args=[number]) for number in range(count)]
     for process in processes:
@@ -44,16 +47,21 @@ def census(config_file, record, patience):
     _as_user(config_file, record, lambda user: take_census(user, read_record(record, "users"), patience))
 
 
-def _as_user(config_file, record, work):
+def census_after_restore(config_file, record, patience):
+    lines = read_record(record, "users")
+    _as_user(config_file, record, lambda user: restoring.take_census(user, lines, patience))
+
+
+def _as_user(config_file, record, work, *, proxy=False):
     async def main():
-        async with Session(config_file, Recorder(record, "users")) as session:
+        async with Session(config_file, Recorder(record, "users"), proxy=proxy) as session:
             await session.sign_in(ACCOUNTS)
             await work(User(session))
 
     asyncio.run(main())
 
 
-def gather(machine, record):
+def gather(machine, record, *, restored=False):
     """The disks are read first, so that the logs explain whatever is missing from them."""
     recorder = Recorder(record, "stores")
     for store in machine.stores:
@@ -63,6 +71,7 @@ def gather(machine, record):
                 content, modified = (root / path).read_bytes(), (root / path).stat().st_mtime
             except FileNotFoundError:
                 continue
-            recorder.write(OnDisk(store, path, len(content), zlib.adler32(content), modified))
-        for e in machine.store_log(store):
+            found = store, path, len(content), zlib.adler32(content)
+            recorder.write(Kept(*found) if restored else OnDisk(*found, modified))
+        for e in [] if restored else machine.store_log(store):
             recorder.write(StoreEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome))

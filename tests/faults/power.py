@@ -12,9 +12,10 @@ from pathlib import Path
 
 import psutil
 
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.roster import Roster, wait_until_gone
 from tests.support.cluster import wait_until
 
+STOPPING_SECONDS = 90  # After which systemd would kill what is left.
 _SHUT_DOWN, _FLUSHING_NOTHING = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, with which file systems test their own recovery.
 
 
@@ -76,8 +77,28 @@ def off(directory, *, destroyed):
         yield
     finally:
         disk.install() if destroyed else disk.mount()
-        with directory.log("supervisor").open("a") as log:
-            subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+        _start(directory, command, environment)
+
+
+@contextmanager
+def shut_down(directory, *, everything):
+    """SIGTERM for the supervisor, and perhaps for all beneath it in the same moment. It needs no disk of its own."""
+    supervisor = Roster.load(directory).find_supervisor()
+    command, environment = supervisor.cmdline(), supervisor.environ()
+    processes = [supervisor, *supervisor.children(recursive=True)]
+    for process in processes if everything else [supervisor]:
+        with suppress(psutil.Error):
+            process.terminate()
+    try:
+        yield
+        assert wait_until_gone(processes, STOPPING_SECONDS), f"SIGTERM did not end all of {processes}"
+    finally:
+        _start(directory, command, environment)
+
+
+def _start(directory, command, environment):
+    with directory.log("supervisor").open("a") as log:
+        subprocess.Popen(command, env=environment, stdout=log, stderr=log)
 
 
 if __name__ == "__main__":

@@ -25,6 +25,7 @@ class Call(msgspec.Struct, tag="call", omit_defaults=True):
     status: int = 0
     answer: Any = None
     failed_tries: list[str] = []  # Each of them may have taken effect, even after the answer.
+    given_up: float = NEVER  # When its client had tried for long enough.
 
     @property
     def done(self):
@@ -76,7 +77,16 @@ class OnDisk(msgspec.Struct, tag="disk"):
     modified: float
 
 
-Line = Call | Fault | Rejoined | Damage | StoreEvent | OnDisk
+class Kept(msgspec.Struct, tag="kept"):
+    """A file that was at a store after the restore, once deletion had gone on again."""
+
+    store: str
+    path: str
+    bytes: int
+    adler32: int
+
+
+Line = Call | Fault | Rejoined | Damage | StoreEvent | OnDisk | Kept
 
 
 class Recorder:

@@ -24,6 +24,9 @@ def print_verdict(history, verdict):
     done = Counter(event.op for event in history.events if event.outcome == "ok")
     calls = [call for calls in history.calls.values() for call in calls]
     print(f"{len(calls):,} calls, {sum(bool(call.failed_tries) for call in calls):,} of them repeated")
+    tries = Counter(how for call in calls for how in call.failed_tries)
+    given_up = sum(call.given_up < NEVER for call in calls)
+    print(f"{given_up:,} were never answered. The tries that failed: {dict(tries.most_common())}")
     print(f"At the stores: {dict(done)}. Damage: {dict(Counter(damage.how for damage in history.damage))}")
     cut_off = sum(event.op == "copy" and event.outcome != "ok" and bool(event.bytes) for event in history.events)
     print(f"{cut_off:,} copies were cut off after their first bytes")

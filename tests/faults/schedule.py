@@ -15,8 +15,11 @@ POWER = ["power loss", BLACKOUT, "destroyed"]
 SICK_DISKS = ["hung disk", "crawling disk"]
 SICK_CUTS = {"cut from the services": ["services", "lookups"], "cut from the stores": ["stores"]}
 OVERLOAD = "overload"  # It must cause no failover. On one machine it would starve the users too.
-OUTSIDE = [*CUTS, *SPLITS, *POWER, *SICK_CUTS]  # A machine can do these to itself only in a local run.
+SHUTDOWN = "shut down"  # SIGTERM for the supervisor, or for every process at once, as when a machine is switched off.
+OUTSIDE = [*CUTS, *SPLITS, *POWER, *SICK_CUTS, SHUTDOWN]  # A machine can do these to itself only in a local run.
 STORE_MODES = ["refuse", "hang", "slow", "corrupt", "unmounted"]
+BARE = "bare"  # Unlike `unmounted`, its mount point takes writes.
+CHILDREN = ["checkpointer", "walwriter", "walsender", "walreceiver", "startup", "background writer", "kestrel"]
 SKEWS = [-7200, -90, -5, 5, 90, 7200]
 
 
@@ -62,6 +65,17 @@ SICK = [
 ]
 SICK_SECONDS = 30  # In a timed run. A cost that lasts as long as its fault then stands out.
 
+# Only `wide` runs have these, so that a seed draws the same without it.
+WIDE = {
+    "catalogue": [
+        *[("terminate", "postgres"), ("terminate", "child of postgres"), *[("pause", "child of postgres")] * 2] * 2,
+        *[(SHUTDOWN, "catalogue machine")] * 2,
+    ],
+    "services": [(SHUTDOWN, "service machine")] * 2,
+    "stores": [(BARE, "store")] * 4,
+}
+WIDE_STORIES = ["proxy", "downtime", "write-off", "restore"]
+
 
 @dataclass(frozen=True)
 class Planned:
@@ -73,7 +87,7 @@ class Planned:
     dice: float  # Picks among the processes, peers or amounts.
 
 
-def draw(seed, layout, seconds, without=(), *, sick=False):
+def draw(seed, layout, seconds, without=(), *, sick=False, wide=False):
     """The catalogue has one fault at a time, and so has each other machine. Those lanes overlap freely."""
     lanes = [("catalogue", ["primary"] * 3 + layout["catalogue"])]
     lanes += [(group, [host]) for group in ("services", "stores") for host in layout[group]]
@@ -81,7 +95,7 @@ def draw(seed, layout, seconds, without=(), *, sick=False):
     for number, (group, hosts) in enumerate(lanes):
         rng, now, deck = random.Random(f"{seed}/{number}"), 0.0, []
         extra = [(kind, part) for of, kind, part in SICK if sick and of == group and kind != OVERLOAD]
-        menu = [entry for entry in MENUS[group] + 3 * extra if not {group, *entry} & set(without)]
+        menu = [entry for entry in MENUS[group] + 3 * extra + WIDE[group] * wide if not {group, *entry} & set(without)]
         while menu:
             deck = deck or rng.sample(menu, len(menu))  # Dealt, not drawn, so that a run meets every kind soon.
             at, lasts = now + rng.uniform(*GAPS[group]), rng.uniform(*SECONDS[group])
@@ -90,6 +104,8 @@ def draw(seed, layout, seconds, without=(), *, sick=False):
             host = "catalogue" if kind == BLACKOUT else host
             if kind != "skew" and (kind, part) in extra:  # Long enough to be noticed and acted on.
                 host, lasts = part if group == "catalogue" else host, SECONDS[group][1] + lasts
+            if (kind, part) == ("pause", "child of postgres"):
+                lasts += SECONDS[group][1]
             if (now := at + lasts) > seconds:
                 break
             faults.append(Planned(at, lasts, kind, part, host, rng.random()))

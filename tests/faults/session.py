@@ -9,13 +9,14 @@ import secrets
 import ssl
 import time
 import zlib
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 
-from tests.faults.record import Call
+from tests.faults.record import NEVER, Call
 
 TRY_SECONDS = 4  # With the wait for a connection, as aiohttp has it, which is hardest on the API.
 PATIENCE_SECONDS = 60
@@ -25,6 +26,17 @@ QUESTIONS = ("look up", "files", "progress", "quotas", "labels", "events", "its 
 QUESTIONS += ("held", "lost files", "problems")
 UNNUMBERED = ("add rule", "erase")  # Their own ids must be enough to make a late try harmless.
 ONCE = "single try"
+LATE = "late try"
+MEDDLED_SHARE = 0.06  # Of the tries of writes, behind a proxy.
+HELD_SECONDS = (0.05, 0.5, 3, 8, 15, 40)
+
+
+class HeldBackError(OSError):
+    pass
+
+
+class AnswerDroppedError(OSError):
+    pass
 
 
 def path_of(url):
@@ -37,13 +49,15 @@ class Session:
     The last server gets only questions. On a deposed primary, writes that cannot commit would use up its connections.
     """
 
-    def __init__(self, config_file, recorder):
+    def __init__(self, config_file, recorder, *, proxy=False):
+        """With `proxy`, some tries of writes are held back or lose their answer, and the client sees a failure."""
         config = configparser.ConfigParser(interpolation=None)
         config.read(config_file)
         self._config = config["client"]
         self._servers = self._config["kestrel_hosts"].split()
         self._numbers = itertools.count()
         self._tokens = {}
+        self._proxy, self._held = proxy, set()
         self.recorder = recorder
 
     async def __aenter__(self):
@@ -53,6 +67,7 @@ class Session:
         return self
 
     async def __aexit__(self, *_):
+        await asyncio.gather(*self._held)
         await self._http.close()
 
     async def sign_in(self, accounts):
@@ -79,7 +94,7 @@ class Session:
     async def call(self, op, method, path, body=None, *, account="root", **about):
         """`op` and `about` say what the request means, for the checker."""
         call = await self._repeat(self._begin(op, about | {"account": account}), method, path, body, account)
-        if call.status:
+        if call.status or call.given_up < NEVER:
             self.recorder.write(msgspec.structs.replace(call, answer=_unsigned(call.answer)))
         return call
 
@@ -101,21 +116,52 @@ class Session:
         payload = {"data" if isinstance(body, bytes) else "json": body}
         name = secrets.token_hex(16)
         servers = self._servers if call.op in QUESTIONS else self._servers[:-1]
+        writes = call.id and method != "GET" and call.op not in (*QUESTIONS, "download", "check")
         for tries, server in enumerate(itertools.cycle(random.sample(servers, len(servers)))):
             if call.op not in UNNUMBERED:
                 headers["X-Kestrel-Try"] = f"{name}/{tries}"
+            send = partial(self._send, method, server + path, dict(headers), payload)
             try:
-                async with self._http.request(method, server + path, headers=headers, **payload) as response:
-                    content = await response.read()
+                if self._proxy and writes and random.random() < MEDDLED_SHARE:
+                    await self._meddle(call, send)
+                response, content = await send()
                 if response.status not in REPEATED or call.op == ONCE:
                     call.answered, call.status, call.answer = time.time(), response.status, _decode(response, content)
                     return call
                 call.failed_tries.append(str(response.status))
             except (aiohttp.ClientError, OSError) as error:
                 call.failed_tries.append(type(error).__name__)
-            if call.op == ONCE or time.time() > call.sent + PATIENCE_SECONDS:
+            if call.op == ONCE:
+                return call
+            if time.time() > call.sent + PATIENCE_SECONDS:
+                call.given_up = time.time()
                 return call
             await asyncio.sleep(min(0.05 * tries, 0.5))
+
+    async def _send(self, method, url, headers, payload):
+        async with self._http.request(method, url, headers=headers, **payload) as response:
+            return response, await response.read()
+
+    async def _meddle(self, call, send):
+        """As a proxy that keeps its own connection open, so that the API never sees the client hang up."""
+        if random.random() < 0.5:
+            await send()
+            raise AnswerDroppedError
+        self._held.add(task := asyncio.create_task(self._send_late(call, send)))
+        task.add_done_callback(self._held.discard)
+        raise HeldBackError
+
+    async def _send_late(self, call, send):
+        await asyncio.sleep(random.choice(HELD_SECONDS))
+        late = self._begin(LATE, {"of": call.id, "account": call.about["account"]})
+        with suppress(aiohttp.ClientError, OSError):
+            response, content = await send()
+            late.answered, late.status, late.answer = (
+                time.time(),
+                response.status,
+                _unsigned(_decode(response, content)),
+            )
+            self.recorder.write(late)
 
 
 def _decode(response, content):

@@ -15,7 +15,8 @@ def uploads_fit_the_quota(h):
         contests[call.about["payer"]].append(call)
     for payer, calls in contests.items():
         size, room, end = calls[0].about["bytes"], calls[0].about["room"], h.soonest(calls[0].sent, UPLOAD_WINDOW)
-        if all(call.answered < end for call in calls):
+        away = any(h.maybe_in_downtime(c.about["store"], c.sent, c.answered) for c in calls if "store" in c.about)
+        if all(call.answered < end for call in calls) and not away:
             opened = sum(call.done and not call.answer[0]["error"] for call in calls)
             yield "P7 uploads fill a limit to the byte", opened != min(room // size, len(calls)) and f"{calls}"
             if (bill := bills.get(payer)) and bill.answered < end:

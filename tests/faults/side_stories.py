@@ -47,6 +47,7 @@ class SideStories(Workload):
         async def start(payer, token):
             file = {"did": f"{SCOPE}:{self._name('unsent')}", "bytes": size, "adler32": "00010001"}
             body, about = {"store": self._rng.choice(stores), "files": [file]}, {"bytes": size, "room": room}
+            about["store"] = body["store"]
             await self._call("competing upload", "POST", "/v1/uploads", body, account=token, payer=payer, **about)
 
         async with self._administrator() as (payer, token):

@@ -16,7 +16,7 @@ from tests.faults.record import read_record
 @pytest.mark.timeout(900)
 def test_no_promise_breaks_while_processes_and_machines_fail(tmp_path):
     history = History(read_record(run_here(tmp_path, seed="ci", seconds=75, k=0.4)))
-    verdict = judge(history)
+    verdict = judge(history, waits=False)
     assert not verdict.breaches
     assert len(history.faults) >= 20
     assert {f"P{number}" for number in range(1, 8)} <= {promise.split()[0] for promise in verdict.cases}
@@ -31,7 +31,7 @@ def test_work_goes_on_while_a_machine_is_still_sick(tmp_path):
     without = ["skew", "crawling disk", "standby"]
     record = run_here(tmp_path, seed="ci", seconds=210, k=0.4, sick=True, timed=True, without=without)
     history = History(read_record(record))
-    assert not judge(history).breaches
+    assert not judge(history, waits=False).breaches
     kinds = {"cut from the stores", "frozen", "hung disk", "cut from the services"}
     assert {fault.kind for fault in history.faults} == kinds
     copied = [event.time for event in history.events if event.op == "copy" and event.outcome == "ok"]

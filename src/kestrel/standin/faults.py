@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 MODES = (
-    *("down", "hang", "slow", "corrupt", "unmounted", "server-away", "dead-disks"),
+    *("down", "hang", "slow", "corrupt", "unmounted", "bare", "server-away", "dead-disks"),
     *("busy", "queued", "tape-api-down", "archival-fails", "ok"),
 )
 

@@ -3,7 +3,10 @@
 import asyncio
 import errno
 import re
+from functools import cached_property
 from urllib.parse import parse_qs, unquote
+
+from msgspec.structs import replace
 
 from kestrel.net.client import Http
 from kestrel.net.server import IDLE_LIFE, Request, Response, text
@@ -38,6 +41,7 @@ class Front:
         self._spec = spec
         self._url = url
         self._access = access
+        self._http = http
         self._disk = Disk(spec)
         install_switch(spec.state)
         library = Library(spec.tape, self._disk) if spec.tape else None
@@ -49,6 +53,13 @@ class Front:
         self.data_server = DataServer(self._serve_data, PATIENCE) if dialect.plain_data_server else None
         self._hung: set[Wire] = set()
         self._watcher: asyncio.Task[None] | None = None
+
+    @cached_property
+    def _bare(self) -> WebDav:
+        """The folder beneath the mount. It has a log of its own."""
+        folder = f"{self._spec.state}/bare"
+        beneath = replace(self._spec, root=f"{folder}/root", state=folder, tape=None, synthetic=False)
+        return WebDav(Disk(beneath), None, self._http)
 
     async def handle(self, request: Request) -> Response:
         try:
@@ -131,7 +142,7 @@ class Front:
                 return text(503, "the tape service is not running")
             return await self._tape.handle(request, await self._grant(request))
         path = inside_root(url_path)
-        method = self._webdav.methods.get(request.method)
+        method = (self._bare if mode == "bare" else self._webdav).methods.get(request.method)
         if not method:
             return text(405, f"{request.method} is not supported")
         # dCache passes on a PUT itself, unless the client has said that it can follow a redirect.
@@ -144,7 +155,7 @@ class Front:
                 raise FileNotFoundError
             if request.method == "GET":
                 return text(500, "no pool with this file is online")
-        if self.data_server and request.method in ("GET", "PUT"):
+        if self.data_server and request.method in ("GET", "PUT") and mode != "bare":
             return self._webdav.refusal_of(request, path, grant) or self.data_server.redirect(request, path, grant)
         return await method(request, path, grant)
 

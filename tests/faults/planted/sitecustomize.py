@@ -2,6 +2,7 @@
 
 import os
 import sys
+from contextlib import nullcontext
 
 
 def no_fence():
@@ -82,6 +83,52 @@ def silent_status():
     from kestrel.decisions import problems
 
     problems.KINDS[:] = [kind for kind in problems.KINDS if kind.name != "files_lost"]
+
+
+def no_marker():
+    """A store's word is taken although it does not show its marker."""
+    from kestrel.storage import mounts
+
+    mounts.Mounts.shown = lambda *_: nullcontext()
+
+
+def late_tries_land():
+    """The numbers of tries are not read."""
+    from kestrel.api import call
+
+    call.Call.numbered_try = None
+
+
+def no_downtimes():
+    from kestrel.model import stores
+
+    stores.Store.in_downtime = lambda *_: False
+
+
+def blind_write_offs():
+    """The catalogue's word that a file is lost is enough."""
+    from kestrel.api.routes.grid import audit
+    from kestrel.decisions.ending import Remains
+
+    async def none_sound(_, lost):
+        return {replica: Remains.NONE_SOUND for file in lost for replica in file.replicas}
+
+    audit.remains_of = none_sound
+
+
+def unanswered_labels():
+    """Every call about a dataset's metadata is told to come back later."""
+    from kestrel.api import call
+    from kestrel.model.errors import ServiceUnavailable
+
+    write = call.Call.write
+
+    async def all_but_labels(self, *arguments, **options):
+        if self.request.path.endswith("/meta"):
+            raise ServiceUnavailable("Not now.")
+        return await write(self, *arguments, **options)
+
+    call.Call.write = all_but_labels
 
 
 if "run" in sys.orig_argv and "store" not in sys.orig_argv:

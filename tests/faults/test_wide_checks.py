@@ -1,0 +1,140 @@
+"""As test_checker.py, for unanswered calls, late tries, bare mount points, downtimes, write-offs and restores."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.faults.record import Call, Fault, Kept, OnDisk
+from tests.faults.schedule import MENUS, WIDE, draw
+from tests.faults.test_checker import PATHS, SIZE, STORY, SUM, at_store, breaches, call, feed, listing, rule
+
+LAYOUT = {"catalogue": ["a", "b", "c"], "services": ["d", "e"], "lookups": ["f"], "stores": ["g", "h"]}
+CLIENTS_PATH = "run/0/f.1-fffff"
+
+
+def unanswered(op="label"):
+    """From 100 to 160."""
+    return Call("me-0", op, {"did": "other", "value": 1}, 100, failed_tries=["503"], given_up=160)
+
+
+def served(seconds, client="me", after=0.1):
+    return [Call(f"{client}-{at}", "create", {"did": f"d{at}"}, 100 + at, 100 + at + after, 201) for at in seconds]
+
+
+def outage(part, seconds):
+    return [unanswered("create"), Fault("down", part, "host", 100, seconds)]
+
+
+def late(sent, status, answer=None, op="upload"):
+    """Of a call that is answered at 10.1."""
+    first = rule(10, "s", "A") if op == "add rule" else call(10, "upload", [{"error": None}], **STORY[0].about)
+    return [first, Call("late", "late try", {"of": first.id, "account": "owner"}, sent, sent + 0.1, status, answer)]
+
+
+def read(status, fault):
+    got = Call("get", "get", {"file": "f", "store": "A", "path": PATHS["A"]}, 8, 8.1, status, [0, 1])
+    return [got, Fault(fault, "store", "host", 7, 2, "A")]
+
+
+def confirmed_on_a_bare_mount_point():
+    """What is written there is not in the store's log."""
+    about = STORY[0].about | {"store": "C"}
+    return [call(8, "finish", [{"state": "available"}], **about), Fault("bare", "store", "host", 7, 2, "C")]
+
+
+def downtime(*meanwhile, store="A"):
+    """From 20 to 30, with a rule that keeps the upload at A."""
+    begun = call(20, "downtime", store=store)
+    return [rule(0, "s", "A"), begun, call(30, "cancel downtime", downtime=begun.id), *meanwhile]
+
+
+def new_file(written):
+    started = call(21, "upload", [{"error": None}], **STORY[0].about | {"file": "g", "did": "other"})
+    return [started, at_store(written, "put", "A", "run/0/g.2-a")]
+
+
+def written_off(*, intact, refused=False, kept=True, listed=False):
+    about = {"file": "sole", "store": "A", "intact": intact, "facts": [SIZE, SUM]}
+    tried = call(8, "write off", [{"error": {"ExceptionClass": "No"} if refused else None}], **about)
+    on_disk = [OnDisk("A", "run/0/sole.3-a", SIZE, SUM, 0)] * (intact and kept)
+    return [tried, *on_disk, call(9, "lost files", [{"did": "run:sole"}] * listed, file="sole")]
+
+
+def restored(listed, kept, status=200):
+    census, after = listing(50, "A", "B"), replace(listing(70, *listed), op="restored", about={"file": "f"})
+    census.about["final"] = True
+    stays = [
+        rule(0, "s", "A"),
+        call(49, "progress", {id_: {"state": "OK", "pending": False} for id_ in "rs"}, rules=[], final=True),
+    ]
+    command = Call("restore", "command", {}, 60, 61, status)
+    return [*stays, census, command, after, *(Kept(store, PATHS[store], SIZE, SUM) for store in kept)]
+
+
+def clients_path(path, *events):
+    """It is written and deleted."""
+    put = Call(path, "put", {"file": "f", "store": "A", "path": path}, 0.2, 0.3, 201)
+    life = [put, at_store(0.25, "put", "A", path), at_store(3, "delete", "A", path)]
+    return [*life, feed("added", replicas=["uploaded A", "copied B", *events])]
+
+
+@pytest.mark.parametrize(
+    "extra",
+    [
+        [unanswered(), *served(range(1, 20))],
+        [unanswered(), *served(range(1, 60), client="other")],
+        [unanswered(), *served(range(1, 60), after=5)],
+        outage("catalogue machine", 40),
+        late(9, 200, [{"error": None}]),
+        late(11, 409, {"ExceptionClass": "Conflict"}),
+        late(11, 200, [{"error": {"ExceptionClass": "Conflict"}}]),
+        late(11, 200, [{"error": None}], op="add rule"),
+        read(404, "bare"),
+        read(200, "corrupt"),
+        downtime(listing(19, "A"), listing(25, "B"), listing(31, "A")),
+        downtime(*new_file(31)),
+        written_off(intact=True, refused=True),
+        written_off(intact=False),
+        [*written_off(intact=True, kept=False), Fault("corrupt", "store", "host", 7, 2, "A")],
+        restored("A", "A"),
+        clients_path(CLIENTS_PATH),
+        [*clients_path("run/0/f.1-0fffff")[:-1], *clients_path(CLIENTS_PATH, "deleted A")],
+    ],
+)
+def test_what_the_promises_allow_is_no_breach(extra):
+    assert not breaches(extra)
+
+
+@pytest.mark.parametrize(
+    ("promise", "extra"),
+    [
+        ("Calls", [unanswered(), *served(range(1, 40))]),
+        ("Writes", outage("catalogue machine", 10)),
+        ("Writes", outage("store", 60)),
+        ("Late", late(11, 200, [{"error": None}])),
+        ("No", late(11, 500)),
+        ("P1", read(200, "bare")),
+        ("P1", read(404, "corrupt")),
+        ("P1", confirmed_on_a_bare_mount_point()),
+        ("Downtimes", downtime(listing(25, "A"))),
+        ("Downtimes", downtime(*new_file(25))),
+        ("P2", downtime(listing(31, "B"))),
+        ("P2", downtime(listing(25), store="B")),
+        ("P4", written_off(intact=True)),
+        ("P4", written_off(intact=True, refused=True, kept=False)),
+        ("P4", [*written_off(intact=True), Fault("bare", "store", "host", 7, 2, "A")]),
+        ("P2", written_off(intact=False, listed=True)),
+        ("Restoring", restored("A", "A", status=400)),
+        ("Restoring", restored("A", "")),
+        ("Restoring", restored("", "A")),
+        ("Restoring", restored("A", "B")),
+        ("A", clients_path(CLIENTS_PATH, "deleted A")),
+    ],
+)
+def test_a_breach_is_found_and_named(promise, extra):
+    assert breaches(extra) == {promise}
+
+
+@pytest.mark.parametrize("wide", [False, True])
+def test_only_a_wide_run_draws_the_further_faults(wide):
+    drawn = {(fault.kind, fault.part) for fault in draw("seed", LAYOUT, 2000, wide=wide)}
+    assert drawn == {entry for group, menu in MENUS.items() for entry in menu + WIDE[group] * wide}
