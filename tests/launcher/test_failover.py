@@ -69,7 +69,7 @@ def test_a_standby_that_gets_the_lease_is_not_promoted_unless_it_is_named(cluste
         return words in cluster.log(f"{spare}-patroni")[before:]
 
     with cluster.paused(f"{primary}-patroni"):
-        nodes.give_lease(spare)
+        nodes.note("leader", spare.encode())
         cluster.wait_until(lambda: said("Leader key released") or said("promoted self"))
         assert not said("promoted self")
 

@@ -59,9 +59,6 @@ class Nodes:
         encoded = b64encode(f"/service/{SCOPE}/{key}".encode()).decode()
         self._in_etcd(lambda group: group.call("kv/deleterange", {"key": encoded}))
 
-    def give_lease(self, name):
-        self._in_etcd(lambda group: group.note("leader", name.encode()))
-
     def _in_etcd(self, step):
         async def take():
             async with self._node.session() as session:
