@@ -10,7 +10,7 @@ and the rule was OK.
 **Fix:** Only a whole upload is copied, so a recorded try at a copy shows that it had arrived. A pending one then becomes a lost file. One that was
 never seen whole is given up as before.
 
-**Cost:** None. An upload that is lost before any try at its copy is on record still counts as never having arrived.
+**Cost:** None. For one that is lost before any try, see [upload-lost-before-any-copy](upload-lost-before-any-copy.md).
 
 **Test:** `tests/transfers/test_upload_copies.py`, `test_a_pending_upload_that_is_missing_is_lost_if_it_was_once_whole`. It failed without the fix.
 The find's script passes.

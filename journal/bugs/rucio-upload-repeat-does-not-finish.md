@@ -11,6 +11,7 @@ states a file's rule only in the run that registers the file.
 out again, and its writer gets a new one until the file joins a dataset or is locked there. **The missing rule is open.** The
 repeat sends nothing that tells it from an upload that wants no rule, and only a false "no such file" from `get_metadata` would
 make it state one, which would break programs that register a file and then ask for it. The file is kept as a held copy.
+With `--register-after-upload`, that gap includes the wait for the file's settling.
 
 **Cost:** One more write and two more reads for each `rucio upload`. For a day, that account must pass `operation="read"` to
 `lfns2pfns` for such a file.

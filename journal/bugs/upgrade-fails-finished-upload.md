@@ -6,10 +6,11 @@
 
 **Cause:** The attempt ids of 0.2 name no store, and the row of the client's path goes once it is copied.
 
-**Fix:** The store is found from the loose path that the upload left. Another store's copy is never taken for it.
+**Fix:** Migration 0171 records the store of each upload that is open at the upgrade.
 
-**Cost:** None. That record ends with the upload's token, so a later `finish` still says `failed`; starting again then shows that the store has the
-file.
+**Cost:** A table with those rows.
 
-**Test:** `tests/transfers/test_upload_copies.py`, `test_an_attempt_that_names_no_store_is_traced_by_its_path`, which tests the new look-up and so
-cannot run without the fix. The find's script passes.
+**Test:** `tests/transfers/test_upload_troubles.py`, `test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store`, which tests the new
+look-up and so cannot run without the fix. The find's script passes.
+
+**Tried and failed:** Finding the store from the loose path that the upload left. That record ends with the upload's token.

@@ -93,6 +93,15 @@ def test_a_path_whose_replica_was_deleted_is_never_registered_again(cluster, tmp
     assert "handed to deletion" in str(register(cluster, tmp_path, "MUMBAI_DISK", [row])["failed"])
 
 
+def test_a_registration_stays_within_its_accounts_quota(cluster, tmp_path):
+    cluster.client.post("/v1/apply", {"grid": '[accounts.tight]\nscopes = ["tight"]\nquotas = { "*" = "25B" }'})
+    rows = [f"t{n},{plant(cluster, 'TOKYO_DISK', f'tight/{n}', bytes([n]) * 10)}" for n in range(3)]
+    result = register(cluster, tmp_path, "TOKYO_DISK", rows, "--dataset", "tight:set", "--account", "tight")
+    assert result["registered"] == 2 and "Not enough quota" in result["failed"]["tight:t2 at tight/2"]
+    cluster.cli("quota", "set", "tight", "*", "30B")
+    assert not register(cluster, tmp_path, "TOKYO_DISK", rows, "--dataset", "tight:set", "--account", "tight")["failed"]
+
+
 def test_rucios_call_registers_a_file_by_its_url(cluster):
     plant(cluster, "CHICAGO_DISK", "demo/b1/90/by-url", b"a")
     url = next(store["url"] for store in cluster.client.get("/v1/stores") if store["name"] == "CHICAGO_DISK")

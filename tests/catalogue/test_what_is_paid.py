@@ -3,13 +3,15 @@
 import asyncio
 from dataclasses import replace
 from functools import partial
+from importlib.resources import files
 
 import pytest
 
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import limits, quotas, revision, rules, shortfalls
-from kestrel.daemons import evaluator
+from kestrel.catalogue.views import measures
+from kestrel.daemons import evaluator, mover
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -156,6 +158,36 @@ async def test_an_account_that_holds_too_much_may_still_protect_what_it_holds(ri
     await rig.add_rule("one", "A")
     await rig.evaluate()
     assert await locked_at(rig, "one.0") == "A"
+
+
+async def test_a_rule_that_is_handed_to_an_account_must_fit_beside_what_that_holds(rig):
+    await fill(rig, "set", [10])
+    rule = await add_as(rig, await new_account(rig, "bob", {"*": None}), "set", "A")
+    await holding(rig, 29)
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.db.run(revising(rule, account=1))
+
+
+async def test_an_upload_that_a_rule_keeps_elsewhere_counts_against_uploads_and_no_rule(rig):
+    for name in ("other", "third"):
+        await fill(rig, name, [10])
+        await add_as(rig, await new_account(rig, name, {"*": None}), name, "A")
+    await rig.upload("own", "A", bytes(10))
+    await rig.set_quota("*", 20)
+    async with rig.running(evaluator, mover):
+        await rig.until_state(await rig.add_rule("own", "B"))
+    with pytest.raises(InsufficientAccountLimit):
+        await rig.start_upload("more", "A", bytes(1))
+    assert [bool(await accepted(rig, 1, name, "B")) for name in ("other", "third")] == [True, False]
+    await sql(rig, "DELETE FROM counters WHERE kind = 'spare'")
+    upgrade = (files("kestrel.catalogue") / "migrations/0172_spare_uploads.sql").read_text()
+    await sql(rig, upgrade[upgrade.index("INSERT INTO counters") :])
+    assert await rig.breaches() == []
+
+
+async def test_the_survey_of_quotas_counts_what_is_held(rig):
+    await holding(rig, 21)
+    assert [(one.used, one.limit) for one in (await rig.db.read(measures.survey)).quotas] == [(20, 21)]
 
 
 async def test_of_rules_sent_at_once_only_as_many_as_fit_beside_the_held_bytes_are_accepted(rig):

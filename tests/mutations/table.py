@@ -197,9 +197,25 @@ MUTATIONS = {
         "",
         "transfers/test_upload_copies.py::test_a_sole_upload_is_listed_only_once_it_has_settled_and_been_read",
     ),
+    "rucios-claim-waits": Mutation(
+        "decisions/transitions.py",
+        "return bool(file.available) or any(",
+        "return bool(file.replicas) or any(",
+        "transfers/test_upload_troubles.py::test_rucios_client_is_answered_only_once_its_upload_has_settled",
+    ),
+    "rescued-copy-settles": skipping(
+        "catalogue/lifecycle/replicas.py",
+        "verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER",
+        "transfers/test_upload_troubles.py::test_a_rescued_copy_settles_before_it_is_listed",
+    ),
+    "pending-upload-stops-write-off": skipping(
+        "decisions/ending.py",
+        "any(map(was_pending, file.replicas))",
+        "transfers/test_upload_troubles.py::test_a_lost_file_is_not_written_off_while_its_new_upload_is_pending",
+    ),
     "upload-md5": skipping(
         "verification/upload_copies.py",
-        "not trusted",
+        "not trusted and (fault := await self._md5s.fault(file, upload))",
         "transfers/test_upload_copies.py::test_other_bytes_with_the_same_adler32_are_never_listed",
     ),
     "loose-path-outlasts-its-token": Mutation(

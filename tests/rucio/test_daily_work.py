@@ -2,6 +2,7 @@
 
 import zlib
 from datetime import datetime, timedelta
+from pathlib import Path
 
 import pytest
 import requests
@@ -177,7 +178,7 @@ def test_a_claim_is_not_believed(cluster, mei, new_file):
         mei.get_did("mei", path.name)
 
 
-def test_a_claim_at_a_silent_store_is_accepted_and_listed_only_once_checked(cluster, mei, new_file):
+def test_a_claim_at_a_silent_store_is_no_success_and_is_listed_only_once_checked(cluster, mei, new_file):
     file = did(new_file()) | {"bytes": 1, "adler32": "00620062"}
     mei.add_replicas("CHICAGO_DISK", [file | {"state": "C"}])
     (url,) = mei.lfns2pfns("CHICAGO_DISK", [f"mei:{file['name']}"]).values()
@@ -186,11 +187,30 @@ def test_a_claim_at_a_silent_store_is_accepted_and_listed_only_once_checked(clus
         assert requests.put(signed, b"a", verify=cluster.ca_file).ok
         cluster.fault("CHICAGO_DISK", "hang")
     with cluster.faulty("CHICAGO_DISK", "hang"):
-        mei.update_replicas_states("CHICAGO_DISK", [file | {"state": "A"}])
+        with pytest.raises(RucioError, match="Keep your own copy"):
+            mei.update_replicas_states("CHICAGO_DISK", [file | {"state": "A"}])
         listed = replicas(mei, file["name"], all_states=True)
         assert (listed["states"], listed["rses"]) == ({"CHICAGO_DISK": "COPYING"}, {})
     listed = cluster.wait_until(lambda: replicas(mei, file["name"], signature_lifetime=60)["rses"])
     assert requests.get(*listed["CHICAGO_DISK"], verify=cluster.ca_file).content == b"a"
+
+
+def test_an_upload_succeeds_only_once_its_store_has_settled(cluster, mei, new_file, dataset):
+    cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "5s")
+    try:
+        mei.upload([item(path := new_file(), dataset, "MUMBAI_DISK")])
+        assert replicas(mei, path.name, all_states=True)["states"] == {"MUMBAI_DISK": "AVAILABLE"}
+    finally:
+        cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "0s")
+
+
+def test_repeating_an_upload_to_tape_sends_the_rest(cluster, mei, new_file, dataset):
+    sent, rest = (item(new_file(), dataset, "GENEVA_TAPE") for _ in range(2))
+    mei.upload([sent])
+    cluster.wait_until(lambda: replicas(mei, Path(sent["path"]).name)["rses"])
+    with pytest.raises(RucioError, match=r"^NotAllFilesUploaded"):  # As on disk, where it skips the first.
+        mei.upload([sent, rest])
+    assert len(mei.list_files("mei", dataset)) == 2
 
 
 @pytest.fixture

@@ -6,16 +6,14 @@ import os
 import zlib
 from datetime import timedelta
 from functools import partial
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.api.routes.copies import rucio_uploads
-from kestrel.catalogue.copies import files, loose_paths
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
 from kestrel.daemons import reaper, verifier
-from kestrel.decisions.transitions import was_pending
 from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
@@ -159,33 +157,9 @@ async def test_the_clients_path_goes_at_a_store_that_is_closed_to_readers(start)
     assert not own.exists() and (await listed(rig)).read_bytes() == DATA
 
 
-async def test_an_attempt_that_names_no_store_is_traced_by_its_path(start):
-    rig = await start()
-    file, replica, _ = await written(rig)
-    await rig.checker.claimed(file, replica, None)
-    file, failed, _ = await written(rig, "B", b"short")
-    with pytest.raises(FileConsistencyMismatch):
-        await rig.checker.claimed(file, failed, None)
-    file = await rig.file("f")
-    assert await rig.db.read(lambda tx: loose_paths.stores_of(tx, file, replica.incarnation)) == [replica.store]
-    assert await rig.db.read(lambda tx: loose_paths.stores_of(tx, file, failed.incarnation)) == []
-
-
 async def answered_pending(rig, file, replica):
     file = only(await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)])))
     return file, file.still(replica)
-
-
-async def test_a_claim_by_rucios_client_that_the_store_leaves_open_counts_as_pending(start, monkeypatch):
-    async def note(_, claim):
-        return only(await rig.db.run(lambda tx: uploads.note_pending(tx, [claim])))
-
-    rig = await start()
-    file, replica, _ = await written(rig)
-    monkeypatch.setattr(rucio_uploads, "PENDING", Mock(one=note))
-    slow = Mock(check=AsyncMock(return_value=None))
-    await rucio_uploads._claim(Mock(shared=lambda _: slow), rig.store("A"), file)
-    assert was_pending((await rig.file("f")).still(replica))
 
 
 async def test_a_garbled_read_does_not_end_a_pending_upload(start):

@@ -46,8 +46,10 @@ class Outcome(NamedTuple):
     error: KestrelError | None
 
 
-def register(api: Transport, store: str, entries: list[Entry], account: str | None = None) -> list[Outcome]:
-    body = {"store": store, "account": account, "files": [entry._asdict() for entry in entries]}
+def register(
+    api: Transport, store: str, entries: list[Entry], account: str | None = None, *, imported: bool = False
+) -> list[Outcome]:
+    body = {"store": store, "account": account, "imported": imported, "files": [entry._asdict() for entry in entries]}
     answers = api.call("POST", "/v1/registrations", body, timeout=CHECKING)
     errors = (answer["error"] for answer in answers)
     return [

@@ -18,6 +18,7 @@ from kestrel.model.names import Did
 TRIES = 3
 OUTAGE = 15.0  # Seconds for which a store that does not answer is waited for, as while it restarts.
 PATIENCE = 60.0  # Seconds, beyond the time that the store needs to settle.
+SLOWEST_CHECK = 500_000  # Bytes a second, at which a store is still waited for. It copies each upload twice.
 CHANGED = "It changed while it was being uploaded. Send it when its writer has finished."
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 
@@ -35,6 +36,7 @@ class Upload:
         self._silences = 0
         self._silent_since: float | None = None
         self._settled_at = 0.0  # No answer will change before then for the last file written.
+        self._in_work: set[Did] = set()  # Those that wait only for their bytes to be copied or read.
 
     def run(self, patience: float | None) -> Uploaded:
         """Waits up to `patience` seconds for the files that the store is slow to confirm. See PATIENCE."""
@@ -46,7 +48,9 @@ class Upload:
             self._crew.run(sizes, self._upload)
         written_at = time.monotonic()
         while self._pending:
-            give_up = max(written_at, self._settled_at) + PATIENCE if patience is None else written_at + patience
+            checks = sum(sizes[did] for did in self._in_work) / SLOWEST_CHECK
+            usual = max(written_at, self._settled_at) + PATIENCE + checks
+            give_up = usual if patience is None else written_at + patience
             if (now := time.monotonic()) >= give_up:
                 break
             time.sleep(max(0.3, min(10, self._settled_at - now, give_up - now)))
@@ -149,6 +153,7 @@ class Upload:
         failures = {}
         for outcome in self._api.post("/v1/uploads/finish", {"attempts": list(attempts)}) if attempts else ():
             did = attempts[outcome["attempt"]]
+            (self._in_work.add if outcome.get("working") else self._in_work.discard)(did)
             if outcome["state"] == "available":
                 self._result.sent.append(did)
             elif outcome["state"] == "pending":

@@ -132,7 +132,7 @@ class Verifier:
                 await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
 
     async def rescue(self, task: Task, id_: int) -> None:
-        if not (file := await self._look(id_)) or not file.lost:
+        if not (file := await self._look(id_)) or not file.lost or file.verified(task.store):
             return
         remains = [replica for replica in file.replicas if replica.store == task.store and replica.state in DISCARDED]
         doubts: list[Later | StorageError] = []

@@ -16,7 +16,8 @@ class Limit:
     bytes: float  # Infinite if unlimited.
     used: int = 0
     held: int = 0  # The uploads and last copies that no lock pays for, unless `used` has them.
-    burden: int = 0  # The part of those that counts against the locks in question. See `Budget.weigh`.
+    spare: int = 0  # Of those, the uploads that a rule keeps elsewhere.
+    burden: int = 0  # The part of the others that counts against the locks in question. See `Budget.weigh`.
 
     @property
     def left(self) -> float:
@@ -51,9 +52,9 @@ class Budget:
         for limit in self.covering(store):
             limit.used += size
 
-    def set_held(self, held: Mapping[int, int]) -> None:
+    def set_held(self, held: Mapping[int, int], spare: Mapping[int, int]) -> None:
         for limit in self.limits:
-            limit.held = limit.under(held)
+            limit.held, limit.spare = limit.under(held), limit.under(spare)
 
     def bears_held(self, stores: Iterable[int]) -> bool:
         """Whether the limits on these stores would hold even if no held byte were taken over."""
@@ -65,7 +66,7 @@ class Budget:
         What is taken over makes room even if the account holds too much, since locking it adds nothing.
         """
         for limit in self.limits:
-            counting = min(limit.held - limit.under(claimed), limit.bytes - limit.used)
+            counting = min(limit.held - limit.spare - limit.under(claimed), limit.bytes - limit.used)
             limit.burden = int(max(0, counting - limit.under(taken)))
 
     def unburden(self) -> None:

@@ -9,7 +9,7 @@ from datetime import datetime
 
 from msgspec import Struct
 
-from kestrel.decisions.payers import unlocked
+from kestrel.decisions.payers import spare_among, unlocked
 from kestrel.decisions.sparing import spare
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
 from kestrel.model.files import DISCARDED, DidState, File, ReplicaState
@@ -77,20 +77,25 @@ def tallies(file: File) -> list[CounterKey]:
         keys += (Counter.HELD, payer, held), (Counter.CHARGED, payer, Charge.HELD)
     for store in fresh:
         keys += (Counter.FRESH, file.owner, store), (Counter.CHARGED, file.owner, Charge.FRESH)
-    return keys
+    return keys + [(Counter.SPARE, file.owner, store) for store in spare_among(file, fresh)]
 
 
 def _stored(file: File) -> list[CounterKey]:
-    never_verified = file.state in (DidState.PROVISIONAL, DidState.ABANDONED)
-    opened = set()
+    """An upload takes its size twice from its start until the client's path is deleted.
+
+    That is its own path, and room for its copy, the try that is writing that, or the copy.
+    """
+    opened, copying = set(), set()
     keys: list[CounterKey] = []
     for replica in file.replicas:
-        unpaid = replica.state in DISCARDED and (never_verified or not (replica.read_at or replica.verified_at))
+        unpaid = replica.state in DISCARDED and not (replica.read_at or replica.verified_at)
         if replica.state is ReplicaState.UPLOADING:
             unpaid = replica.store in opened
             opened.add(replica.store)
+        elif replica.state is ReplicaState.LEFTOVER and replica.keep_until and not unpaid:
+            copying.add(replica.store)
         keys.append((Counter.STORED, replica.store, Occupancy.UNPAID if unpaid else _OCCUPANCY[replica.state]))
-    return keys
+    return keys + [(Counter.STORED, store, Occupancy.RESERVED) for store in opened - copying]
 
 
 def needs(file: File) -> set[Need]:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from uuid import UUID
 
 from kestrel.decisions.sparing import spare
+from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import LIVE, DidKind, DidState, File, ReplicaState
 
 
@@ -220,6 +221,8 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
         return "it may still arrive" if hopeful else None
     if not file.lost or ReplicaState.ARCHIVING in states:
         return f"{subject.name} is not lost"
+    if any(map(was_pending, file.replicas)):
+        return f"{subject.name} may not be lost: it has been uploaded again, and that upload is pending"
     # Anyone who may write a file off may also declare its replicas bad, so the catalogue's word is not enough.
     if subject.remains is Remains.SOUND:
         return f"{subject.name} is not lost: a store has its bytes, and they will be listed again"

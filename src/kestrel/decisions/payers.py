@@ -5,6 +5,7 @@ until a lock takes it over, and the last copy that no rule wants. That last copy
 account's dataset keeps the file. Nobody pays for what the reaper or a cache may drop.
 """
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Set
 from typing import NamedTuple
 
@@ -32,9 +33,16 @@ def unlocked(file: File) -> Unlocked:
     return Unlocked(held, fresh - locked - {held})
 
 
+def spare_among(file: File, fresh: set[int]) -> set[int]:
+    """The finished uploads of a file that a rule keeps elsewhere. They count against further uploads, but no rule."""
+    present = {replica.store for replica in file.available} if fresh else set()
+    return fresh & present if present and any(lock.store in present for lock in file.locks) else set()
+
+
 def unlocked_for(file: File, account: int) -> list[int]:
-    """Those of the stores that are on this account's bill."""
+    """Those of the stores that count against this account's rules."""
     held, fresh = unlocked(file)
+    fresh -= spare_among(file, fresh)
     kept = [held] if held is not None and account == (file.keeper or file.owner) else []
     return [*kept, *fresh] if account == file.owner else kept
 
@@ -79,12 +87,18 @@ class Room:
     def __init__(self, budgets: Mapping[int, Budget], free: dict[int, int]) -> None:
         self.budgets, self._free = budgets, free
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores.
+        self.taken: Counter[int] = Counter()  # Space, by store.
 
     def take(self, account: int, store: Store, did: Did, size: int) -> None:
         """Raises the refusal."""
         budget = self.budgets[account]
         if budget.room(store.id) < size:
             raise budget.refusal(store, size)
+        self.take_space(store, did, size)
+        budget.charge(store.id, size)
+        self.charged.add((account, store.id))
+
+    def take_space(self, store: Store, did: Did, size: int) -> None:
         if store.id in self._free:
             if self._free[store.id] < 2 * size:
                 left, needed = format_size(max(0, self._free[store.id])), format_size(2 * size)
@@ -93,5 +107,4 @@ class Room:
                 evictable = store.cache and 2 * size <= (store.limit or 0)
                 raise CacheFull(message, store, 2 * size) if evictable else UnsupportedOperation(message)
             self._free[store.id] -= 2 * size
-        budget.charge(store.id, size)
-        self.charged.add((account, store.id))
+            self.taken[store.id] += 2 * size

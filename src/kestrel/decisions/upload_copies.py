@@ -1,8 +1,10 @@
 """When an upload may be copied within its store. Each try is a leftover until it is admitted."""
 
-from datetime import timedelta
+from datetime import datetime, timedelta
 
+from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.stores import Store
 
 LEASE = timedelta(seconds=24)  # For which a try is kept, and no other begins. Its maker renews that.
 
@@ -21,7 +23,22 @@ def rest(file: File, store: int) -> timedelta:
 
 def may_begin(file: File, upload: Replica) -> bool:
     wanted = file.still(upload) and not file.verified(upload.store)
-    return bool(wanted) and not any(_is_leased(file, one) for one in tries(file, upload.store))
+    return bool(wanted) and not is_being_copied(file, upload.store)
+
+
+def is_being_copied(file: File, store: int) -> bool:
+    return any(_is_leased(file, one) for one in tries(file, store))
+
+
+def under_way(file: File, store: int) -> Replica | None:
+    """The pending upload that is being copied there now."""
+    pending = [one for one in file.at(store, ReplicaState.UPLOADING) if was_pending(one)]
+    return pending[0] if len(pending) == 1 and is_being_copied(file, store) else None
+
+
+def may_write(store: Store, now: datetime) -> bool:
+    """A drain can move an upload only once it is listed, so it lets those that are open finish."""
+    return (store.can_write or store.draining) and not store.in_downtime(now)
 
 
 def _is_leased(file: File, copy: Replica) -> bool:

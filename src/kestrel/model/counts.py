@@ -13,6 +13,7 @@ class Counter(StrEnum):
     HELD = "held"  # Account, store: last copies that no rule wants, of the files that it owns or is the keeper of.
     FRESH = "fresh"  # Account, store: other uploads of its files, open or finished, that no lock has taken over.
     CHARGED = "charged"  # Account, Charge: one of those three, at all stores.
+    SPARE = "spare"  # Account, store: the finished uploads among the fresh ones, of files that a rule keeps elsewhere.
     LOST = "lost"  # Account, 0: its registered files with no available replica.
     STORED = "stored"  # Store, Occupancy: its replicas.
 
@@ -38,6 +39,7 @@ class Occupancy(IntEnum):
     ARRIVING = 1
     LEAVING = 2
     UNPAID = 3  # Repeated and failed uploads. Their size is only a client's word, so they take no room from others.
+    RESERVED = 4  # For the copy that an open upload will need.
 
 
 CounterKey = tuple[Counter, int, int]

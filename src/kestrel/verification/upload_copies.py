@@ -7,6 +7,7 @@ import asyncio
 
 from kestrel.catalogue.lifecycle.uploads import Finding
 from kestrel.decisions import upload_copies
+from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import DidState, File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Later
@@ -19,6 +20,13 @@ from kestrel.verification.scratch import Scratches
 from kestrel.verification.tape import Localities, SingleRecalls
 
 LOOKS, PAUSE = 15, 0.2  # At an upload that another process is copying.
+LARGEST_CARRIED = 100_000_000  # Bytes that may pass through an API process. More is left to the verifier.
+NO_ROOM = "the store has no room for Kestrel's copy of it, and an upload needs its size twice for a while"
+
+
+def leave_if_large(file: File) -> None:
+    if file.bytes > LARGEST_CARRIED:
+        raise Later("Its bytes must be read, which is the verifier's work.")
 
 
 class UploadCopies:
@@ -30,10 +38,10 @@ class UploadCopies:
         self._locality = Localities(context)
         self._recalls = recalls or SingleRecalls(context)
 
-    async def finding(self, file: File, upload: Replica, *, recall: bool) -> Finding:
+    async def finding(self, file: File, upload: Replica, *, by_verifier: bool) -> Finding:
         """For an upload of which its store says the right size and checksum. Raises if it must be tried again.
 
-        Only a caller that will come back to it may have it recalled from tape.
+        Only the verifier, which will come back to it, may have it recalled from tape or carry many bytes.
         """
         latest: File | None = file
         for _ in range(LOOKS):
@@ -41,46 +49,53 @@ class UploadCopies:
                 return Finding(file.id, upload, None)
             if rest := upload_copies.rest(latest, upload.store).total_seconds():
                 raise Later("Its copy within the store will be made again.", delay=min(rest, LONGEST_RETRY))
-            if upload_copies.may_begin(latest, upload) and (finding := await self._from_disk(latest, upload, recall)):
+            if (store := self._context.db.grid.stores[upload.store]).in_downtime(latest.seen_at):
+                raise Later(f"It must be copied within {store.name}, which is in downtime.", delay=5)
+            if not upload_copies.may_write(store, latest.seen_at):
+                raise Later(f"It must be copied within {store.name}, which is not open for writing.", blamed=store.id)
+            its_turn = upload_copies.may_begin(latest, upload)
+            if its_turn and (finding := await self._from_disk(latest, upload, by_verifier)):
                 return finding
             await asyncio.sleep(PAUSE)
             latest = await self._look(file.id)
         raise Later("Another process is copying it within the store.", delay=2)
 
-    async def _from_disk(self, file: File, upload: Replica, recall: bool) -> Finding | None:
+    async def _from_disk(self, file: File, upload: Replica, by_verifier: bool) -> Finding | None:
         try:
-            finding = await self._copy(file, upload)
-        except StorageError:
-            if recall and self._context.db.grid.stores[upload.store].tape:  # It may have left the buffer.
+            finding = await self._copy(file, upload, by_verifier)
+        except StorageError as error:
+            # Uploads that wait for room keep it from each other. So one fails, unless something rests on its bytes.
+            if error.kind is Failure.FULL and (file.available or not was_pending(upload)):
+                return Finding(file.id, upload, NO_ROOM, in_the_way=True)
+            if by_verifier and self._context.db.grid.stores[upload.store].tape:  # It may have left the buffer.
                 await self._recalls.require_on_disk(file, upload, await self._locality(file, upload))
             raise
         await self._recalls.end(upload)
         return finding
 
-    async def _copy(self, file: File, upload: Replica) -> Finding | None:
+    async def _copy(self, file: File, upload: Replica, by_verifier: bool) -> Finding | None:
         """None if another process came first."""
         # The writer of a new file's only upload gave the MD5 itself. Any other may have asked only for a path.
         first = file.state is DidState.PROVISIONAL and sum(one.signed for one in file.replicas) <= 1
         trusted = first and file.bytes > self._context.db.grid[READ_DIRECTLY]
+        relay = len(upload_copies.tries(file, upload.store)) % 2 == 1  # Not every store can pull from itself.
+        if not by_verifier and (relay or not trusted):
+            leave_if_large(file)
         if not trusted and (fault := await self._md5s.fault(file, upload)):
             return Finding(file.id, upload, fault, sure=False)
-        if not (copy := await self._write(file, upload)):
+        if not (written := await self._write(file, upload, relay)):
             return None
-        try:
-            if not (wrong := await fault_of(self._context, file, copy)):
-                return Finding(file.id, upload, None, copy=copy)
-        except StorageError:
-            await self._scratches.release(file, copy)
-            raise
-        await self._scratches.release(file, copy)
+        copy, wrong = written
+        if not wrong:
+            return Finding(file.id, upload, None, copy=copy)
+        if not by_verifier:
+            leave_if_large(file)
         # A bad copy may be the fault of the write, so only the bytes themselves condemn an upload.
         if (fault := await fault_of(self._context, file, upload, read=True)) not in (None, MISSING):
             return Finding(file.id, upload, fault, sure=False)
         raise Later(f"Its copy within the store is wrong: {wrong}.", blamed=upload.store)
 
-    async def _write(self, file: File, upload: Replica) -> Replica | None:
-        """Not every store can pull from itself, so every second try is relayed."""
-        relay = len(upload_copies.tries(file, upload.store)) % 2 == 1
+    async def _write(self, file: File, upload: Replica, relay: bool) -> tuple[Replica, str | None] | None:
         try:
             return await self._scratches.copy_upload(file, upload, relay=relay)
         except StorageError as error:

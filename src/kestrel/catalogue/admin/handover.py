@@ -173,7 +173,7 @@ async def _give_rule(step: Write, id_: int, uuid: str, who: Parties) -> Item:
 
     async def give(tx: Tx) -> Item:
         if (rule := await revision.take(tx, id_)) and rule.account == who.leaver.id:
-            await revision.revise(tx, rule, account=who.heir.id)
+            await revision.revise(tx, rule, account=who.heir.id, inherited=True)
             return Item("rules")
         return Item("rules", 0)
 

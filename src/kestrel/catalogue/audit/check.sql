@@ -36,8 +36,7 @@ direct AS (
 -- name: recount
 -- What the files add to any counter.
 WITH placed AS MATERIALIZED (
-    SELECT file, store, r.state, keep_until, bytes,
-        f.state IN ('provisional', 'abandoned') OR coalesce(read_at, verified_at) IS NULL AS unwritten
+    SELECT file, store, r.state, keep_until, bytes, coalesce(read_at, verified_at) IS NULL AS unwritten
     FROM replicas r JOIN files f ON f.id = r.file),
 present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
 summary AS MATERIALIZED (
@@ -56,6 +55,9 @@ fresh AS (
     SELECT file, store FROM placed p WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (p.file, p.store))
     EXCEPT TABLE held),
+spare AS (
+    SELECT file, store, owner, bytes FROM fresh JOIN present USING (file, store) JOIN summary USING (file, bytes)
+    WHERE file IN (SELECT file FROM locks JOIN present USING (file, store))),
 unlocked AS (
     SELECT u.kind, charge, coalesce(CASE u.kind WHEN 'held' THEN keeper END, owner) AS owner, store,
         count(*) AS files, sum(bytes) AS bytes
@@ -70,11 +72,15 @@ recount (kind, subject, part, files, bytes) AS (
         count(*), sum(bytes) FROM placed WHERE state <> 'uploading' GROUP BY store, state, unwritten
     UNION ALL SELECT 'stored', store, 1, 1, bytes FROM opened
     UNION ALL SELECT 'stored', store, 3, repeats, repeats * bytes FROM opened
+    UNION ALL SELECT 'stored', store, 4, 1, bytes FROM (
+        SELECT file, store, bytes FROM placed WHERE state = 'uploading'
+        EXCEPT SELECT file, store, bytes FROM placed WHERE state = 'leftover' AND keep_until IS NOT NULL AND NOT unwritten) r
     UNION ALL SELECT 'rule', rule, status, files, bytes FROM locked
     UNION ALL SELECT 'usage', account, store, files, bytes FROM locked WHERE store > 0
     UNION ALL SELECT 'charged', account, 0, files, bytes FROM locked WHERE store > 0
     UNION ALL SELECT kind, owner, store, files, bytes FROM unlocked
     UNION ALL SELECT 'charged', owner, charge, files, bytes FROM unlocked
+    UNION ALL SELECT 'spare', owner, store, count(*), sum(bytes) FROM spare GROUP BY owner, store
     UNION ALL SELECT 'lost', owner, 0, count(*), sum(bytes) FROM summary WHERE lost AND kind = 'file' GROUP BY owner)
 
 -- name: added

@@ -13,7 +13,6 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.decisions.transitions import COPY_TOKEN_LIFE, STRAGGLING
 from kestrel.model.files import File, Replica
-from kestrel.model.names import moved_to, replica_path
 from kestrel.model.settings import UPLOAD_WINDOW
 
 SQL = statements_beside(__file__)
@@ -40,14 +39,6 @@ def watch_forgotten(tx: Tx, file: File, replica: Replica, at_least: timedelta) -
     if not replica.verified_at and not file.was_adopted(replica):
         life = tx.grid[UPLOAD_WINDOW] if replica.signed else COPY_TOKEN_LIFE
         watch(tx, replica.store, file.path(replica), file.seen_at + max(life, at_least))
-
-
-async def stores_of(tx: Tx, file: File, incarnation: int) -> list[int]:
-    """Where an upload whose row has gone was written, if its path is still on record and the file is verified there."""
-    path, places = replica_path(file.scope, file.name, file.id, incarnation), []
-    for copy in (one for one in file.replicas if one in file.verified(one.store)):
-        places.append((copy.store, moved_to(folder, path) if (folder := file.folder_of(copy)) else path))
-    return [row["store"] for row in await tx.for_all(SQL.stores_of, places)]
 
 
 async def take(tx: Tx, most: int) -> list[Loose]:

@@ -5,9 +5,6 @@ FROM unnest($1::int[], $2::text[], $3::timestamptz[], $4::timestamptz[]) new (st
 GROUP BY store, path ORDER BY store, path
 ON CONFLICT (store, path) DO UPDATE SET due = least(old.due, excluded.due), until = greatest(old.until, excluded.until);
 
--- name: stores_of
-SELECT store FROM unnest($1::int[], $2::text[]) wanted (store, path) JOIN loose_paths USING (store, path);
-
 -- name: take
 -- Each is put off at once, by as long as it has been watched, so a look that fails or is cut short comes again.
 UPDATE loose_paths SET due = least(

@@ -27,6 +27,6 @@ probed AS (DELETE FROM probes WHERE store = $1),
 lost AS (DELETE FROM losses WHERE store = $1),
 stored AS (DELETE FROM counters WHERE kind = 'stored' AND subject = $1),
 present AS (DELETE FROM counters WHERE kind = 'present' AND part = $1 AND part > 0),
-charged AS (DELETE FROM counters WHERE kind IN ('usage', 'held', 'fresh') AND part = $1),
+charged AS (DELETE FROM counters WHERE kind IN ('usage', 'held', 'fresh', 'spare') AND part = $1),
 limited AS (DELETE FROM limits WHERE expression = $2)
 DELETE FROM stores WHERE id = $1;

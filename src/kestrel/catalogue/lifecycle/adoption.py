@@ -11,14 +11,15 @@ from typing import NamedTuple
 from kestrel.catalogue.audit import dark
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.copies.paths import Claim, Standing
-from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Entries
-from kestrel.catalogue.policy import pending
+from kestrel.catalogue.policy import pending, quotas
 from kestrel.decisions import ending, transitions
+from kestrel.decisions.payers import Room
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
@@ -30,6 +31,7 @@ from kestrel.model.stores import Store
 class Existing(NamedTuple):
     upload: Upload
     path: str
+    within_quota: bool = False  # An import or a recovery takes what is there, whatever the limits.
 
 
 async def foresee(tx: Tx, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
@@ -65,12 +67,15 @@ async def register(
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
     writers = await paths.writers(tx, (one.path for one in checked))
+    payers = {one.upload.author.account for one in checked if one.within_quota}
+    payers |= {one.owner for one in known.values() if payers}
+    room = Room(await quotas.budgets(tx, payers, with_held=True), {})
     outcomes: dict[int, bool | KestrelError] = {}
     async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
             held.add_new(file)
         fit: dict[int, File] = {}
-        for index, (upload, path) in enumerate(checked):
+        for index, (upload, path, within_quota) in enumerate(checked):
             try:
                 dids.check_scope(owners, upload.did.scope, upload.author)
                 file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
@@ -80,6 +85,8 @@ async def register(
                     raise Duplicate(f"{path} ends like a replica of another file, and may be its bytes. Rename it.")
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
+                if within_quota:
+                    _pay(room, file, store, upload)
                 fit[index] = file
             except KestrelError as refusal:
                 outcomes[index] = refusal
@@ -94,6 +101,7 @@ async def register(
             if not file.replicas:
                 ending.abandon_if_hopeless(file)
     await pending.add_files(tx, added)
+    await quotas.confirm(tx, room.budgets, room.charged, with_held=True)
     return [outcomes[index] for index in range(len(checked))]
 
 
@@ -101,6 +109,19 @@ def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:
     uploads.check(tx, upload, datasets, is_new=False)
     if upload.dataset and datasets[upload.dataset].id not in file.datasets:
         collections.check_open(datasets[upload.dataset])
+
+
+def _pay(room: Room, file: File, store: Store, upload: Upload) -> None:
+    """Its owner pays until a lock takes it over, and the dataset's account for that lock. Only a limit refuses."""
+    if file.at(store.id, ReplicaState.AVAILABLE):
+        return
+    if file.owner not in room.budgets:
+        raise Retry("a file changed hands meanwhile")
+    locking = {lock.account for lock in file.locks if lock.store == store.id}
+    payers = (set() if locking else {file.owner}) | ({upload.author.account} - locking if upload.dataset else set())
+    for account in payers:
+        if room.budgets[account].covering(store.id):
+            room.take(account, store, file.did, file.bytes)
 
 
 async def _admit(
@@ -122,7 +143,7 @@ async def _admit(
         raise ServiceUnavailable(f"A deletion of {doomed[0]} at {store.name} may yet land. Try again shortly.")
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():
-        upload, path = checked[index]
+        upload, path, _ = checked[index]
         if there := [file.path(replica) for replica in file.at(store.id, ReplicaState.AVAILABLE)]:
             outcomes[index] = path not in there and Duplicate(f"{file.did} is at {store.name} already, as {there[0]}.")
         elif claims.get(file.id) != (path, file.id) or standings[path] is Standing.IN_USE:

@@ -93,7 +93,10 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         return "upload.failed" if replica.state is ReplicaState.UPLOADING else None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
     store = tx.grid.stores[replica.store]
-    transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
+    if verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER and not replica.verified_at:
+        transitions.admit_when_settled(file, replica, store)
+    else:
+        transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
     safe = "replica.archived" if verdict is Verdict.ON_TAPE else "replica.uploaded"
     kinds = {ReplicaState.COPYING: "replica.copied", ReplicaState.ARCHIVING: safe}
     return kinds.get(replica.state, "replica.recovered")

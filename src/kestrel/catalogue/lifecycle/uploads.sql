@@ -10,9 +10,8 @@ FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
 RETURNING id, scope, name, bytes, adler32, owner, statement_timestamp() AS seen_at;
 
--- name: arriving
-SELECT subject, sum(bytes)::bigint FROM counters WHERE kind = 'stored' AND subject = ANY($1::bigint[]) AND part = $2
-GROUP BY subject;
+-- name: upgraded
+SELECT store FROM upgraded_uploads WHERE file = $1 AND incarnation::text = $2::numeric::text;
 
 -- name: md5s
 SELECT id, md5 FROM dids WHERE id = ANY($1::bigint[]);

@@ -34,7 +34,8 @@ class Holdings:
     def __init__(self, account: int) -> None:
         self._account = account
         self._held: dict[int, int] | None = None  # By store, as the first count saw it.
-        self._claimed: Counter[int] = Counter()  # Of that, what lies beneath the DIDs in `_counted`.
+        self._spare: dict[int, int] = {}  # Of that, what counts against no rule.
+        self._claimed: Counter[int] = Counter()  # Of the rest, what lies beneath the DIDs in `_counted`.
         self._counted: list[int] = []
         self._accepted: list[int] = []
 
@@ -51,7 +52,7 @@ class Holdings:
         self._accepted = []
         own = await self._count(tx, [did], seconds)
         if self._held is not None:
-            budget.set_held(self._held)
+            budget.set_held(self._held, self._spare)
         taken, locked = own or (Counter(), Counter())
         budget.weigh(taken, self._claimed + locked)
         return own is not None
@@ -60,8 +61,9 @@ class Holdings:
         """The bytes not yet claimed, by store: of files on which the account has no lock, and of the others."""
         if not (rows := await rows_in_time(tx, seconds, SQL.held_beneath, dids, self._account, self._counted)):
             return None
-        [(held, found)] = rows
-        self._held = dict(held) if self._held is None else self._held
+        [(held, spare, found)] = rows
+        if self._held is None:
+            self._held, self._spare = dict(held), dict(spare)
         sizes = Counter[int](), Counter[int]()
         for locked, store, size in found:
             sizes[locked][store] = size

@@ -7,8 +7,8 @@ SELECT set_config('statement_timeout',
 SELECT DISTINCT (SELECT did FROM rules WHERE id = rule) FROM reservations WHERE account = $1 AND bytes > 0;
 
 -- name: held_beneath
--- In one snapshot: all that account $2 pays for without a lock, and the part that is beneath $1 and not beneath $3.
--- The stores are those of `payers.unlocked_for`.
+-- In one snapshot: all that account $2 pays for without a lock, what is spare of that, and the part of the rest that is
+-- beneath $1 and not beneath $3. The stores are those of `payers.unlocked_for`.
 WITH found AS MATERIALIZED (
     SELECT ARRAY(SELECT dataset FROM contents WHERE file = f.id) AS datasets, l.own, u.store, sum(f.bytes) AS bytes
     FROM (SELECT id, bytes, owner, keeper FROM dids WHERE kind::text = 'file' AND $2::int IN (owner + 0, keeper + 0)
@@ -22,8 +22,11 @@ WITH found AS MATERIALIZED (
         LATERAL (SELECT held AS store WHERE held IS NOT NULL AND coalesce(keeper, owner) = $2
                  UNION SELECT store FROM replicas WHERE file = f.id AND owner = $2 AND keep_until IS NOT NULL
                      AND state NOT IN ('bad', 'leftover', 'deleting') AND store <> ALL(l.stores)
-                     AND store IS DISTINCT FROM held) u
+                     AND store IS DISTINCT FROM held
+                     AND NOT (state = 'available' AND l.stores && ARRAY(
+                         SELECT store FROM replicas WHERE file = f.id AND state = 'available'))) u
     GROUP BY 1, 2, 3)
 SELECT ARRAY(SELECT (store, sum(bytes)::bigint) FROM held_by($2, false) GROUP BY store),
+    ARRAY(SELECT (part, sum(bytes)::bigint) FROM counters WHERE kind = 'spare' AND subject = $2 GROUP BY part),
     ARRAY(SELECT (own, store, sum(bytes)::bigint) FROM found
           WHERE NOT ARRAY(SELECT ancestor FROM above(datasets)) && $3::bigint[] GROUP BY own, store);

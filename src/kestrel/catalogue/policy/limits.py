@@ -24,6 +24,7 @@ class Standing:
     files: Counter[int] = field(default_factory=Counter)
     bytes: Counter[int] = field(default_factory=Counter)  # Of its locks and its reservations.
     held: Counter[int] = field(default_factory=Counter)  # Bytes of the uploads and last copies that no lock pays for.
+    spare: Counter[int] = field(default_factory=Counter)  # Of those, the uploads that a rule keeps elsewhere.
 
 
 def total(amounts: Mapping[int, int], stores: StoreIds) -> int:
@@ -40,8 +41,9 @@ async def of(tx: Tx, ids: Sequence[int]) -> dict[int, dict[str, int | None]]:
 
 async def standings(tx: Tx, ids: Sequence[int]) -> dict[int, Standing]:
     found = {account: Standing(own) for account, own in (await of(tx, ids)).items()}
-    for account, store, files, size, held in await tx.rows(SQL.usage, ids):
+    for account, store, files, size, held, spare in await tx.rows(SQL.usage, ids):
         found[account].files[store], found[account].bytes[store], found[account].held[store] = files, size, held
+        found[account].spare[store] = spare
     return found
 
 

@@ -11,11 +11,12 @@ SELECT account, expression, bytes FROM limits WHERE account = ANY($1::int[]) ORD
 
 -- name: usage
 -- One statement, so that bytes moving from a reservation to locks are seen exactly once.
-SELECT account, store, sum(files)::bigint, sum(bytes)::bigint, sum(held)::bigint FROM (
-    SELECT subject, part, files, bytes, 0 FROM counters WHERE kind = 'usage' AND subject = ANY($1::int[])
-    UNION ALL SELECT subject, part, 0, 0, bytes FROM counters WHERE kind IN ('held', 'fresh') AND subject = ANY($1::int[])
-    UNION ALL SELECT account, store, 0, bytes, 0 FROM reservations WHERE account = ANY($1::int[])
-) u (account, store, files, bytes, held) GROUP BY 1, 2;
+SELECT account, store, sum(files)::bigint, sum(bytes)::bigint, sum(held)::bigint, sum(spare)::bigint FROM (
+    SELECT subject, part, files, bytes, 0, 0 FROM counters WHERE kind = 'usage' AND subject = ANY($1::int[])
+    UNION ALL SELECT subject, part, 0, 0, bytes, 0 FROM counters WHERE kind IN ('held', 'fresh') AND subject = ANY($1::int[])
+    UNION ALL SELECT subject, part, 0, 0, 0, bytes FROM counters WHERE kind = 'spare' AND subject = ANY($1::int[])
+    UNION ALL SELECT account, store, 0, bytes, 0, 0 FROM reservations WHERE account = ANY($1::int[])
+) u (account, store, files, bytes, held, spare) GROUP BY 1, 2;
 
 -- name: has_unlimited
 SELECT EXISTS (SELECT FROM limits WHERE account = ANY($1::int[]) AND bytes IS NULL);

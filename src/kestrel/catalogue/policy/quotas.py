@@ -34,13 +34,13 @@ def budgets(tx: Tx, accounts: Iterable[int], *, with_held: bool = False) -> Ques
 
     def answer(rows: Sequence[Any]) -> dict[int, Budget]:
         found = {}
-        for account, name, limits, usage, held in rows:
+        for account, name, limits, usage, held, spare in rows:
             covering = [
                 Limit(expression, tx.grid.index.matching(expression), math.inf if size is None else size)
                 for expression, size in limits
             ]
             found[account] = Budget(name, covering, dict(usage))
-            found[account].set_held(dict(held))
+            found[account].set_held(dict(held), dict(spare))
         return found
 
     return Question(tx, answer, SQL.budgets, list(set(accounts)), with_held, next(iter(tx.grid.stores), 0))

@@ -5,7 +5,9 @@ SELECT a.id, a.name, coalesce(own.limits, '{}'),
     ARRAY(SELECT (coalesce(store, $3::int), sum(bytes)::bigint) FROM charges_of(a.id, own.whole, $2)
           GROUP BY coalesce(store, $3::int)),
     ARRAY(SELECT (coalesce(store, $3::int), sum(bytes)::bigint) FROM held_by(a.id, own.whole) WHERE own.finite AND NOT $2
-          GROUP BY coalesce(store, $3::int))
+          GROUP BY coalesce(store, $3::int)),
+    ARRAY(SELECT (part, sum(bytes)::bigint) FROM counters WHERE kind = 'spare' AND subject = a.id AND own.finite AND NOT $2
+          GROUP BY part)
 FROM accounts a,
     LATERAL (SELECT array_agg((expression, bytes)) AS limits, bool_and(expression = '*') AS whole, count(bytes) > 0 AS finite
              FROM limits WHERE account = a.id) own

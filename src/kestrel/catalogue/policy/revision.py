@@ -34,12 +34,19 @@ async def take(tx: Tx, id_: int) -> Rule | None:
 
 
 async def revise(
-    tx: Tx, rule: Rule, terms: Terms | None = None, *, account: int | None = None, actor: str | None = None
+    tx: Tx,
+    rule: Rule,
+    terms: Terms | None = None,
+    *,
+    account: int | None = None,
+    actor: str | None = None,
+    inherited: bool = False,
 ) -> Plan | None:
     """Gives a taken rule new terms or a new account, or raises the refusal. Returns a plan if it needed one.
 
     Invariant: as for a new rule, quota is reserved for every copy that the account does not pay for yet, as far
     as it is not the rule's unmet locks that pay. Where only the account changes, no copy moves.
+    What an account holds counts against the rule, unless that is `inherited`.
     """
     new = changed(rule, terms=terms or rule.terms, account=account or rule.account)
     if new == rule:
@@ -51,7 +58,7 @@ async def revise(
     await _set_terms(tx, rule, new, actor)
     if _decisive(new) == _decisive(rule):
         return None
-    return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False)
+    return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False, inherited=inherited)
 
 
 async def redirect(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> None:
@@ -122,7 +129,9 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = ()) -> bool:
     return await _place_again(tx, rule, new, best_effort=True) is not None
 
 
-async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool, by_drain: bool = False) -> Plan | None:
+async def _place_again(
+    tx: Tx, old: Rule, new: Rule, *, best_effort: bool, by_drain: bool = False, inherited: bool = False
+) -> Plan | None:
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
@@ -132,7 +141,7 @@ async def _place_again(tx: Tx, old: Rule, new: Rule, *, best_effort: bool, by_dr
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
     if was is not Grouping.NONE:
         units = [changed(unit, current=placed.get(unit.id, ()) if old.stores is None else old.stores) for unit in units]
-    forced = by_drain or new.account != old.account
+    forced = by_drain or inherited
     if best_effort or by_drain:
         draining = neighbours.draining_stores(tx.grid)
         leaves = draining.union(new.avoid)

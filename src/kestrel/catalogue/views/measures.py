@@ -65,7 +65,7 @@ async def stored(tx: Tx, stores: Collection[int]) -> dict[int, Contents]:
 
 
 async def survey(tx: Tx) -> Survey:
-    budgets = await quotas.budgets(tx, await tx.column(SQL.limited_accounts))
+    budgets = await quotas.budgets(tx, await tx.column(SQL.limited_accounts), with_held=True)
     drains = [await drain_reports.report(tx, name) for name in await tx.column(SQL.being_drained)]
     return Survey(
         stuck=await overview.stuck(tx),

@@ -19,7 +19,7 @@ def quota() -> None:
 def list_quotas(account: str | None, everyone: bool) -> None:
     """List an account's limits and their use. The default is your own.
 
-    HELD is the uploads and last copies that no rule pays for. They count against further uploads.
+    HELD is the uploads and last copies that no rule pays for. LEFT is the room for a rule on other files.
     """
     client = connect()
     account = None if everyone else account or client.whoami()
@@ -32,7 +32,9 @@ def list_quotas(account: str | None, everyone: bool) -> None:
             output.size(one["used"]),
             output.size(one["held"]),
             "unlimited" if one["limit"] is None else output.size(one["limit"]),
-            None if one["limit"] is None else output.size(max(one["limit"] - one["used"], 0)),
+            None
+            if one["limit"] is None
+            else output.size(max(one["limit"] - one["used"] - one["held"] + one["spare"], 0)),
         ],
         empty=f"No quota. An administrator can give one: kestrel quota set {account or 'ACCOUNT'} EXPRESSION SIZE",
     )

@@ -28,7 +28,9 @@ from kestrel.model.names import Did
 @click.option("--no-rule", is_flag=True, help="Do not give the dataset a rule at this store.")
 @parallel_option
 @click.option(
-    "--timeout", type=DURATION, help="How long to wait for verification. Default: the store's settling time and 60s."
+    "--timeout",
+    type=DURATION,
+    help="How long to wait for verification. Default: the store's settling time, 60s, and 2s for each MB in work.",
 )
 def upload(
     paths: tuple[Path, ...],

@@ -70,7 +70,7 @@ class DataImport:
                 self._ledger.problems[f"replica of {did} at {store}"] = "It has no adler32, or no URL at the store."
         for (store, owner), wanted in entries.items():
             with self._ledger.trying(f"files of {owner} at {store}"):
-                for entry, _, error in manifest.register(self._kestrel, store, wanted, owner):
+                for entry, _, error in manifest.register(self._kestrel, store, wanted, owner, imported=True):
                     if error:
                         self._ledger.problems[f"replica of {entry.did} at {store}"] = error.message
                     else:

@@ -46,6 +46,7 @@ class Adoption(Input):
     files: Annotated[list[ExistingFile], msgspec.Meta(max_length=MOST_HELD)]
     account: str | None = None  # The owner of the files that are new.
     refused: bool = False  # The caller has files there that it could not send. They then count as refused too.
+    imported: bool = False  # They are taken over from another catalogue, so no quota refuses them.
 
 
 class Adopted(msgspec.Struct):
@@ -87,7 +88,7 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
         did, dataset = parse_did(file.did), parse_did(file.dataset) if file.dataset else None
         md5 = bytes.fromhex(file.md5) if file.md5 else None
         upload = Upload(did, file.bytes, parse_adler32(file.adler32), store.name, author, dataset, md5, file.guid)
-        return Existing(upload, file.path)
+        return Existing(upload, file.path, within_quota=not body.imported)
 
     given = [attempt(existing, file) for file in body.files]
     if body.refused or any(isinstance(one, KestrelError) for one in given):

@@ -33,6 +33,7 @@ class Quota(msgspec.Struct):
     limit: int | None  # None if unlimited.
     used: int  # Bytes locked by its rules or reserved for them.
     held: int  # Bytes of its uploads and last copies that no lock pays for. They count against uploads.
+    spare: int  # Of those, the uploads that a rule keeps elsewhere. The others count against rules too.
 
 
 class Usage(msgspec.Struct, omit_defaults=True):
@@ -110,7 +111,12 @@ async def list_quotas(call: Call, query: QuotaFilter) -> list[Quota]:
         owners = [await accounts.named(tx, query.account)] if query.account else await accounts.everyone(tx)
         standings = await limits.standings(tx, [owner.id for owner in owners])
         return [
-            Quota(owner.name, expression, size, total(standing.bytes, stores), total(standing.held, stores))
+            Quota(
+                owner.name,
+                expression,
+                size,
+                *(total(sums, stores) for sums in (standing.bytes, standing.held, standing.spare)),
+            )
             for owner in owners
             for standing in [standings[owner.id]]
             for expression, size in standing.limits.items()

@@ -1,0 +1,18 @@
+# Files that fitted a nearly full store were all written, and none could be copied
+
+**Found by:** an independent test of the fixes to uploads and quota, by a model
+
+**How it showed:** Four files of 1 MB stayed pending at a store with 4.5 MB free and no known capacity.
+
+**Cause:** A copy that found no room was tried again without end, and nothing was freed.
+
+**Fix:** Such an upload fails with that reason and its bytes go at once. **What is left:** one that was already answered
+`pending`, and is its file's only copy, is never deleted. It waits for room, or for an upload elsewhere, and shows as lost after
+`verify.patience`.
+
+**Cost:** Files that 0.2 would have taken are refused. At a `--no-delete` store the client's path stays for good: the only other
+way is to list a path that a client can still write.
+
+**Test:** `tests/transfers/test_upload_troubles.py`,
+`test_an_upload_with_no_room_for_its_copy_fails_and_goes_unless_it_is_pending`. It failed without the fix. The find's script asks
+for all four files, which would need 5 MB. A copy that asks for a clear failure, nothing pending and the room back passes.

@@ -1,0 +1,282 @@
+"""An upload ends, one way or the other, and is never called safe before it is."""
+
+import asyncio
+import time
+from datetime import timedelta
+from importlib.resources import files
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from kestrel.api.routes.copies import rucio_uploads
+from kestrel.catalogue.copies import space
+from kestrel.catalogue.lifecycle import replicas, uploads
+from kestrel.daemons import reaper, verifier
+from kestrel.decisions import upload_copies
+from kestrel.decisions.transitions import was_pending
+from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
+from kestrel.model.files import ReplicaState
+from kestrel.model.tasks import STUCK_AFTER, Later
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.verification import scratch
+from kestrel.verification import upload_copies as copying
+from tests.support.rig import did, eventually, only
+from tests.transfers.test_upload_copies import DATA, answered_pending, listed, refuse, rot, written
+
+
+async def unclaimed(rig, file, store="A", attempts=0):
+    await rig.checker.unclaimed(Mock(store=rig.store(store).id, attempts=attempts, since=file.seen_at), file.id)
+
+
+async def lose(rig):
+    file = await rig.upload("f", "B", DATA)
+    rig.files_at("B")[0].unlink()
+    await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("B").id)], "gone", None))
+
+
+async def test_an_uploads_copy_is_kept_while_its_store_sums_it(start, monkeypatch):
+    rig = await start()
+    await rig.upload("f", "B", DATA)
+    for module in (scratch, upload_copies):
+        monkeypatch.setattr(module, "LEASE", timedelta(seconds=3))
+    file, replica, _ = await written(rig)
+    stat = rig.context.driver.stat
+
+    async def slow(store, path, size):
+        await asyncio.sleep(0 if path == file.path(replica) else 6)
+        return await stat(store, path, size)
+
+    rig.context.driver.stat = slow
+    async with rig.running(reaper):
+        assert len((await rig.checker.claimed(file, replica, None)).available) == 2
+
+
+async def test_a_rescued_copy_settles_before_it_is_listed(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    await rig.change("A", settling=timedelta(hours=1))
+    (await listed(rig)).unlink()
+    await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, replica.store)], "gone", None))
+    async with rig.running(verifier):
+        await rig.until("SELECT count(*) > 0 FROM replicas WHERE state IN ('archiving', 'available')")
+        assert not (await rig.file("f")).available
+        await rig.change("A", settling=timedelta())
+        assert (await listed(rig)).read_bytes() == DATA
+
+
+async def test_a_lost_file_is_not_written_off_while_its_new_upload_is_pending(start):
+    rig = await start()
+    await lose(rig)
+    file, replica, own = await written(rig)
+    await answered_pending(rig, file, replica)
+    own.write_bytes(DATA[:3])
+    assert "that upload is pending" in (await rig.write_off("f"))[0].message
+
+
+async def test_an_upload_is_not_copied_while_its_store_is_closed_for_writing(start):
+    rig = await start()
+    file, replica, own = await written(rig)
+    await rig.change("A", can_write=False)
+    with pytest.raises(Later, match="not open for writing"):
+        await rig.checker.claimed(file, replica, None)
+    assert rig.files_at("A") == [own]
+    await rig.change("A", can_write=True)
+    assert (await rig.checker.claimed(file, replica, None)).available
+
+
+@pytest.mark.parametrize("left", [None, b""], ids=["missing before any try", "cut short after one"])
+async def test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file(start, monkeypatch, left):
+    rig = await start()
+    await rig.set("upload.window", "1s")
+    file, replica, own = await written(rig)
+    if left is not None:
+        monkeypatch.setattr(Driver, "copy", refuse)
+        with pytest.raises(StorageError):
+            await rig.checker.claimed(file, replica, None)
+    await answered_pending(rig, file, replica)
+    own.unlink() if left is None else own.write_bytes(left)
+    await asyncio.sleep(1.1)
+    await unclaimed(rig, file)
+    assert (await rig.file("f")).lost
+
+
+async def test_an_upload_that_its_store_can_never_copy_ends_and_keeps_its_bytes(start, monkeypatch):
+    rig = await start()
+    await rig.set("upload.window", "1s")
+    file, replica, own = await written(rig)
+    await answered_pending(rig, file, replica)
+    with monkeypatch.context() as patch:
+        patch.setattr(Driver, "copy", refuse)
+        patch.setattr(Driver, "put", refuse)
+        with pytest.raises(StorageError):
+            await unclaimed(rig, file, attempts=STUCK_AFTER)
+        await rig.set("verify.patience", "1s")
+        await asyncio.sleep(2.1)
+        await unclaimed(rig, file, attempts=STUCK_AFTER)
+    assert (await rig.file("f")).lost and own.exists()
+    async with rig.running(verifier):
+        assert (await listed(rig)).read_bytes() == DATA
+
+
+@pytest.mark.parametrize("pending", [False, True])
+async def test_an_upload_with_no_room_for_its_copy_fails_and_goes_unless_it_is_pending(start, monkeypatch, pending):
+    rig = await start()
+    monkeypatch.setattr(Driver, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
+    file, replica, own = await written(rig)
+    if pending:
+        with pytest.raises(StorageError):
+            await rig.checker.claimed(*await answered_pending(rig, file, replica), None)
+        return
+    with pytest.raises(FileConsistencyMismatch, match="no room"):
+        await rig.checker.claimed(file, replica, None)
+    async with rig.running(reaper):
+        await rig.until_true(lambda: not own.exists())
+
+
+@pytest.mark.parametrize("data", [DATA, DATA[::-1]], ids=["for its MD5", "for a wrong checksum"])
+async def test_a_claim_leaves_the_reading_of_a_large_upload_to_the_verifier(start, monkeypatch, data):
+    rig = await start()
+    monkeypatch.setattr(copying, "LARGEST_CARRIED", 1)
+    file, replica, _ = await written(rig, data=data)
+    with pytest.raises(Later, match="the verifier's work"):
+        await rig.checker.claimed(file, replica, None)
+    await answered_pending(rig, file, replica)
+    await unclaimed(rig, file)
+    assert await rig.value("SELECT max(kind) FROM events WHERE kind LIKE '%upload%'") == (
+        "replica.uploaded" if data == DATA else "upload.failed"
+    )
+
+
+async def test_a_repeat_joins_an_upload_that_is_being_copied(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    file, replica = await answered_pending(rig, file, replica)
+    wanted = replicas.Scratch(file.id, replica.store, upload_copies.LEASE, upload=replica)
+    await rig.db.run(lambda tx: replicas.begin_scratch(tx, [wanted]))
+    again = uploads.Upload(did("f"), file.bytes, file.adler32, "A", rig.author, may_join=True)
+    attempt = only(await rig.db.run(lambda tx: uploads.start(tx, [again])))
+    assert attempt.replica == replica and not attempt.is_to_be_written
+
+
+async def test_a_first_upload_that_never_arrives_holds_its_rule_up_only_for_its_window(start):
+    rig = await start()
+    await rig.set("upload.window", "1s")
+    await rig.create("set")
+    rule = await rig.add_rule("set", "A")
+    file, _ = await rig.start_upload("f", "A", DATA, "set")
+    await rig.evaluate()
+    assert (await rig.progress(rule)).state == "REPLICATING"
+    await asyncio.sleep(1.1)
+    await unclaimed(rig, file)
+    await rig.evaluate()
+    assert (await rig.progress(rule)).state == "OK"
+
+
+async def free(rig):
+    return (await rig.db.run(lambda tx: space.hold_room(tx, [rig.store("A").id])))[rig.store("A").id]
+
+
+async def test_an_upload_takes_its_size_twice_at_every_stage(start):
+    rig = await start()
+    await rig.change("A", capacity=100, settling=timedelta(hours=1))
+    file, replica, _ = await written(rig)
+    seen, copy = [await free(rig)], rig.context.driver.copy
+
+    async def watched(*arguments):
+        seen.append(await free(rig))
+        await copy(*arguments)
+
+    rig.context.driver.copy = watched
+    await rig.checker.claimed(file, replica, None)
+    assert [*seen, await free(rig)] == [100 - 2 * len(DATA)] * 3
+
+
+async def test_uploads_that_start_at_once_take_no_more_room_than_there_is(start):
+    rig = await start()
+    await rig.change("A", capacity=600)
+    started = await asyncio.gather(
+        *(rig.start_upload(f"f{n}", "A", bytes(100)) for n in range(20)), return_exceptions=True
+    )
+    assert sum(isinstance(one, UnsupportedOperation) for one in started) == 17 and await free(rig) == 0
+
+
+async def test_an_upload_that_a_lock_pays_for_still_needs_room(start):
+    rig = await start()
+    await rig.upload("f", "B", DATA)
+    await rig.add_rule("f", "A")
+    await rig.evaluate()
+    await rig.change("A", capacity=len(DATA))
+    with pytest.raises(UnsupportedOperation, match="copied within its store"):
+        await rig.start_upload("f", "A", DATA)
+
+
+async def migrate_again(rig, name, before):
+    script = (files("kestrel.catalogue") / "migrations" / name).read_text()
+    await rig.db.run(lambda tx: tx.connection.execute(f"{before}; {script}"))
+
+
+async def test_the_upgrade_counts_the_room_of_open_uploads(start):
+    """The fixture compares the counters with the files."""
+    rig = await start()
+    await rig.change("A", capacity=100, settling=timedelta(hours=1))
+    file, replica, _ = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    await rig.start_upload("g", "A", DATA)
+    as_before = """
+        DELETE FROM counters WHERE kind = 'stored' AND part = 4;
+        UPDATE counters SET part = 3, shard = shard + 100 WHERE kind = 'stored' AND part = 2"""
+    await migrate_again(rig, "0170_room_for_uploads.sql", as_before)
+    assert await free(rig) == 100 - 4 * len(DATA)
+
+
+async def test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    await migrate_again(rig, "0171_upgraded_uploads.sql", "DROP TABLE upgraded_uploads")
+    await rig.checker.claimed(file, replica, None)
+    await rig.db.run(lambda tx: tx.execute("DELETE FROM loose_paths"))
+    assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, replica.incarnation)) == [replica.store]
+    assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, 2**64 - 1)) == []
+
+
+def claim_by_rucio(rig, monkeypatch, file, check):
+    async def note(_, claim):
+        return only(await rig.db.run(lambda tx: uploads.note_pending(tx, [claim])))
+
+    async def look(*_):
+        return await rig.file("f")
+
+    monkeypatch.setattr(rucio_uploads, "PENDING", Mock(one=note))
+    monkeypatch.setattr(rucio_uploads, "FILES", Mock(one=look))
+    call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read_at=time.monotonic())
+    return rucio_uploads._claim(call, rig.store("A"), file)
+
+
+async def test_a_claim_by_rucios_client_that_the_store_leaves_open_is_pending_and_no_success(start, monkeypatch):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    monkeypatch.setattr(rucio_uploads, "LONGEST_HOLD", 0.5)
+    with pytest.raises(ServiceUnavailable, match="Keep your own copy"):
+        await claim_by_rucio(rig, monkeypatch, file, AsyncMock(return_value=None))
+    assert was_pending((await rig.file("f")).still(replica))
+
+
+@pytest.mark.parametrize("power_cut", [False, True])
+async def test_rucios_client_is_answered_only_once_its_upload_has_settled(start, monkeypatch, power_cut):
+    rig = await start()
+    await rig.change("A", settling=timedelta(seconds=1))
+    file, replica, _ = await written(rig)
+    claim = asyncio.create_task(claim_by_rucio(rig, monkeypatch, file, rig.checker.claimed))
+
+    async def copied():
+        return (await rig.file("f")).at(replica.store, ReplicaState.ARCHIVING)
+
+    await eventually(copied)
+    for path in rig.files_at("A") if power_cut else ():
+        rot(path)
+    async with rig.running(verifier):
+        [answer] = await asyncio.gather(claim, return_exceptions=True)
+        after = await rig.file("f")
+    assert isinstance(answer, FileConsistencyMismatch) if power_cut else answer is None and after.available
