@@ -33,6 +33,13 @@ _CLIENTS_PATHS = """
         AND r.state IN ('leftover', 'deleting') AND r.read_at IS NOT NULL AND copy.state = 'available'
         AND (r.keep_until IS NULL OR r.keep_until < now() + '30s')
 """
+# The test has done nothing to stop their deletion.
+_UNHINDERED = """
+    AND s.can_delete AND s.settling = '0' AND s.sick_reading_since IS NULL AND cardinality(s.downtimes) = 0
+    AND NOT EXISTS (SELECT FROM settings WHERE key = 'deletion.paused' AND value <> 'false')
+    AND EXISTS (SELECT FROM workers WHERE role = 'reaper' AND seen_at > now() - interval '3s')
+    AND NOT EXISTS (SELECT FROM tasks WHERE job = 'reap' AND r.file = ANY(files) AND blamed IS NOT NULL)
+"""
 
 
 def wait_until(condition, timeout=60, *, every=0.05, what=None):
@@ -163,7 +170,10 @@ class Cluster:
             ids = [int(path.name.rpartition(".")[2].partition("-")[0], 16) for path in written]
             try:
                 wait_until(lambda: not self.sql(_CLIENTS_PATHS, [ids, store]), 40)
-            except (AssertionError, psycopg.OperationalError):  # The test has stopped deletion, or the catalogue.
+            except psycopg.OperationalError:  # The test has stopped the catalogue.
+                self._lingering |= written
+            except AssertionError:
+                assert not self.sql(_CLIENTS_PATHS + _UNHINDERED, [ids, store]), f"{store} keeps {written}"
                 self._lingering |= written
         return root
 

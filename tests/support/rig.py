@@ -8,6 +8,8 @@ from datetime import timedelta
 from functools import partial
 from pathlib import Path
 
+from msgspec import structs
+
 from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files
@@ -19,15 +21,12 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
 from kestrel.daemons import auditor, evaluator, expirer, mover, reaper, verifier
 from kestrel.decisions import transitions
-from kestrel.model.events import Event
 from kestrel.model.files import DidKind, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.node import NodeConfig
 from kestrel.model.rules import Clause, RuleRequest, Terms
-from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
-from kestrel.verification.checks import fault_of
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.remains import remains_of
 from kestrel.verification.uploads import UploadChecker
@@ -63,16 +62,45 @@ async def _populate(issuer, sites, tx):
         await tx.execute(statement, name, site.store.url, site.store.tape, site.store.kind or "standin")
 
 
-async def _replace_upload(id_, upload, incarnation, tx):
-    """In one step, so that no task is queued for the client's path."""
-    async with files.hold(tx, [id_]) as held:
-        file = held[id_]
-        file.forget(upload)
-        folder = file.folder_of(upload)
-        copy = transitions.begin(file, upload.store, ReplicaState.COPYING, incarnation=incarnation, folder=folder)
-        transitions.admit_upload(file, copy, tx.grid.stores[upload.store], tx.grid[UPLOAD_KEEP])
-        tx.events.append(Event("replica.uploaded", id_, store=upload.store))
-    return file
+class _QuietChecker(UploadChecker):
+    """The real check, but that the rig makes the copy and removes the client's path, so the store logs neither."""
+
+    def __init__(self, rig):
+        super().__init__(rig.context)
+        self._rig, self._give_up, scratches = rig, self._conclude, self._copies._scratches
+        self._conclude, scratches._begin, scratches._pull = self._replace_upload, self._name_copy, self._plant_copy
+        self._unrecorded = {}
+
+    async def arrive(self, file, upload, data):
+        self._unrecorded[upload] = structs.replace(file)
+        own = self._site(upload).plant(file.path(upload), data)
+        after = await self.claimed(file, upload, None)
+        own.unlink(missing_ok=True)
+        return after
+
+    def _site(self, replica):
+        return self._rig.sites[self._rig.db.grid.stores[replica.store].name]
+
+    async def _name_copy(self, wanted):
+        file = self._unrecorded.pop(wanted.upload)
+        return transitions.begin(file, wanted.store, ReplicaState.LEFTOVER, folder=wanted.folder)
+
+    async def _plant_copy(self, file, upload, copy):
+        site = self._site(upload)
+        site.plant(file.path(copy), (site.root / file.path(upload)).read_bytes())
+
+    async def _replace_upload(self, finding):
+        """In one step, so that no task is queued for the client's path."""
+
+        async def work(tx):
+            async with files.hold(tx, [finding.file]) as held:
+                file = held[finding.file]
+                file.replicas += (finding.copy,)
+                uploads._accept(tx, file, finding.replica, finding)
+                file.forget(finding.replica)
+            return file
+
+        return await (self._rig.db.run(work) if finding.copy else self._give_up(finding))
 
 
 def did(name):
@@ -107,7 +135,7 @@ class Rig:
         self.config, self.sites = config, sites
         self.context = Context("test", config)
         self.db = self.context.db
-        self.checker = UploadChecker(self.context)
+        self.checker, self._quiet_checker = UploadChecker(self.context), _QuietChecker(self)
 
     def store(self, name):
         return self.db.grid.store_named(name)
@@ -131,13 +159,10 @@ class Rig:
         return await self.arrive(file, replica, data)
 
     async def arrive(self, file, upload, data):
-        """Leaves what a finished upload leaves in the end, with no write or deletion in the store's log."""
+        """Writes and claims it. Leaves what that leaves in the end, with no write or deletion in the store's log."""
         if upload.state is not ReplicaState.UPLOADING:
             return file
-        copy = transitions.begin(file, upload.store, ReplicaState.COPYING, folder=file.folder_of(upload))
-        self.sites[self.db.grid.stores[upload.store].name].plant(file.path(copy), data)
-        assert not await fault_of(self.context, file, copy)
-        return await self.db.run(partial(_replace_upload, file.id, upload, copy.incarnation))
+        return await self._quiet_checker.arrive(file, upload, data)
 
     def attaching(self, parent, *children):
         request = collections.Attachment(did(parent), [did(child) for child in children], self.author)
