@@ -102,6 +102,19 @@ def test_a_registration_stays_within_its_accounts_quota(cluster, tmp_path):
     assert not register(cluster, tmp_path, "TOKYO_DISK", rows, "--dataset", "tight:set", "--account", "tight")["failed"]
 
 
+def test_what_is_said_to_be_left_of_a_quota_is_what_a_rule_can_have(cluster, tmp_path):
+    cluster.client.post("/v1/apply", {"grid": '[accounts.holder]\nscopes = ["holder"]\nquotas = { "*" = "100B" }'})
+    for name, size in {"big": 70, "small": 10}.items():
+        row = f"{name}.0,{plant(cluster, 'TOKYO_DISK', f'holder/{name}', bytes(size))}"
+        register(
+            cluster, tmp_path, "TOKYO_DISK", [row], "--dataset", f"holder:{name}", "--account", "holder", "--no-rule"
+        )
+    assert cluster.cli("quota", "list", "holder").stdout.split()[-2:] == ["20", "B"]
+    assert next(cluster.client.stream("GET", "/accounts/holder/usage/global"))["bytes_remaining"] == 20
+    tried = cluster.client.add_rule("holder:small", where="*", copies=2, account="holder", dry_run=True)
+    assert tried.quota_left == {"*": 10}
+
+
 def test_rucios_call_registers_a_file_by_its_url(cluster):
     plant(cluster, "CHICAGO_DISK", "demo/b1/90/by-url", b"a")
     url = next(store["url"] for store in cluster.client.get("/v1/stores") if store["name"] == "CHICAGO_DISK")

@@ -113,7 +113,7 @@ async def test_repeated_and_failed_uploads_take_no_room_from_others(rig):
             await rig.checker.claimed(file, replica, None)
     for _ in range(12):
         await rig.start_upload("f", "A", TEN)
-    assert await rig.db.read(planning.free_space) == {rig.store("A").id: 90}
+    assert await rig.db.read(planning.free_space) == {rig.store("A").id: 80}  # One open upload, and its copy.
 
 
 @pytest.mark.parametrize("verified", ["before", "afterwards"])

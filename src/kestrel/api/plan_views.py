@@ -1,6 +1,7 @@
 """A rule's plan, as the answer to adding or changing the rule."""
 
 import math
+from collections.abc import Mapping
 from uuid import UUID
 
 import msgspec
@@ -21,11 +22,13 @@ class Placed(msgspec.Struct):
     error: Failure | None = None
 
 
-def placed(grid: Grid, id_: UUID, plan: Plan | None) -> Placed:
+def placed(grid: Grid, id_: UUID, plan: Plan | None, held: Mapping[int, int] | None = None) -> Placed:
+    """`held` is what the account will hold beside the rule, if that may be less than it holds now."""
     if not plan:
         return Placed(id_.hex)
     stores = {*(plan.stores or ()), *plan.to_move, *plan.open_to}
     limits = (limit for store in stores for limit in plan.budget.covering(store))
-    left = {limit.expression: None if limit.left == math.inf else max(0, int(limit.left)) for limit in limits}
+    rooms = {one.expression: one.left - (one.held - one.spare if held is None else one.under(held)) for one in limits}
+    left = {expression: None if room == math.inf else max(0, int(room)) for expression, room in rooms.items()}
     names = sorted(grid.stores[store].name for store in stores)
     return Placed(id_.hex, names, plan.files, plan.bytes, sum(plan.to_move.values()), left)

@@ -91,7 +91,7 @@ async def _foresee(store: Store, wanted: list[Existing], tx: Tx) -> tuple[Outcom
 
 
 async def _fault_of(context: Context, store: Store, one: Existing, others: list[Place]) -> KestrelError | None:
-    upload, path, _ = one
+    upload, path = one
     if not is_data_path(path):
         return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
     ask = context.driver.stat if store.tape or trust_in(store).asks_its_disks else context.driver.sample

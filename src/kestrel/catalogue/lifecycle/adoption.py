@@ -31,7 +31,6 @@ from kestrel.model.stores import Store
 class Existing(NamedTuple):
     upload: Upload
     path: str
-    within_quota: bool = False  # An import or a recovery takes what is there, whatever the limits.
 
 
 async def foresee(tx: Tx, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
@@ -67,7 +66,7 @@ async def register(
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
     writers = await paths.writers(tx, (one.path for one in checked))
-    payers = {one.upload.author.account for one in checked if one.within_quota}
+    payers = {one.upload.author.account for one in checked if one.upload.within_quota}
     payers |= {one.owner for one in known.values() if payers}
     room = Room(await quotas.budgets(tx, payers, with_held=True), {})
     outcomes: dict[int, bool | KestrelError] = {}
@@ -75,7 +74,7 @@ async def register(
         for file in created.values():
             held.add_new(file)
         fit: dict[int, File] = {}
-        for index, (upload, path, within_quota) in enumerate(checked):
+        for index, (upload, path) in enumerate(checked):
             try:
                 dids.check_scope(owners, upload.did.scope, upload.author)
                 file = created.get(upload.did) or uploads.existing(held, upload.did, known[upload.did])
@@ -85,7 +84,7 @@ async def register(
                     raise Duplicate(f"{path} ends like a replica of another file, and may be its bytes. Rename it.")
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
-                if within_quota:
+                if upload.within_quota:
                     _pay(room, file, store, upload)
                 fit[index] = file
             except KestrelError as refusal:
@@ -143,7 +142,7 @@ async def _admit(
         raise ServiceUnavailable(f"A deletion of {doomed[0]} at {store.name} may yet land. Try again shortly.")
     outcomes: dict[int, bool | KestrelError] = {}
     for index, file in fit.items():
-        upload, path, _ = checked[index]
+        upload, path = checked[index]
         if there := [file.path(replica) for replica in file.at(store.id, ReplicaState.AVAILABLE)]:
             outcomes[index] = path not in there and Duplicate(f"{file.did} is at {store.name} already, as {there[0]}.")
         elif claims.get(file.id) != (path, file.id) or standings[path] is Standing.IN_USE:

@@ -25,6 +25,18 @@ async def rows_in_time(tx: Tx, seconds: float, statement: str, *arguments: objec
     return rows
 
 
+async def held_beside(tx: Tx, account: int, did: int, seconds: float) -> Counter[int] | None:
+    """By store, the held bytes that will still count once a rule on the DID has its locks. None if time ran out."""
+    dids = [did, *await tx.column(SQL.being_locked, account)]
+    if not (rows := await rows_in_time(tx, seconds, SQL.held_beneath, dids, account, [])):
+        return None
+    [(held, spare, found)] = rows
+    left = Counter[int](dict(held)) - Counter[int](dict(spare))
+    for _, store, size in found:
+        left[store] -= size
+    return left
+
+
 class Holdings:
     """Which of an account's held bytes its rules are about to take over, as one transaction plans them.
 

@@ -65,8 +65,9 @@ async def _standing(call: Call, account: str) -> tuple[Standing, Grid]:
 
 
 def _room(standing: Standing, grid: Grid) -> dict[str, float]:
+    counting = standing.bytes + (standing.held - standing.spare)
     return {
-        expression: math.inf if size is None else size - total(standing.bytes, grid.index.matching(expression))
+        expression: math.inf if size is None else size - total(counting, grid.index.matching(expression))
         for expression, size in standing.limits.items()
     }
 

@@ -5,12 +5,14 @@ import { card, descending, fill, filters, fullness, link, shortened, table, titl
 
 const MOST = 200;
 
+const taken = (one) => one.used + one.held;
+
 export const quotaTable = (list) =>
   table(list, "No quotas.",
     ["Account", (one) => link(one.account, "rules", { state: "all", account: one.account })],
     ["Where", (one) => link(one.expression === "*" ? "all stores" : h("code", one.expression), "stores", { where: one.expression }), "name"],
-    ["Use", (one) => fill(one.used, one.limit), "wide"],
-    ["", (one) => one.limit !== null && percent(one.used, one.limit), "figure"],
+    ["Use", (one) => fill(taken(one), one.limit), "wide"],
+    ["", (one) => one.limit !== null && percent(taken(one), one.limit), "figure"],
     ["Used", (one) => size(one.used), "figure"],
     ["Limit", (one) => one.limit !== null && size(one.limit), "figure"],
     ["Held", (one) => one.held > 0 && size(one.held), "figure"]);
@@ -18,11 +20,11 @@ export const quotaTable = (list) =>
 export async function quotas(query) {
   const { account } = query;
   const found = await (account ? get("/v1/quotas", { account }) : getSeldom("/v1/quotas"));
-  const list = found.toSorted(descending((one) => fullness(one.used, one.limit)));
+  const list = found.toSorted(descending((one) => fullness(taken(one), one.limit)));
   const body = [
     title("Quotas", h(".end", filters("quotas", query, ["account", "Account"]))),
     card(null, null, quotaTable(list.slice(0, MOST)), shortened(MOST, list.length, "The fullest come first."),
-      h("p.note", "Held bytes are last copies that no rule wants. They count against the account's uploads.")),
+      h("p.note", "Held bytes are the uploads and last copies that no rule pays for. They count against the limit too.")),
   ];
   return { title: "Quotas", command: `kestrel quota list ${account ? quoted(account) : "--all"}`, body };
 }
