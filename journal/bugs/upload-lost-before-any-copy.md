@@ -2,16 +2,17 @@
 
 **Found by:** a review of the fixes to uploads and quota, by a model
 
-**How it showed:** By reading: it was given up, not listed as lost, if it was missing before any try at its copy, or cut short
-after one.
+**How it showed:** By reading: it was given up, not listed as lost, if it was missing before any try at its copy, or cut short after one.
 
 **Cause:** Only a missing upload with a try on record counted as having arrived.
 
-**Fix:** A pending upload that is missing always becomes a lost file, unless its owner replaces it. A try at its copy now counts
-for every fault, in the one place that ends uploads.
+**Fix:** An upload that is seen whole and must then wait is recorded. That record or a try counts for every later fault, in the one place
+that ends uploads.
 
-**Cost:** A client that claims what it never wrote, while the store is silent, leaves a lost file to be written off. One that is
-the wrong size and was never seen whole cannot be told from a bad upload, and fails.
+**Cost:** A table, and one more statement when uploads end. One that Kestrel never saw whole, as its store was silent from the claim on, still
+counts as never having arrived. Its client was told only `pending`, or 503, and its dataset could not be closed.
 
-**Test:** `tests/transfers/test_upload_troubles.py`, `test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file`. It failed
-without the fix.
+**Test:** `tests/transfers/test_upload_troubles.py`, `test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file`. It failed without the fix.
+
+**Tried and failed:** Taking every pending upload that is missing for lost. A client may ask after a PUT whose outcome it does not know, and in
+the fault test that left rules stuck on files that had never been written.

@@ -21,6 +21,7 @@ from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification import scratch
 from kestrel.verification import upload_copies as copying
+from kestrel.verification.md5s import Md5s
 from tests.support.rig import did, eventually, only
 from tests.transfers.test_upload_copies import DATA, answered_pending, listed, refuse, rot, written
 
@@ -91,15 +92,16 @@ async def test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file(start, mon
     rig = await start()
     await rig.set("upload.window", "1s")
     file, replica, own = await written(rig)
-    if left is not None:
-        monkeypatch.setattr(Driver, "copy", refuse)
-        with pytest.raises(StorageError):
-            await rig.checker.claimed(file, replica, None)
+    if left is None:
+        monkeypatch.setattr(Md5s, "fault", refuse)
+    monkeypatch.setattr(Driver, "copy", refuse)
+    with pytest.raises(StorageError):
+        await rig.checker.claimed(file, replica, None)
     await answered_pending(rig, file, replica)
     own.unlink() if left is None else own.write_bytes(left)
     await asyncio.sleep(1.1)
     await unclaimed(rig, file)
-    assert (await rig.file("f")).lost
+    assert (await rig.file("f")).lost and not await rig.value("SELECT count(*) FROM whole_uploads")
 
 
 async def test_an_upload_that_its_store_can_never_copy_ends_and_keeps_its_bytes(start, monkeypatch):

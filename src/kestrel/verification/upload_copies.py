@@ -5,12 +5,14 @@ A client's token outlives the check of its upload, and at real stores it can ren
 
 import asyncio
 
+from kestrel.catalogue.lifecycle import uploads
 from kestrel.catalogue.lifecycle.uploads import Finding
 from kestrel.decisions import upload_copies
 from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import DidState, File, Replica
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Later
+from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import looker
 from kestrel.storage.errors import Failure, StorageError
@@ -34,6 +36,7 @@ class UploadCopies:
         self._context = context
         self._look = looker(context)
         self._md5s = Md5s(context)
+        self._note_whole = batched_writes(context.db, uploads.note_whole)
         self._scratches = Scratches(context)
         self._locality = Localities(context)
         self._recalls = recalls or SingleRecalls(context)
@@ -43,6 +46,14 @@ class UploadCopies:
 
         Only the verifier, which will come back to it, may have it recalled from tape or carry many bytes.
         """
+        try:
+            return await self._in_turn(file, upload, by_verifier)
+        except (Later, StorageError):
+            if not upload_copies.tries(file, upload.store):
+                await self._note_whole((file.id, upload))
+            raise
+
+    async def _in_turn(self, file: File, upload: Replica, by_verifier: bool) -> Finding:
         latest: File | None = file
         for _ in range(LOOKS):
             if not latest or not latest.still(upload) or latest.verified(upload.store):

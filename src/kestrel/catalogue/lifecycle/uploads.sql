@@ -13,6 +13,15 @@ RETURNING id, scope, name, bytes, adler32, owner, statement_timestamp() AS seen_
 -- name: upgraded
 SELECT store FROM upgraded_uploads WHERE file = $1 AND incarnation::text = $2::numeric::text;
 
+-- name: note_whole
+INSERT INTO whole_uploads SELECT * FROM unnest($1::bigint[], $2::bigint[]) ON CONFLICT DO NOTHING;
+
+-- name: seen_whole
+SELECT incarnation FROM whole_uploads WHERE file = ANY($1::bigint[]);
+
+-- name: forget_whole
+DELETE FROM whole_uploads WHERE (file, incarnation) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));
+
 -- name: md5s
 SELECT id, md5 FROM dids WHERE id = ANY($1::bigint[]);
 
