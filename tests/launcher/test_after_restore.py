@@ -298,15 +298,18 @@ def test_a_clause_whose_life_was_extended_keeps_the_later_end(cluster, tmp_path)
 def test_a_reservation_that_a_backup_holds_pays_for_its_files(cluster, tmp_path):
     upload(cluster.client, tmp_path, "demo:set", "first", "second")
     cluster.cli("quota", "set", "ada", "*", "2000B")
-    cluster.sql("ALTER TABLE pending ALTER not_before SET DEFAULT 'infinity'")
-    cluster.sql("CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.bulk = true; RETURN NEW; END'")
+    cluster.sql(
+        "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "
+        "INSERT INTO set_aside (step, item, kind, not_before) "
+        "VALUES ('Evaluation', ARRAY[NEW.id], 'pending', now() + '10 min'); RETURN NEW; END $$"
+    )
     cluster.sql("CREATE TRIGGER slow BEFORE INSERT ON pending FOR EACH ROW EXECUTE FUNCTION slow()")
     with cluster.client_as("ada", "first") as ada:
         rule = ada.add_rule("demo:set", where="B").id
     cluster.cli("backup", tmp_path / "backup")
     cluster.cli("restore", tmp_path / "backup", "--yes")
     assert cluster.sql("SELECT bytes FROM reservations WHERE counted IS NOT NULL") == [{"bytes": 2000}]
-    cluster.sql("ALTER TABLE pending ALTER not_before DROP DEFAULT")
-    cluster.sql("UPDATE pending SET not_before = NULL")
+    cluster.sql("DROP TRIGGER slow ON pending")
+    cluster.sql("DELETE FROM set_aside")
     assert cluster.client.wait(rule, timeout=60).state == "OK"
     assert cluster.sql("SELECT FROM events WHERE kind = 'rule.stuck'") == []

@@ -225,7 +225,8 @@ class Rig:
         for bulk in (False, True, False):
             while await self.db.run(partial(evaluation.evaluate, bulk=bulk)):
                 pass
-        await self.db.run(partial(progress.announce, limit=10_000))
+        while await self.db.run(partial(progress.announce, limit=10_000)):
+            pass
 
     async def until_idle(self):
         """Until nothing is pending, claimed or due."""

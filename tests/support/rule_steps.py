@@ -2,13 +2,13 @@
 
 from dataclasses import replace
 from datetime import timedelta
-from functools import partial
 
 from kestrel.catalogue.admin import handover
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts, scopes
 from kestrel.catalogue.policy import limits, revision, rules
+from kestrel.catalogue.queues.aside import WHOLE
 from kestrel.daemons import evaluator, expirer
 from kestrel.model.rules import Clause
 from tests.support.rig import only
@@ -58,7 +58,7 @@ async def settle(rig):
 async def expire(rig):
     """Everything that the expirer would do now."""
     for step in expirer.STEPS:
-        while await rig.db.run(partial(expirer.unless_paused, step)):
+        while await step.work(rig.db, WHOLE):
             pass
 
 

@@ -1,24 +1,26 @@
 """The evaluator: turns rules and changes of membership into locks, and applies subscriptions."""
 
 import asyncio
-import logging
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Awaitable, Collection, Iterable, Mapping
 from functools import partial
+from typing import cast
 
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import crowding, drift, evaluation, matching, pending, progress, revision, shortfalls
+from kestrel.catalogue.queues import steps
+from kestrel.catalogue.queues.aside import Share
+from kestrel.catalogue.queues.steps import Step
 from kestrel.decisions.throttle import EVERYONE
-from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner.context import Context
 from kestrel.runner.pace import Patience
 from kestrel.runner.process import together
-
-log = logging.getLogger(__name__)
+from kestrel.runner.retrying import retry_set_aside
 
 SMALL_OVERRUN = 5.0  # Seconds.
-BULK_OVERRUN = 22.0  # Just over the catalogue's own limit for a transaction.
+BULK_OVERRUN = steps.OVERRUN
 STIRRED_AT_ONCE = 200
 # Those who ask for a rule's state do not wait for this. An open dataset's rules are stirred many times a second.
 ANNOUNCING = Patience(1.0, 2)
@@ -28,21 +30,46 @@ FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule 
 BULK_GIVES_WAY = 1.0  # Seconds between its transactions while small work is in arrears.
 
 
+async def _replace(tx: Tx, share: Share) -> None:
+    """An item is a rule, and the stores that it is to avoid."""
+    await revision.replace(tx, share.item[0], share.item[1:])
+
+
+async def _follow(tx: Tx, share: Share) -> None:
+    await revision.replace(tx, rule := share.item[0])
+    await share.finish(tx)  # Its state changes with that.
+    tx.stirred.add(rule)
+
+
+REPLACING = steps.in_transaction("Placing a stuck rule again", "rule", _replace)
+FOLLOWING = steps.in_transaction(drift.STEP, "rule", _follow)
+ANNOUNCE = steps.in_transaction(
+    "Announcing a rule's state", "rule", lambda tx, share: progress.announce(tx, STIRRED_AT_ONCE, share)
+)
+MATCHING = (
+    steps.in_transaction("Matching a new collection", "did", matching.match_new),
+    steps.in_transaction("Matching an existing collection", "did", matching.match_existing),
+    steps.in_transaction("Making a subscription's rules", "did", matching.make_rules),
+)
+
+
+def evaluating(*, bulk: bool, skipper: Skipper | None = None) -> Step:
+    def work(db: Database, share: Share) -> Awaitable[int]:
+        return db.run(partial(evaluation.evaluate, bulk=bulk, skipper=skipper, share=share))
+
+    return Step(pending.STEP, "pending", work, BULK_OVERRUN if bulk else SMALL_OVERRUN)
+
+
 async def replace_all(db: Database, rules: Iterable[int], avoid: Mapping[int, Collection[int]] = {}) -> None:
     """Each in a transaction of its own, since each ends by locking its account."""
-    left = iter(rules)
-
-    async def lane() -> None:
-        for rule in left:
-            await db.run(partial(revision.replace, id_=rule, avoid=avoid.get(rule, ())))
-
-    await asyncio.gather(*(lane() for _ in range(REPLACED_AT_ONCE)))
+    items = [(rule, *sorted(avoid.get(rule, ()))) for rule in rules]
+    await steps.each(db, REPLACING, items, at_once=REPLACED_AT_ONCE)
 
 
 async def follow_stores(db: Database) -> bool:
     pages = await db.read(drift.next_pages)
     for page in pages:
-        await replace_all(db, page.rules)
+        await steps.each(db, FOLLOWING, [(rule, page.store) for rule in page.rules], at_once=REPLACED_AT_ONCE)
         await db.run(partial(drift.pass_page, page=page))
     return bool(pages)
 
@@ -67,53 +94,29 @@ class FullStores:
 async def apply_subscriptions(db: Database) -> bool:
     if not await db.peek(matching.has_work):
         return False
-    steps = (matching.match_new, matching.match_existing, matching.make_rules)
-    return any([await db.run(step) for step in steps])
-
-
-async def evaluate(db: Database, *, bulk: bool, skipper: Skipper | None = None) -> int:
-    """One transaction's worth. Work that fails or overruns is set aside, so that it cannot stop its lane."""
-    taken: list[int] = []
-    try:
-        async with asyncio.timeout(BULK_OVERRUN if bulk else SMALL_OVERRUN):
-            return await db.run(partial(evaluation.evaluate, bulk=bulk, skipper=skipper, taken=taken))
-    except TimeoutError:
-        reason = "It took too long."
-    except ServiceUnavailable:
-        raise
-    except Exception as error:
-        log.exception("pending work failed")
-        reason = f"Internal error: {type(error).__name__}."
-    if not taken:
-        raise ServiceUnavailable(f"No pending work could be taken. {reason}")
-    log.warning("%d pieces of pending work are set aside. %s", len(taken), reason)
-    await db.run(partial(pending.set_aside, rows=taken, error=reason))
-    return len(taken)
+    return any([await steps.attempt(db, step) for step in MATCHING])
 
 
 async def main(context: Context) -> None:
     db, listen = context.db, context.wakeups.listen
     poll = partial(context.repeat, dozes=True)
     outlooks = shortfalls.Outlooks({}, {})
-    skipper = Skipper()
+    small_work, bulk_work = evaluating(bulk=False, skipper=Skipper()), evaluating(bulk=True)
 
     async def small() -> bool:
         """It catches up with more transactions rather than larger ones, which would keep files held for longer."""
         lanes = range(min(1 + context.arrears.get(EVERYONE, 0) // pending.SMALL_AT_ONCE, MOST_SMALL_LANES))
-        sizes = await asyncio.gather(*(evaluate(db, bulk=False, skipper=skipper) for _ in lanes))
-        full = max(sizes) >= pending.SMALL_AT_ONCE
+        sizes = await asyncio.gather(*(steps.attempt(db, small_work) for _ in lanes))
+        full = max(cast("list[int]", sizes)) >= pending.SMALL_AT_ONCE
         late = await db.peek(pending.arrears) if full else 0
         context.arrears = {EVERYONE: late} if late else {}
         return full
 
     async def bulk() -> bool:
-        more = await db.peek(pending.has_bulk) and await evaluate(db, bulk=True) > 0
+        more = await db.peek(pending.has_bulk) and bool(await steps.attempt(db, bulk_work))
         if more and context.arrears:
             await asyncio.sleep(BULK_GIVES_WAY)
         return more
-
-    async def announce() -> bool:
-        return await db.run(partial(progress.announce, limit=STIRRED_AT_ONCE)) == STIRRED_AT_ONCE
 
     async def retry_shortfalls() -> None:
         nonlocal outlooks
@@ -122,9 +125,10 @@ async def main(context: Context) -> None:
         outlooks = latest
 
     await together(
+        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, *MATCHING),
         poll(small, every=1, woken_by=listen(pending.QUEUE)),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
-        poll(announce, every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
+        poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
         poll(retry_shortfalls, every=2),
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),

@@ -4,7 +4,7 @@ It also brings queued work forward when the catalogue's clock has been set back,
 """
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any
 
@@ -12,31 +12,39 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.audit import following
 from kestrel.catalogue.copies import by_store, setbacks
 from kestrel.catalogue.db import tries
-from kestrel.catalogue.db.database import Database, Work
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
 from kestrel.catalogue.policy import former_locks, keepers, revision, rules
+from kestrel.catalogue.queues import steps
+from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
+from kestrel.catalogue.queues.steps import Step
 from kestrel.catalogue.views import feed, history
 from kestrel.model.settings import DELETION_PAUSED, HISTORY_KEEP
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
+from kestrel.runner.retrying import retry_set_aside
+
+
+def unless_paused(name: str, kind: Kind, work: Callable[[Tx, Share], Awaitable[bool]]) -> Step:
+    async def step(tx: Tx, share: Share) -> bool:
+        return not tx.grid[DELETION_PAUSED] and await work(tx, share)
+
+    return steps.in_transaction(name, kind, step)
+
 
 STEPS = (
-    erasing.expire_rules,
-    revision.end_clauses,
-    erasing.review_orders,
-    erasing.review_withdrawn,
-    erasing.begin_due,
-    erasing.look_at_waiting,
-    erasing.make_final,
-    erasing.empty_datasets,
-    keepers.review,
-    former_locks.forget,
+    EXPIRING := unless_paused("Ending a rule that has expired", "rule", erasing.expire_rules),
+    unless_paused("Ending a rule's clauses", "rule", revision.end_clauses),
+    unless_paused("Reviewing an account's orders to erase", "account", erasing.review_orders),
+    unless_paused("Dropping a withdrawn order to erase", "did", erasing.review_withdrawn),
+    unless_paused("Beginning an erasure", "did", erasing.begin_due),
+    unless_paused("Looking at an erasure that waits", "did", erasing.look_at_waiting),
+    unless_paused("Making an erasure final", "did", erasing.make_final),
+    unless_paused("Emptying an erased dataset", "did", erasing.empty_datasets),
+    unless_paused("Deciding who pays for a file", "did", keepers.review),
+    unless_paused("Forgetting former locks", "did", lambda tx, _: former_locks.forget(tx)),
 )
-
-
-async def unless_paused(step: Work[bool], tx: Tx) -> bool:
-    return not tx.grid[DELETION_PAUSED] and await step(tx)
 
 
 async def trim_events(db: Database) -> bool:
@@ -53,25 +61,28 @@ async def trim_tries(db: Database) -> None:
     await db.run(lambda tx: tries.forget(tx, tx.grid[HISTORY_KEEP]), long=True)
 
 
-async def end_moves(db: Database) -> None:
+async def end_moves(db: Database, share: Share = WHOLE) -> None:
     after = 0
-    while after := await db.run(partial(draining.end_moves, after=after)):
+    while after := await db.run(partial(draining.end_moves, after=after, share=share)):
         await asyncio.sleep(0.1)
+
+
+ENDING_MOVES = Step("Ending a drain's rule", "did", end_moves, limit=None)
 
 
 async def main(context: Context) -> None:
     """Each step has a loop of its own, so that emptying a huge dataset holds up no expiry."""
     poll = partial(context.repeat, dozes=True)
 
-    def repeated(step: Work[bool]) -> Coroutine[Any, Any, None]:
-        wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is erasing.expire_rules else None
-        run = partial(context.db.run, partial(unless_paused, step))
-        return poll(run, every=0.5, woken_by=wake)
+    def repeated(step: Step) -> Coroutine[Any, Any, None]:
+        wake = context.wakeups.listen(rules.EXPIRY_QUEUE) if step is EXPIRING else None
+        return poll(partial(steps.attempt, context.db, step), every=0.5, woken_by=wake)
 
     await together(
         *map(repeated, STEPS),
+        retry_set_aside(context, *STEPS, *draining.STEPS, ENDING_MOVES),
         poll(partial(draining.advance, context.db), every=1),
-        poll(partial(end_moves, context.db), every=1),
+        poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),
         poll(partial(setbacks.recover, context.db), every=2),
         poll(partial(context.db.run, erasing.watch_clock), every=10),  # Also while deletion is paused.
         poll(partial(by_store.fold, context.db), every=3),

@@ -1,6 +1,7 @@
 """The verifier: checks uploads, confirms that they are safe, probes suspects, scrubs, and rescues lost files."""
 
 from collections import Counter
+from functools import partial
 
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, uploads
@@ -222,12 +223,12 @@ async def main(context: Context) -> None:
         Worker(context, Job.CHECK, verifier.probe, room=1000).run(),
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
-        context.repeat(lambda: mark_new_stores(context), every=1),
-        context.repeat(lambda: complete_old_keys(context), every=2),
+        context.repeat(partial(mark_new_stores, context), every=1),
+        context.repeat(partial(complete_old_keys, context), every=2),
         context.repeat(verifier.recalls.end_needless, every=1),
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(Spreader(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),
-        context.repeat(lambda: context.db.run(scrubbing.step), every=2),
+        context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

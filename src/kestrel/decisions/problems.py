@@ -128,6 +128,13 @@ def evaluation_stalled(now: Measures) -> Iterator[Case]:
         yield Case(one.did, f"Its evaluation failed, and is being tried again. {one.error}")
 
 
+@_kind("urgent", "{n} piece{s} of work set aside", "kestrel ps", "work-is-set-aside")
+def work_set_aside(now: Measures) -> Iterator[Case]:
+    for one in now.set_aside:
+        named = ", ".join(one.examples) + ", and more" * (one.items > len(one.examples))
+        yield Case(one.step, f"It failed, and is being tried again: {named}. {one.error}", one.items)
+
+
 @_kind("urgent", "The catalogue has no spare standby", "kestrel ps", "nothing-answers")
 def standby_missing(now: Measures) -> Iterator[Case]:
     if now.server.synchronous and now.server.standbys < 2:

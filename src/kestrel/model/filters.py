@@ -149,6 +149,7 @@ class Matcher:
             for key in one.if_unset:
                 self._if_unset[key].append(id_)
         self._keys = {key: _Patterns(patterns) for key, patterns in owners.items()}
+        self.metadata_keys = self._keys.keys() - set(OWN_KEYS)
         self._needed = {id_: len(one.patterns.keys() - {"excluded_pattern"}) for id_, one in filters.items()}
         self._always = {id_ for id_, needed in self._needed.items() if not needed}
 

@@ -115,6 +115,15 @@ class Unevaluated(NamedTuple):
     error: str
 
 
+class SetAside(NamedTuple):
+    """A step's items that have failed, and have not succeeded since. A loop that fails as a whole counts as one."""
+
+    step: str
+    items: int
+    examples: list[str]
+    error: str
+
+
 class Refused(NamedTuple):
     """A subscription whose rules could not be made."""
 
@@ -166,6 +175,7 @@ class Measures:
     waits: Waits = field(default_factory=Waits)
     failing: Sequence[Failing] = ()
     unevaluated: Sequence[Unevaluated] = ()
+    set_aside: Sequence[SetAside] = ()
     stuck_rules: int = 0
     refused: Sequence[Refused] = ()
     lost: Sequence[Lost] = ()

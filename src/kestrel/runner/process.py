@@ -10,7 +10,7 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.queues import workers
+from kestrel.catalogue.queues import aside, steps, workers
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.net.loop import run_loop
@@ -54,6 +54,7 @@ async def _serve(role: str, main: Main, config: NodeConfig, meanwhile: Main | No
 
 async def attend(context: Context, main: Main, meanwhile: Main | None = None) -> None:
     """Runs `main` with a heartbeat and wake-ups, and closes the context afterwards."""
+    steps.HANDS.set(steps.Hands(context.worker))
     standing_in = asyncio.create_task(_stand_in(context, meanwhile))
     try:
         try:
@@ -65,6 +66,7 @@ async def attend(context: Context, main: Main, meanwhile: Main | None = None) ->
     finally:
         with contextlib.suppress(ServiceUnavailable, TimeoutError):
             async with asyncio.timeout(1):
+                await context.db.peek(lambda tx: aside.put_all_down(tx, context.worker))
                 await context.db.peek(lambda tx: workers.leave(tx, context.worker))
         await context.close()
 
@@ -86,6 +88,7 @@ async def _await_catalogue(context: Context) -> None:
     while True:
         try:
             await context.db.peek(lambda tx: _relieve_the_dead(tx, context.role))
+            await steps.blame_deaths(context.db)  # Before it takes up the same work.
             return await _beat(context)
         except ServiceUnavailable as error:
             log.warning("%s", error.message)
@@ -101,7 +104,7 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
 
 async def _beat(context: Context) -> None:
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
-    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, pressure.measure()))
+    pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, pressure.measure(), context.failing))
     context.worst_arrears = pulse.worst_arrears
     context.presence.note_beat(pulse.now)
     context.sightings.note(pulse.reports)

@@ -10,6 +10,8 @@ from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
+import asyncpg
+
 from kestrel.catalogue.copies import by_store, files
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
@@ -20,7 +22,9 @@ from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import limits, neighbours, pending, revision, rules
+from kestrel.catalogue.policy import drift, limits, neighbours, pending, revision, rules
+from kestrel.catalogue.queues import steps
+from kestrel.catalogue.queues.aside import WHOLE, Item, Share
 from kestrel.decisions import draining
 from kestrel.decisions.dooming import FOR_UNDO
 from kestrel.decisions.draining import Cause, Remainder
@@ -86,26 +90,38 @@ async def dead_stores(tx: Tx) -> set[int]:
 
 async def advance(db: Database) -> bool:
     """Takes each drain one step further. What a crash leaves undone is met again in the next pass."""
-    stepped = False
     await db.peek(lambda tx: tx.execute(SQL.end_rests))
-    for store in await db.peek(lambda tx: tx.column(SQL.due)):
-        if step := await db.run(partial(_step, store=store)):
-            stepped = True
-            if step.last_copies:
-                await db.run(partial(_carry_away, drain=step.drain, last_copies=step.last_copies))
-            if step.pinned_rules:
-                await _move_rules(db, step.drain, step.pinned_rules)
-    return stepped
+    return await steps.each(db, DRAINING, [(store,) for store in await db.peek(lambda tx: tx.column(SQL.due))])
 
 
-async def _step(tx: Tx, store: int) -> Step | None:
+async def _advance_one(db: Database, share: Share) -> bool:
+    [store] = share.item
+    step = await steps.attempt(db, replace(SORTING, work=partial(_sort_page, store=store)))
+    if isinstance(step, Step) and step.pinned_rules:
+        await _move_rules(db, step.drain, step.pinned_rules)
+    return bool(step)
+
+
+async def _sort_page(db: Database, share: Share, store: int | None = None) -> Step | None:
+    """Of that store's files. With no store, the page is one file that was set aside."""
+    work = partial(_step, store=store, share=share) if store else partial(_step_again, item=share.item)
+    if (step := await db.run(work)) and step.last_copies:
+        await db.run(partial(_carry_away, drain=step.drain, last_copies=step.last_copies))
+    return step
+
+
+def _drain(row: asyncpg.Record) -> Drain:
+    return Drain(row["store"], row["destination"], row["move_rules"], row["pass"])
+
+
+async def _step(tx: Tx, store: int, share: Share) -> Step | None:
     if not (row := await tx.row(SQL.take, store)):
         return None
-    drain = Drain(store, row["destination"], row["move_rules"], row["pass"])
+    drain = _drain(row)
     empty = not (await stores.contents(tx, [store]))[store][0]
     if empty or not (ids := await by_store.page(tx, store, row["after_file"], FILES_A_STEP)):
         widened = drain.move_rules and await _widen_sources(tx, drain)
-        done = empty and not widened and not await tx.value(SQL.drifting, store)
+        done = empty and not widened and not await tx.value(SQL.drifting, store, drift.STEP)
         await tx.execute(SQL.end_pass, store, drain.pass_number, done)
         if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
@@ -113,12 +129,8 @@ async def _step(tx: Tx, store: int) -> Step | None:
     if not row["after_file"]:
         await tx.execute(SQL.hasten_deletions, store, FOR_UNDO)  # A drain waits for no undo.
     await tx.execute(SQL.advance, store, ids[-1])
-    found = await files.look(tx, ids)
-    found |= await _let_go(tx, store, found.values(), dead=row["dead"])
-    moves = await tx.rows(SQL.moves_of, ids)
-    remains = await _sort(
-        tx, store, [file for file in found.values() if draining.is_at(file, store)], {rule for _, rule in moves}
-    )
+    ids = [id_ for id_, _ in await share.take_from(tx, [(id_, store) for id_ in ids])]
+    remains, last_copies = await _look_at(tx, store, ids, dead=row["dead"])
     await tx.for_all(
         SQL.note_remains,
         (
@@ -126,9 +138,27 @@ async def _step(tx: Tx, store: int) -> Step | None:
             for why, alike in remains.items()
         ),
     )
-    moving = {file for file, _ in moves}
-    last_copies = [file for file in remains.get(Remainder(Cause.LAST_COPY), ()) if file.id not in moving]
     return Step(drain, last_copies, {})
+
+
+async def _step_again(tx: Tx, item: Item) -> Step | None:
+    file, store = item
+    if not (row := await tx.row(SQL.get, store)):
+        return None
+    _, last_copies = await _look_at(tx, store, [file], dead=row["dead"])
+    return Step(_drain(row), last_copies, {})
+
+
+async def _look_at(tx: Tx, store: int, ids: list[int], *, dead: bool) -> tuple[dict[Remainder, list[File]], list[File]]:
+    """Returns the files that remain at the store, and those of them that need a rule of the drain's."""
+    found = await files.look(tx, ids)
+    found |= await _let_go(tx, store, found.values(), dead=dead)
+    moves = await tx.rows(SQL.moves_of, ids)
+    remains = await _sort(
+        tx, store, [file for file in found.values() if draining.is_at(file, store)], {rule for _, rule in moves}
+    )
+    moving = {file for file, _ in moves}
+    return remains, [file for file in remains.get(Remainder(Cause.LAST_COPY), ()) if file.id not in moving]
 
 
 async def _widen_sources(tx: Tx, drain: Drain) -> bool:
@@ -155,15 +185,45 @@ async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:
 async def _move_rules(db: Database, drain: Drain, pinned: Mapping[int, int]) -> None:
     """All are looked at before any moves, since rules that share a copy may go on sharing one."""
     others_moved = await db.read(lambda tx: tx.value(SQL.others_redirects, drain.store))
-    takens = {rule: await _taken(db, drain.store, rule, did) for rule, did in pinned.items()}
-    for rule, taken in takens.items():
-        try:
-            if taken is not None:
-                await db.run(partial(_redirect, drain=drain, id_=rule, taken=taken, others_moved=others_moved))
-        except ServiceUnavailable:
-            raise
-        except KestrelError as refusal:
-            await db.run(partial(_note_refusal, drain=drain, of=Remainder(Cause.RULE, rule), why=refusal))
+    takens: dict[Item, set[int]] = {}
+
+    async def look(db: Database, share: Share) -> None:
+        rule, store = share.item
+        if (taken := await _taken(db, store, rule, pinned[rule])) is not None:
+            takens[share.item] = taken
+
+    async def move(db: Database, share: Share) -> None:
+        await _move_rule(db, drain, share.item[0], takens[share.item], others_moved)
+
+    await steps.each(db, replace(REDIRECTING, work=look), [(rule, drain.store) for rule in pinned])
+    await steps.each(db, replace(REDIRECTING, work=move), takens)
+
+
+async def _move_again(db: Database, share: Share) -> None:
+    rule, store = share.item
+    if not (row := await db.run(lambda tx: tx.row(SQL.get, store))) or not row["move_rules"]:
+        return
+    others_moved = await db.read(lambda tx: tx.value(SQL.others_redirects, store))
+    did = (await db.read(partial(_pinned_rules, store=store))).get(rule)
+    if did and (taken := await _taken(db, store, rule, did)) is not None:
+        await _move_rule(db, _drain(row), rule, taken, others_moved)
+
+
+async def _move_rule(db: Database, drain: Drain, rule: int, taken: set[int], others_moved: int) -> None:
+    try:
+        await db.run(partial(_redirect, drain=drain, id_=rule, taken=taken, others_moved=others_moved))
+    except ServiceUnavailable:
+        raise
+    except KestrelError as refusal:
+        await db.run(partial(_note_refusal, drain=drain, of=Remainder(Cause.RULE, rule), why=refusal))
+
+
+# An item is a store, a file and a store, or a rule and a store.
+STEPS = (
+    DRAINING := steps.Step("Draining a store", "store", _advance_one, limit=None),
+    SORTING := steps.Step("Draining a file", "did", _sort_page),
+    REDIRECTING := steps.Step("Moving a rule for a drain", "rule", _move_again, limit=None),
+)
 
 
 async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | None:
@@ -248,14 +308,19 @@ async def _note_refusal(tx: Tx, drain: Drain, of: Remainder, why: KestrelError) 
     await tx.execute(SQL.note_refusal, drain.store, drain.pass_number, *of, why.message)
 
 
-async def end_moves(tx: Tx, after: int) -> int:
+async def end_moves(tx: Tx, after: int, share: Share = WHOLE) -> int:
     """Looks at a page of the drains' rules. Returns the file to go on after, or 0 at the end.
 
     A rule lasts until the old replica has gone. Without it the reaper could as well take the new one.
     """
-    rows = await tx.rows(SQL.review_moves, after, MOVES_A_STEP)
+    if share.alone:
+        page = rows = await tx.rows(SQL.review_moves, share.alone[0] - 1, 1)
+    else:
+        page = await tx.rows(SQL.review_moves, after, MOVES_A_STEP)
+        free = set(await share.take_from(tx, [row[:1] for row in page]))
+        rows = [row for row in page if row[:1] in free]
     doomed = await orders.doomed(tx, [row["file"] for row in rows])
     over = [(file, rule) for file, rule, is_over in rows if is_over or file in doomed]
     await tx.for_all(SQL.forget_moves, over)
     await rules.end(tx, [rule for _, rule in over], "rule.removed")
-    return rows[-1]["file"] if len(rows) == MOVES_A_STEP else 0
+    return page[-1]["file"] if len(page) == MOVES_A_STEP and not share.alone else 0

@@ -22,6 +22,9 @@ SELECT store FROM drains WHERE pass_from <= now();
 -- name: take
 SELECT * FROM drains WHERE store = $1 AND pass_from <= now() FOR UPDATE SKIP LOCKED;
 
+-- name: get
+SELECT * FROM drains WHERE store = $1 FOR UPDATE;
+
 -- name: advance
 UPDATE drains SET after_file = $2 WHERE store = $1;
 
@@ -52,7 +55,7 @@ INSERT INTO drain_moves SELECT did, id, $2 FROM rules WHERE uuid = ANY($1::uuid[
 SELECT id, did, clauses FROM rules WHERE shortfall IS NOT NULL;
 
 -- name: drifting
-SELECT EXISTS (SELECT FROM drifts WHERE store = $1);
+SELECT EXISTS (SELECT FROM drifts WHERE store = $1) OR EXISTS (SELECT FROM set_aside WHERE step = $2 AND item[2] = $1);
 
 -- name: review_moves
 -- A move is over when its file has left, its rule has ended, or its drain has been cancelled or sent elsewhere.

@@ -194,6 +194,7 @@ EXCEPT SELECT file, store FROM queued WHERE job = 'reap'
 SELECT rule, store, bytes FROM reservations r WHERE rule >= $1 AND rule < $2
     AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.rule)
     AND NOT EXISTS (SELECT FROM (SELECT unnest(rules) FROM stirred) s (rule) WHERE s.rule = r.rule)
+    AND r.rule NOT IN (SELECT item[1] FROM set_aside WHERE kind = 'rule')
 
 -- name: nothing_was_erased_under_a_rule
 -- A drain's rule follows its file a moment later.

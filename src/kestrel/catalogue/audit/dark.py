@@ -7,6 +7,7 @@ from uuid import UUID
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.model.audit import DarkState, Dump
 from kestrel.model.events import Event
 from kestrel.model.settings import AUDIT_DARK_SHARE, AUDIT_GRACE, DELETION_PAUSED, RESTORED_AT
@@ -74,12 +75,12 @@ async def any_unsought(tx: Tx) -> bool:
     return bool(await tx.value(SQL.any_unsought))
 
 
-async def seek_lost_files(tx: Tx) -> bool:
+async def seek_lost_files(tx: Tx, share: Share = WHOLE) -> bool:
     """Has the dark files that bear a newly lost file's name looked at again. Returns whether there may be more.
 
     A cleaner that holds one of them may not have seen the loss, so those that are only sighted are waited for too.
     """
-    if lost := await tx.column(SQL.take_unsought, PAGE):
+    if lost := [file for (file,) in await share.take(tx, SQL.take_unsought, PAGE)]:
         await tx.execute(SQL.sight_again, lost)
     return len(lost) == PAGE
 

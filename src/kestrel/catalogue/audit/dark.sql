@@ -45,7 +45,8 @@ SELECT EXISTS (SELECT FROM losses WHERE outcome = 'lost' AND NOT sought);
 
 -- name: take_unsought
 UPDATE losses SET sought = true WHERE id = ANY(ARRAY(
-    SELECT id FROM losses WHERE outcome = 'lost' AND NOT sought ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
+    SELECT id FROM losses WHERE outcome = 'lost' AND NOT sought AND in_share(ARRAY[file], $2, $3)
+    ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING file;
 
 -- name: sight_again

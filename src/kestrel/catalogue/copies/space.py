@@ -9,6 +9,7 @@ from datetime import timedelta
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.sparing import spare
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
@@ -88,10 +89,10 @@ def _unreadable(tx: Tx) -> set[int]:
     return {store.id for store in tx.grid.stores.values() if store.down or not store.readable(clock.now())}
 
 
-async def release_from_former_caches(tx: Tx) -> bool:
+async def release_from_former_caches(tx: Tx, share: Share = WHOLE) -> bool:
     """Leaves to the reaper what stores kept while they were caches. Returns whether there may be more."""
     plain = [store.id for store in tx.grid.stores.values() if not store.cache]
-    ids = await tx.column(SQL.cached_at, plain, EVICTED_AT_ONCE)
+    ids = [id_ for (id_,) in await share.take(tx, SQL.cached_at, plain, EVICTED_AT_ONCE)]
     async with files.hold(tx, ids) as held:
         for file in held.values():
             for replica in file.replicas:

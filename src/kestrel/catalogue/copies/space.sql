@@ -15,4 +15,5 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'store
 SELECT file FROM replica_notes WHERE store = $1 AND cached_at IS NOT NULL ORDER BY cached_at LIMIT $2;
 
 -- name: cached_at
-SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL LIMIT $2;
+SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL AND in_share(ARRAY[file], $3, $4)
+LIMIT $2;

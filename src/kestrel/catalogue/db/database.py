@@ -106,12 +106,15 @@ class Database:
 
     async def await_fence(self) -> None:
         """Waits until the catalogue can commit, however long that takes, and however busy the pool is."""
-        while True:
-            with suppress(ConnectionError):
-                async with self.pool.borrow(FENCE_DEADLINE, queue=False) as connection:
-                    await connection.execute(FENCE)
-                return
+        while not await self.commits_promptly():
             await asyncio.sleep(0.1)
+
+    async def commits_promptly(self) -> bool:
+        with suppress(ConnectionError):
+            async with self.pool.borrow(FENCE_DEADLINE, queue=False) as connection:
+                await connection.execute(FENCE)
+            return True
+        return False
 
     async def refresh_grid(self) -> None:
         async with self._reaching(DEADLINE) as connection:

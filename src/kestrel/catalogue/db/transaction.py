@@ -10,7 +10,7 @@ import asyncpg
 import msgspec
 
 from kestrel.catalogue.db import event_batches
-from kestrel.catalogue.db.statements import as_one, statements_beside
+from kestrel.catalogue.db.statements import array_text, as_one, statements_beside
 from kestrel.model.counts import PAID_FOR, CounterKey
 from kestrel.model.events import Event
 from kestrel.model.files import File
@@ -19,6 +19,8 @@ from kestrel.net.pacing import paced
 
 SQL = statements_beside(__file__)
 T = TypeVar("T")
+
+STIRRED_A_ROW = 1000  # Rules. The announcer takes whole rows.
 
 
 class Retry(Exception):
@@ -117,7 +119,8 @@ class Tx:
     async def flush(self) -> None:
         """Writes the bookkeeping gathered so far. Committing does this too."""
         self.defer(SQL.add_events, event_batches.packed(self.events, self.actor))
-        self.defer(SQL.stir, ((rule,) for rule in self.stirred))
+        stirred, most = list(self.stirred), STIRRED_A_ROW
+        self.defer(SQL.stir, ((array_text(stirred[start : start + most]),) for start in range(0, len(stirred), most)))
         self.defer(SQL.add_counts, ((*key, files, size) for key, (files, size) in self.counts.items() if files or size))
         for (kind, account, _), (_, size) in self.counts.items():
             if size > 0 and kind in PAID_FOR:

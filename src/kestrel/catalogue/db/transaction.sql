@@ -20,4 +20,4 @@ INSERT INTO event_batches (dids, codes, words)
 SELECT dids::bigint[], codes, words::jsonb FROM unnest($1::text[], $2::bytea[], $3::text[]) new (dids, codes, words);
 
 -- name: stir
-INSERT INTO stirred (rules) VALUES ($1::bigint[]);
+INSERT INTO stirred (rules) SELECT rules::bigint[] FROM unnest($1::text[]) rules;

@@ -10,6 +10,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.erasure import delete_after, erasures, orders, recording, subjects
 from kestrel.catalogue.policy import pending, rules, windows
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import ending
 from kestrel.decisions.ending import Order, Subject
 from kestrel.model.events import Event
@@ -24,16 +25,17 @@ FILES_AT_ONCE = 1000
 SLACK = timedelta(minutes=1)
 
 
-async def expire_rules(tx: Tx) -> bool:
-    if expired := await rules.expire(tx, BATCH):
+async def expire_rules(tx: Tx, share: Share = WHOLE) -> bool:
+    if expired := await rules.expire(tx, BATCH, share):
         await delete_after.take_over(tx, expired)
     return len(expired) == BATCH
 
 
-async def review_orders(tx: Tx) -> bool:
+async def review_orders(tx: Tx, share: Share = WHOLE) -> bool:
     """Goes through the orders of an account that has lost a right, so that they lapse now and not when they are due."""
-    if not (review := await tx.row(SQL.take_review)):
+    if not (reviews := await share.take(tx, SQL.take_review)):
         return False
+    [review] = reviews
     ids = await tx.column(SQL.orders_of, review["account"], review["after_did"], BATCH)
     if len(ids) == BATCH:
         await tx.execute(SQL.go_on_reviewing, review["account"], ids[-1])
@@ -43,16 +45,16 @@ async def review_orders(tx: Tx) -> bool:
     return True
 
 
-async def review_withdrawn(tx: Tx) -> bool:
+async def review_withdrawn(tx: Tx, share: Share = WHOLE) -> bool:
     """Lets the orders on files that are wanted again lapse now. They have had no force since they were noted."""
-    if notes := await tx.rows(SQL.withdrawn, BATCH):
+    if notes := await share.take(tx, SQL.withdrawn, BATCH):
         await erasures.lapse(tx, await orders.cases(tx, await tx.column(SQL.take, [did for did, _ in notes])))
         await tx.for_all(SQL.forget_withdrawn, map(tuple, notes))
     return len(notes) == BATCH
 
 
-async def begin_due(tx: Tx) -> bool:
-    due = await orders.cases(tx, await tx.column(SQL.take_due, "scheduled", BATCH, clock.surely_reached()))
+async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
+    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH, clock.surely_reached())])
     if await erasures.lapse(tx, due):
         return True
     if due:
@@ -60,8 +62,8 @@ async def begin_due(tx: Tx) -> bool:
     return len(due) == BATCH
 
 
-async def look_at_waiting(tx: Tx) -> bool:
-    due = await orders.cases(tx, await tx.column(SQL.take_due, "waiting", BATCH, None))
+async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
+    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "waiting", BATCH, None)])
     if await erasures.lapse(tx, due):
         return True
     await erasures.reconsider(tx, due)
@@ -74,14 +76,14 @@ async def watch_clock(tx: Tx) -> None:
         await tx.execute(SQL.forget_restarts, tx.grid[ERASURE_WINDOW] + SLACK)
 
 
-async def make_final(tx: Tx) -> bool:
+async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     """Invariant: nothing is erased under a rule that was acknowledged before this commits.
 
     Whoever adds a rule or a link shares the gate of the collection, and whoever attaches a file or states a rule on
     it holds the file. With every gate above taken and the files held, the rules that we then read are all there are.
     """
     await watch_clock(tx)
-    due = await tx.rows(SQL.take_due, "window", BATCH, None)
+    due = await share.take(tx, SQL.take_due, "window", BATCH, None)
     if not (ids := [row["did"] for row in due]):
         return False
     gates = set(await tx.column(SQL.gates, ids))
@@ -112,12 +114,12 @@ async def make_final(tx: Tx) -> bool:
     return len(due) == BATCH
 
 
-async def empty_datasets(tx: Tx) -> bool:
+async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
     """Takes files out of an erased dataset, and unregisters those of its owner that nothing else wants.
 
     A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
     """
-    if not (due := await tx.rows(SQL.take_due, "final", 1, None)):
+    if not (due := await share.take(tx, SQL.take_due, "final", 1, None)):
         return False
     dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):

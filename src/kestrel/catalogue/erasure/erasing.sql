@@ -1,6 +1,7 @@
 -- name: take_due
 SELECT did, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
 WHERE stage = $1 AND due <= (SELECT CASE WHEN $1 = 'window' THEN watched_now() ELSE least(now(), $3) END)
+    AND in_share(ARRAY[did], $4, $5)
 ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
 
 -- name: watch_clock
@@ -50,7 +51,8 @@ DELETE FROM window_restarts WHERE ctid = ANY(ARRAY(
 
 -- name: take_review
 DELETE FROM order_reviews WHERE id = (
-    SELECT id FROM order_reviews WHERE due <= now() ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED)
+    SELECT id FROM order_reviews WHERE due <= now() AND in_share(ARRAY[account::bigint], $1, $2)
+    ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED)
 RETURNING account, after_did;
 
 -- name: orders_of
@@ -62,7 +64,7 @@ UNION (SELECT DISTINCT did FROM rules WHERE order_giver = $1 AND order_giver <> 
 ORDER BY did LIMIT $3;
 
 -- name: withdrawn
-SELECT did, serial FROM withdrawn_orders ORDER BY did LIMIT $1;
+SELECT did, serial FROM withdrawn_orders WHERE in_share(ARRAY[did], $2, $3) ORDER BY did LIMIT $1;
 
 -- name: forget_withdrawn
 DELETE FROM withdrawn_orders WHERE did = ANY($1) AND (did, serial) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));

@@ -14,9 +14,10 @@ from kestrel.model.metadata import MOST_KEYS, encoded
 SQL = statements_beside(__file__)
 
 
-async def of(tx: Tx, ids: Collection[int]) -> dict[int, dict[str, Any]]:
+async def of(tx: Tx, ids: Collection[int], keys: Collection[str] | None = None) -> dict[int, dict[str, Any]]:
     found: dict[int, dict[str, Any]] = defaultdict(dict)
-    for id_, key, value in await tx.rows(SQL.of, list(ids)):
+    rows = tx.rows(SQL.of, list(ids)) if keys is None else tx.rows(SQL.of_keys, list(ids), list(keys))
+    for id_, key, value in await rows:
         found[id_][key] = value
     return found
 

@@ -1,6 +1,9 @@
 -- name: of
 SELECT did, key, value FROM metadata WHERE did = ANY($1::bigint[]);
 
+-- name: of_keys
+SELECT did, key, value FROM metadata WHERE did = ANY($1::bigint[]) AND key || '' IN (SELECT unnest($2::text[]));
+
 -- name: put
 INSERT INTO metadata (did, key, value)
 SELECT did, key, value::jsonb FROM unnest($1::bigint[], $2::text[], $3::text[]) new (did, key, value)

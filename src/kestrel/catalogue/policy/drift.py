@@ -1,7 +1,7 @@
 """Finds the rules that a store has left, because its attributes changed or it began to drain.
 
 A trigger records each such change. The evaluator sweeps the store's rules in pages and re-places those that it
-concerns. Until the sweep has passed one of them, it is not reported OK.
+concerns. Until the sweep has passed one of them, and while that is set aside, it is not reported OK.
 """
 
 from collections.abc import Iterable, Mapping
@@ -18,6 +18,7 @@ from kestrel.model.rules import Clause
 SQL = statements_beside(__file__)
 
 PAGE = 5000
+STEP = "Placing a rule after a change to a store"  # An item is a rule and the store.
 
 
 class Drift:
@@ -44,6 +45,7 @@ class Drift:
 
 class Page(NamedTuple):
     drift: int
+    store: int
     rules: list[int]
     next_rule: int | None  # None if it is the last.
 
@@ -55,12 +57,12 @@ async def next_pages(tx: Tx) -> list[Page]:
         drift = Drift(tx.grid, *change)
         rows = await tx.rows(SQL.rules_at, change[0], next_rule, PAGE)
         concerned = [rule for rule, ended, *columns in rows if not ended and drift.concerns(*columns)]
-        pages.append(Page(id_, concerned, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
+        pages.append(Page(id_, change[0], concerned, rows[-1]["id"] + 1 if len(rows) == PAGE else None))
     return pages
 
 
 async def pass_page(tx: Tx, page: Page) -> None:
-    """Call it once the page's rules have been re-placed."""
+    """Call it once the page's rules have been re-placed, or set aside."""
     if page.next_rule is None:
         await tx.execute(SQL.finish, page.drift)
     else:

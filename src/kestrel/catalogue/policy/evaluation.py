@@ -13,6 +13,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import neighbours, pending, planning, quotas, room, rules
 from kestrel.catalogue.policy.former_locks import FormerLocks
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import draining
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.locking import Purse, Relocking
@@ -28,13 +29,12 @@ from kestrel.model.tasks import Urgency
 SQL = statements_beside(__file__)
 
 
-async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, taken: list[int] | None = None) -> int:
+async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, share: Share = WHOLE) -> int:
     """Does one transaction's worth of pending work, and returns its size: the files, and one for each piece.
 
     That is never less than the queue counted, or a full transaction would pass for the end of the work.
-    `taken` is given the ids of the rows that it works on, for `pending.set_aside` should it fail.
     """
-    pieces = await pending.take(tx, bulk=bulk, taken=taken)
+    pieces = await pending.take(tx, bulk=bulk, share=share)
     if not pieces:
         return 0
     size = sum(1 + max(piece.size, len(piece.files)) for piece in pieces)

@@ -10,6 +10,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import quotas
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.payers import Home, keeper_of
 from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.events import Event
@@ -24,11 +25,11 @@ def queue(tx: Tx, ids: Iterable[int]) -> None:
     tx.defer(files.SQL.doubt_keepers, ((id_,) for id_ in ids))
 
 
-async def review(tx: Tx) -> bool:
+async def review(tx: Tx, share: Share = WHOLE) -> bool:
     """Returns whether there may be more to do."""
-    if ids := await tx.column(SQL.take, files.MOST_HELD):
+    if ids := [id_ for (id_,) in await share.take(tx, SQL.take, files.MOST_HELD)]:
         await _decide(tx, ids)
-    return len(ids) == files.MOST_HELD or await _walk_on(tx)
+    return len(ids) == files.MOST_HELD or (not share.alone and await _walk_on(tx))
 
 
 async def _walk_on(tx: Tx) -> bool:

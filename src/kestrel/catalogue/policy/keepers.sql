@@ -1,5 +1,6 @@
 -- name: take
-DELETE FROM keeper_doubts WHERE id = ANY(ARRAY(SELECT id FROM keeper_doubts ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
+DELETE FROM keeper_doubts WHERE id = ANY(ARRAY(
+    SELECT id FROM keeper_doubts WHERE in_share(ARRAY[file], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING file;
 
 -- name: homes

@@ -7,8 +7,9 @@ loses one. The rules of a match that are refused are tried again, and so are tho
 
 import asyncio
 import json
+import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache
 
@@ -16,7 +17,8 @@ from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import subscriptions, twins
-from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError
+from kestrel.catalogue.queues.aside import WHOLE, Share
+from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError, Lengthy
 from kestrel.model.filters import Candidate, Filter, Matcher
 from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
@@ -26,6 +28,8 @@ SQL = statements_beside(__file__)
 
 MATCHED_AT_ONCE = 1000
 MOST_MATCHES = 10_000  # After so many, a transaction takes no further collection.
+MATCHING_TIME = 2.0  # Seconds, after which it takes none either.
+VALUES_AT_ONCE = 200  # Of metadata. As the catalogue spells numbers, one can have 100 kB.
 APPLIED_AT_ONCE = 50
 # Seconds by which a match stands back in the queue, so that one that comes alone passes a crowd. Neither is a wait.
 STAGGER = 0.05  # For each that came with it. It is well above what a match takes to serve.
@@ -50,25 +54,28 @@ def _matcher(filters: Iterable[tuple[int, str]]) -> Matcher:
 _matcher_of_all = lru_cache(maxsize=1)(_matcher)
 
 
-async def match_new(tx: Tx) -> bool:
-    if not (offered := await tx.rows(SQL.take_offered, MATCHED_AT_ONCE)):
+async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
+    if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
     live = {row["id"]: row for row in await tx.rows(SQL.filters)}
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
-    candidates = await _candidates(tx, [row["did"] for row in offered])
+    anew = {did for did, _, is_anew in offered if is_anew}
     matches: dict[Match, bool] = {}
-    passed = []
-    for offer, did, anew in offered:
-        for id_ in matcher.matching(candidates[did]) if did in candidates else ():
-            if anew or did >= live[id_]["first_did"]:
-                matches[id_, did] = anew or matches.get((id_, did), False)
-        passed.append(offer)
+    accounts: dict[int, str] = {}
+    seen = set()
+    async for did, candidate in _candidates(tx, list(dict.fromkeys(row["did"] for row in offered)), matcher):
+        seen.add(did)
+        if candidate:
+            accounts[did] = candidate.account
+            due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
+            matches |= {(id_, did): did in anew for id_ in due}
         if len(matches) >= MOST_MATCHES:
             break
+    passed = [offer for did, offer, _ in offered if did in seen]
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
     rows = []
     for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
-        crowd = live[id_]["account"], candidates[did].account
+        crowd = live[id_]["account"], accounts[did]
         rows.append((id_, did, matches[id_, did], ahead[crowd] * STAGGER))
         ahead[crowd] += 1
     await tx.for_all(SQL.match, sorted(rows))
@@ -76,27 +83,40 @@ async def match_new(tx: Tx) -> bool:
     return len(passed) < len(offered) or len(offered) == MATCHED_AT_ONCE
 
 
-async def match_existing(tx: Tx) -> bool:
-    if not (row := await tx.row(SQL.take_retroactive)):
+async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
+    """An item is a collection and a subscription."""
+    if not (row := await (tx.row(SQL.catching_up, share.alone[1]) if share.alone else tx.row(SQL.take_retroactive))):
         return False
     matcher = _matcher([(row["id"], json.dumps(row["filter"]))])
-    ids = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
-    candidates = await _candidates(tx, ids)
-    matched = (did for did, one in candidates.items() if matcher.matching(one))
-    await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND) for did in matched])
-    await tx.execute(SQL.advance, row["id"], ids[-1] + 1 if len(ids) == MATCHED_AT_ONCE else None)
+    if share.alone:
+        page = ids = [share.alone[0]]
+    else:
+        page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
+        ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
+    seen = {did: one and matcher.matching(one) async for did, one in _candidates(tx, ids, matcher)}
+    await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND) for did, matched in seen.items() if matched])
+    if not share.alone:
+        next_page = page[-1] + 1 if len(page) == MATCHED_AT_ONCE else None
+        await tx.execute(SQL.advance, row["id"], ids[len(seen)] if len(seen) < len(ids) else next_page)
     return True
 
 
-async def _candidates(tx: Tx, ids: Sequence[int]) -> dict[int, Candidate]:
-    if not ids:
-        return {}
-    values = await metadata.of(tx, ids)
-    return {row["id"]: Candidate._make((*row, values[row["id"]])) for row in await tx.rows(SQL.candidates, ids)}
+async def _candidates(tx: Tx, ids: Sequence[int], matcher: Matcher) -> AsyncIterator[tuple[int, Candidate | None]]:
+    """In order, for as long as there is time. None stands for one that has gone."""
+    keys, until = matcher.metadata_keys, time.monotonic() + MATCHING_TIME
+    rows = {row["id"]: row for row in await tx.rows(SQL.candidates, ids)}
+    for start in range(0, len(ids), at_once := max(1, VALUES_AT_ONCE // max(1, len(keys)))):
+        values = await metadata.of(tx, part := ids[start : start + at_once], keys)
+        async for id_ in tx.paced(part):
+            yield id_, Candidate._make((*rows[id_], values[id_])) if id_ in rows else None
+        if time.monotonic() > until:
+            return
 
 
-async def make_rules(tx: Tx) -> bool:
-    if not (due := await tx.rows(SQL.take_due, APPLIED_AT_ONCE)):
+async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
+    """An item is a collection and a subscription. One whose rules take long to plan is left to a try of its own."""
+    taken = await share.take(tx, SQL.take_due, APPLIED_AT_ONCE, width=2)
+    if not (due := [(id_, did, *rest) for did, id_, *rest in taken]):
         return False
     live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
     now = await tx.now()
@@ -109,7 +129,7 @@ async def make_rules(tx: Tx) -> bool:
     others = {row[0] for row in due} - live.keys()
     inactive = set(await tx.column(SQL.unexpired, others) if others else ())
     errors |= {(row[0], row[1]): "The subscription is inactive." for row in due if row[0] in inactive}
-    made = {(row[0], row[1]): set[int](row["made"]) for row in due if row[0] in live or row[0] in inactive}
+    made = {(row[0], row[1]): set[int](row[-1]) for row in due if row[0] in live or row[0] in inactive}
     requests: list[tuple[Match, int, RuleRequest]] = []
     for id_, did, scope, name, _ in sorted((r for r in due if r[0] in live), key=lambda row: live[row[0]].priority):
         for position, template in enumerate(live[id_].rules):
@@ -130,15 +150,26 @@ async def make_rules(tx: Tx) -> bool:
                 clause_lifetimes=wish.clause_lifetimes,
             )
             requests.append(((id_, did), template.digest, request))
-    outcomes = await twins.add_unless_met(tx, [request for _, _, request in requests])
-    for (match, digest, request), outcome in zip(requests, outcomes, strict=True):
-        if isinstance(outcome, KestrelError) and not isinstance(outcome, DuplicateRule | DataIdentifierNotFound):
-            errors[match] = f"{request.did}: {outcome.message}"
-        else:
-            made[match].add(digest)
+    lengthy = set()
+    for part in [[one] for one in requests] if share.alone else [requests]:
+        outcomes = await twins.add_unless_met(tx, [request for _, _, request in part], briefly=not share.alone)
+        for (match, digest, request), outcome in zip(part, outcomes, strict=True):
+            if isinstance(outcome, Lengthy):
+                lengthy.add(match)
+            elif isinstance(outcome, KestrelError) and not isinstance(outcome, DuplicateRule | DataIdentifierNotFound):
+                errors[match] = f"{request.did}: {outcome.message}"
+            else:
+                made[match].add(digest)
+                if share.alone and request is not requests[-1][2]:  # Each of its rules may need a whole transaction.
+                    lengthy.add(match)
+        if lengthy:
+            break
+    for match in lengthy:
+        await tx.execute(SQL.note_made, *match, list(made[match]))
+    await share.leave(tx, ((did, id_) for id_, did in lengthy))
     await tx.for_all(
         SQL.conclude,
-        ((*match, errors.get(match), array_text(made[match] if match in errors else ())) for match in made),
+        ((*one, errors.get(one), array_text(made[one] if one in errors else ())) for one in made.keys() - lengthy),
     )
     await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if (row[0], row[1]) not in made))
     return len(due) == APPLIED_AT_ONCE

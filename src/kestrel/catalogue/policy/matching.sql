@@ -12,7 +12,7 @@ SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
 SELECT id FROM subscriptions WHERE id = ANY($1::bigint[]) AND coalesce(expires_at > now(), true);
 
 -- name: take_offered
-SELECT id, did, anew FROM unmatched ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
+SELECT did, id, anew FROM unmatched WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 
 -- name: pass_offered
 DELETE FROM unmatched WHERE id = ANY($1::bigint[]);
@@ -32,6 +32,9 @@ WHERE (m.subscription, m.did, true) IN (SELECT subscription, did, anew FROM new)
 SELECT * FROM subscriptions WHERE id IN (SELECT id FROM live_subscriptions) AND next_did IS NOT NULL
 ORDER BY next_did LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 
+-- name: catching_up
+SELECT * FROM subscriptions WHERE id = $1;
+
 -- name: collections_from
 SELECT id FROM collections WHERE id >= $1 ORDER BY id LIMIT $2;
 
@@ -40,8 +43,9 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
-SELECT m.subscription, m.did, d.scope, d.name, m.made
-FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
+SELECT m.did, m.subscription, d.scope, d.name, m.made
+FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() AND in_share(ARRAY[did, subscription], $2, $3)
+      ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;
 
 -- name: conclude
@@ -50,6 +54,9 @@ UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made
     turn = now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[]) new (subscription, did, error, made)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
+
+-- name: note_made
+UPDATE matches SET made = $3 WHERE (subscription, did) = ($1, $2);
 
 -- name: forget
 DELETE FROM matches WHERE (subscription, did) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));

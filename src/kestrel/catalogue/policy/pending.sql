@@ -22,11 +22,13 @@ GROUP BY dataset, releasing, bulk, part;
 -- name: take_small
 -- Row by row until they have $1 files, so that it locks no row that it leaves.
 WITH RECURSIVE taken AS (
-    SELECT * FROM (SELECT id, turn, size + 1 AS total FROM pending WHERE NOT bulk
+    SELECT * FROM (SELECT id, turn, size + 1 AS total FROM pending
+                   WHERE NOT bulk AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
                    ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) first
     UNION ALL
     SELECT following.id, following.turn, total + size + 1 FROM taken, LATERAL (
         SELECT id, turn, size FROM pending WHERE NOT bulk AND (turn, id) > (taken.turn, taken.id)
+            AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
         ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) following
     WHERE total < $1::int)
 DELETE FROM pending p WHERE id = ANY(ARRAY(SELECT id FROM taken))
@@ -34,9 +36,13 @@ RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
 
 -- name: take_bulk
 DELETE FROM pending p WHERE id = ANY(ARRAY(
-    SELECT id FROM pending WHERE bulk AND (not_before <= now()) IS NOT FALSE AND ($2::bigint IS NULL OR size <= $2 AND failures = 0)
+    SELECT id FROM pending WHERE bulk AND ($2::bigint IS NULL OR size <= $2)
+        AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
     ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED))
 RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
+
+-- name: take_one
+DELETE FROM pending p WHERE id = $1 RETURNING *, (SELECT kind FROM dids WHERE id = p.did);
 
 -- name: put_back
 INSERT INTO pending (did, rule, releasing, files, size, bulk, turn)
@@ -44,13 +50,9 @@ SELECT did, rule, releasing, files::bigint[], size, bulk, now() + make_interval(
 FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::text[], $5::bigint[], $6::boolean[], $7::float8[])
     new (did, rule, releasing, files, size, bulk, wait);
 
--- name: set_aside
-UPDATE pending SET bulk = true, account = NULL, turn = now(), failures = failures + 1, error = $2,
-    not_before = CASE WHEN failures > 1 THEN now() + least(2 ^ least(failures - 2, 10), 600) * interval '1 s' END
-WHERE id = ANY($1::bigint[]);
-
 -- name: arrears
-SELECT coalesce(sum(size), 0) FROM pending WHERE NOT bulk AND turn < now() - interval '1 s';
+SELECT coalesce(sum(size), 0) FROM pending WHERE NOT bulk AND turn < now() - interval '1 s'
+    AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation');
 
 -- name: members
 SELECT ARRAY(SELECT file FROM contents WHERE dataset = did AND file BETWEEN first_file AND last_file
@@ -93,4 +95,4 @@ FROM (SELECT did, array_agg(file) AS files FROM unnest($1::bigint[], $2::bigint[
 WHERE CASE WHEN p.files IS NULL THEN file BETWEEN first_file AND last_file ELSE file = ANY(p.files) END;
 
 -- name: has_bulk
-SELECT EXISTS (SELECT FROM pending WHERE bulk AND (not_before <= now()) IS NOT FALSE);
+SELECT EXISTS (SELECT FROM pending WHERE bulk AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation'));

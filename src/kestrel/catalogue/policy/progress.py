@@ -7,7 +7,9 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
+from kestrel.catalogue.policy import drift
 from kestrel.catalogue.policy.drift import Drift
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.closures import Closures, closures
 from kestrel.model.counts import LockStatus
 from kestrel.model.events import Event
@@ -20,6 +22,8 @@ SQL = statements_beside(__file__)
 
 QUEUE = "stirred"
 ANNOUNCER = 1  # Among the singletons.
+ANNOUNCED_AT_ONCE = 1000  # Rules, and the rest of the last row.
+FEW_PENDING = 2000  # Rows.
 UNPLACED = "Some copies could not be placed within the quota."
 
 
@@ -33,8 +37,9 @@ async def of(tx: Tx, rules: Collection[int]) -> dict[int, Progress]:
 
 async def _read(tx: Tx, rules: Collection[int]) -> list[tuple[asyncpg.Record, Progress]]:
     closed = closures(tx.grid, clock.now())
-    rows = await tx.rows(SQL.progress, list(rules), STUCK_AFTER, list(closed.unwritable), list(closed.unreadable))
-    return [(row, _progress(row, tx.grid, closed)) for row in rows]
+    hindrances = STUCK_AFTER, list(closed.unwritable), list(closed.unreadable)
+    rows = await tx.rows(SQL.progress, list(rules), *hindrances, FEW_PENDING, drift.STEP)
+    return [(row, _progress(row, tx.grid, closed)) async for row in tx.paced(rows)]
 
 
 def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
@@ -50,22 +55,44 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
         error = row["shortfall"] or UNPLACED
     elif failing:
         error = closed.cause(row["hindered_at"], row["hindered_from"]) or row["failure"]
+    elif row["unfollowed"]:
+        error = f"It could not be placed again after a change to a store, and is being tried again. {row['unfollowed']}"
     stuck = lost + unplaced + failing
-    pending = row["pending"] or any(
-        Drift(grid, store, tape, json.loads(attributes)).concerns(json.loads(clauses), weight, stores)
-        for store, tape, attributes, clauses, weight, stores in row["drifts"] or ()
+    pending = (
+        row["pending"]
+        or row["unfollowed"] is not None
+        or any(
+            Drift(grid, store, tape, json.loads(attributes)).concerns(json.loads(clauses), weight, stores)
+            for store, tape, attributes, clauses, weight, stores in row["drifts"] or ()
+        )
     )
     state = RuleState.STUCK if stuck else RuleState.REPLICATING if replicating or pending else RuleState.OK
     return Progress(state, ok, replicating - failing, stuck, sum(size), size[LockStatus.OK], pending, error)
 
 
-async def announce(tx: Tx, limit: int) -> int:
-    """Looks at the stirred rules: tells the event feed of new states, refunds surplus quota and drops ended rules."""
-    if not await tx.try_lock(Gate.SINGLETON, ANNOUNCER):
-        return 0
-    stirred = await tx.column(SQL.take_stirred, limit)
-    if not (ids := list({rule for rules in stirred for rule in rules})):
-        return 0
+async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
+    """Looks at the stirred rules: tells the event feed of new states, refunds surplus quota and drops ended rules.
+
+    It takes at most `limit` rows of them, and returns whether there may be more.
+    """
+    if share.alone:
+        await tx.lock(Gate.SINGLETON, [ANNOUNCER])
+        await _announce(tx, list(share.alone))
+        return False
+    if not await tx.try_lock(Gate.SINGLETON, ANNOUNCER) or not (rows := await tx.rows(SQL.oldest_stirred, limit)):
+        return False
+    stirred, passed = set[int](), []
+    for id_, rules in rows:
+        stirred.update(rules)
+        passed.append(id_)
+        if len(stirred) >= ANNOUNCED_AT_ONCE:
+            break
+    await tx.execute(SQL.pass_stirred, passed)
+    await _announce(tx, [rule for (rule,) in await share.take_from(tx, [(rule,) for rule in stirred])])
+    return len(passed) == limit or len(stirred) >= ANNOUNCED_AT_ONCE
+
+
+async def _announce(tx: Tx, ids: list[int]) -> None:
     changed, finished, walked = [], [], []
     for row, progress in await _read(tx, ids):
         if row["ended"]:
@@ -85,4 +112,3 @@ async def announce(tx: Tx, limit: int) -> int:
     await tx.execute(SQL.refund, ids)
     if finished and await tx.rows(SQL.drop_ended, finished):
         raise Retry("an ended rule gained a late lock")
-    return len(stirred)

@@ -1,13 +1,23 @@
 -- name: progress
+-- Work for every rule is looked for upwards from the pending rows while those are few, and else once beneath each container.
+WITH few AS MATERIALIZED (SELECT did FROM pending WHERE rule IS NULL ORDER BY did LIMIT $5::int + 1),
+containers AS MATERIALIZED (
+    SELECT DISTINCT did FROM rules r WHERE id = ANY($1::bigint[]) AND (SELECT true FROM links WHERE parent = r.did LIMIT 1)),
+unsettled AS MATERIALIZED (
+    SELECT ancestor AS did FROM above(ARRAY(SELECT DISTINCT did FROM few)) WHERE (SELECT count(*) FROM few) <= $5
+    UNION ALL
+    SELECT did FROM containers c WHERE (SELECT count(*) FROM few) > $5 AND EXISTS (
+        SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0))
 SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
     CASE WHEN (SELECT EXISTS (SELECT FROM drifts)) THEN ARRAY(
         SELECT (store, tape, attributes::text, r.clauses::text, r.weight, r.stores) FROM drifts WHERE next_rule <= r.id) END AS drifts,
     hindered.files AS hindered, hindered.store AS hindered_at, hindered.sources AS hindered_from,
+    (SELECT coalesce(error, '') FROM set_aside WHERE step = $6 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) AS unfollowed,
     own.walking,
     own.walking OR CASE WHEN (SELECT true FROM links WHERE parent = r.did LIMIT 1)
-        THEN EXISTS (SELECT FROM beneath(r.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p)
+        THEN r.did IN (SELECT did FROM unsettled)
         ELSE EXISTS (SELECT FROM pending WHERE did = r.did AND rule IS NULL OFFSET 0) END AS pending
 FROM rules r,
     LATERAL (SELECT EXISTS (SELECT FROM pending WHERE rule = r.id) AS walking OFFSET 0) own,
@@ -18,8 +28,11 @@ FROM rules r,
              FROM hindered_tasks(r.id, $3, $4) WHERE $3::int[] <> '{}' OR $4::int[] <> '{}') hindered
 WHERE r.id = ANY($1::bigint[]);
 
--- name: take_stirred
-DELETE FROM stirred WHERE id = ANY(ARRAY(SELECT id FROM stirred ORDER BY id LIMIT $1)) RETURNING rules;
+-- name: oldest_stirred
+SELECT id, rules FROM stirred ORDER BY id LIMIT $1;
+
+-- name: pass_stirred
+DELETE FROM stirred WHERE id = ANY($1::bigint[]);
 
 -- name: announce
 -- The stuck clock runs until the rule is OK, so that retries do not reset it. A shortfall that was not seen is newer.

@@ -14,6 +14,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.policy import crowding, neighbours, pending, planning, progress, quotas, room, rules
 from kestrel.catalogue.policy.counting import Holdings
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Stores
@@ -99,11 +100,11 @@ async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None, *, by_per
     tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
 
 
-async def end_clauses(tx: Tx) -> bool:
+async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     """Takes from one rule the clauses whose lifetimes are over. Their copies go once the other clauses are met."""
-    if not (row := await tx.row(SQL.take_with_clause_due, clock.surely_reached())):
+    if not (due := await share.take(tx, SQL.take_with_clause_due, clock.surely_reached())):
         return False
-    rule = rules.from_row(row)
+    rule = rules.from_row(row := due[0])
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
     terms = await _unlike_others(tx, rule, tuple(clause for clause, _ in left))

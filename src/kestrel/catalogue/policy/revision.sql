@@ -17,6 +17,7 @@ WHERE id = $1;
 -- name: take_with_clause_due
 SELECT *, least(now(), $1) AS now FROM rules
 WHERE earliest(clause_ends) <= least(now(), $1) AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
+    AND in_share(ARRAY[id], $2, $3)
 ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: keep_clause_ends

@@ -18,6 +18,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.catalogue.policy import pending, planning, quotas, returning, room, rule_ids
 from kestrel.catalogue.policy.counting import Holdings
+from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import plans
 from kestrel.decisions.placement import weight_of
 from kestrel.decisions.plans import Plan
@@ -294,9 +295,9 @@ async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = Non
     await end(tx, [rule.id], "rule.removed", author.person)
 
 
-async def expire(tx: Tx, limit: int) -> list[int]:
+async def expire(tx: Tx, limit: int, share: Share = WHOLE) -> list[int]:
     """Ends the rules whose time has come, and returns them. The caller must see to those that say "delete after"."""
-    due = await tx.column(SQL.due, limit, clock.surely_reached())
+    due = [id_ for (id_,) in await share.take(tx, SQL.due, limit, clock.surely_reached())]
     await end(tx, due, "rule.expired")
     return due
 

@@ -67,7 +67,7 @@ UPDATE rules SET clause_ends = (
 WHERE id = $1;
 
 -- name: due
-SELECT id FROM rules WHERE expires_at <= least(now(), $2) AND NOT locked AND NOT ended
+SELECT id FROM rules WHERE expires_at <= least(now(), $2) AND NOT locked AND NOT ended AND in_share(ARRAY[id], $3, $4)
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: on_dids

@@ -11,9 +11,9 @@ from kestrel.model.rules import Rule, RuleRequest
 Outcomes = list[rules.Accepted | KestrelError]
 
 
-async def add_unless_met(tx: Tx, requests: list[RuleRequest]) -> Outcomes:
+async def add_unless_met(tx: Tx, requests: list[RuleRequest], *, briefly: bool = False) -> Outcomes:
     """DuplicateRule is then the outcome only where the twin is as good, or is of the same subscription."""
-    return await _add(tx, requests, returning=False, reworded=False)
+    return await _add(tx, requests, returning=False, reworded=False, briefly=briefly)
 
 
 async def bring_back(tx: Tx, requests: list[RuleRequest]) -> Outcomes:
@@ -21,10 +21,12 @@ async def bring_back(tx: Tx, requests: list[RuleRequest]) -> Outcomes:
     return await _add(tx, requests, returning=True, reworded=False)
 
 
-async def _add(tx: Tx, requests: list[RuleRequest], *, returning: bool, reworded: bool) -> Outcomes:
+async def _add(
+    tx: Tx, requests: list[RuleRequest], *, returning: bool, reworded: bool, briefly: bool = False
+) -> Outcomes:
     if not requests:
         return []
-    outcomes = await rules.add(tx, requests, anyhow=returning, reworded=reworded)
+    outcomes = await rules.add(tx, requests, anyhow=returning, reworded=reworded, briefly=briefly)
     twins = {n: UUID(str(one.details["rule"])) for n, one in enumerate(outcomes) if isinstance(one, DuplicateRule)}
     if twins and not returning:
         found, now = await rules.get(tx, twins.values()), await tx.now()
@@ -35,6 +37,8 @@ async def _add(tx: Tx, requests: list[RuleRequest], *, returning: bool, reworded
 
         twins = {n: uuid for n, uuid in twins.items() if not meets(found.get(uuid), requests[n])}
     again = [replace(requests[n], terms=requests[n].terms.reworded()) for n in twins]
-    for n, outcome in zip(twins, await _add(tx, again, returning=returning, reworded=True), strict=True):
+    for n, outcome in zip(
+        twins, await _add(tx, again, returning=returning, reworded=True, briefly=briefly), strict=True
+    ):
         outcomes[n] = outcome
     return outcomes

@@ -36,11 +36,12 @@ async def beat(
     arrears: dict[int, int],
     sightings: Mapping[int, Sighting] | None = None,
     busy: float = 0.0,
+    failing: Mapping[str, str] | None = None,
 ) -> Pulse:
     """It also sets this process's `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
-        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy
+        SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}
     )
     clock.note(now.timestamp() + median_skew(skews), asked, steady())
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}

@@ -1,8 +1,9 @@
 -- name: beat
-INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy)
-SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM now()), $9 FROM set_config('synchronous_commit', 'off', true)
+INSERT INTO workers (id, role, host, pid, arrears, sightings, skew, busy, failing)
+SELECT $1, $2, $3, $4, $5, $7, $8::float8 - extract(epoch FROM now()), $9, $10 FROM set_config('synchronous_commit', 'off', true)
 ON CONFLICT (id) DO UPDATE
-SET seen_at = now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew, busy = excluded.busy
+SET seen_at = now(), arrears = excluded.arrears, sightings = excluded.sightings, skew = excluded.skew, busy = excluded.busy,
+    failing = excluded.failing
 RETURNING pg_sequence_last_value('event_batches_last_id_seq'), now(),
     ARRAY(SELECT (key::int, max(value::bigint)) FROM workers, jsonb_each(arrears)
           WHERE seen_at > now() - make_interval(secs => $6) GROUP BY key),

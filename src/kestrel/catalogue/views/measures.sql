@@ -15,7 +15,7 @@ SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK'
 
 -- name: waits
 SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
-    extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk AND not_before IS NULL))::float8,
+    extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk))::float8,
     extract(epoch FROM now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8;
 
 -- name: policy_waits
@@ -31,8 +31,22 @@ WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue')
     AND (blamed IS NOT NULL OR starts_with(error, $2)) GROUP BY 1, 2, 3;
 
 -- name: unevaluated
-SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error) FROM pending
-WHERE bulk AND failures > 0 GROUP BY did;
+SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error)
+FROM set_aside, LATERAL (SELECT did FROM pending WHERE id = item[1] OFFSET 0) p WHERE kind = 'pending' AND failures > 0 GROUP BY did;
+
+-- name: set_aside
+-- For each step, the items that have failed alone, and the first few by name. Then the loops that keep failing.
+SELECT step, items, ARRAY(
+    SELECT coalesce(CASE kind
+        WHEN 'did' THEN (SELECT scope || ':' || name FROM dids WHERE id = item[1])
+        WHEN 'rule' THEN (SELECT 'rule ' || replace(uuid::text, '-', '') FROM rules WHERE id = item[1])
+        WHEN 'store' THEN (SELECT name FROM stores WHERE id = item[1])
+        WHEN 'account' THEN (SELECT name FROM accounts WHERE id = item[1]) END, kind || ' ' || item[1])
+    FROM set_aside a WHERE a.step = steps.step AND failures > 0 ORDER BY item LIMIT 3), error
+FROM (SELECT step, count(*) AS items, min(error) AS error FROM set_aside WHERE kind <> 'pending' AND failures > 0 GROUP BY step) steps
+UNION ALL
+SELECT 'The ' || role || '''s loop ' || key, 1, array_agg(DISTINCT host), min(value) FROM workers, jsonb_each_text(failing)
+WHERE seen_at > now() - $1 * interval '1s' GROUP BY role, key;
 
 -- name: refused
 SELECT (SELECT name FROM accounts WHERE id = s.account), s.name, m.matches, m.error

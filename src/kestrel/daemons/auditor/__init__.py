@@ -5,6 +5,7 @@ import time
 from functools import partial
 
 from kestrel.catalogue.audit import dark, dumps, losses
+from kestrel.catalogue.queues import steps
 from kestrel.daemons.auditor.chores import Chore
 from kestrel.daemons.auditor.cleaning import clean
 from kestrel.daemons.auditor.collecting import collect
@@ -13,6 +14,9 @@ from kestrel.daemons.auditor.judging import judge
 from kestrel.daemons.auditor.scratch import remove_orphans
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
+from kestrel.runner.retrying import retry_set_aside
+
+SEEKING = steps.in_transaction("Seeking a lost file among dark ones", "did", dark.seek_lost_files)
 
 
 async def main(context: Context) -> None:
@@ -22,8 +26,9 @@ async def main(context: Context) -> None:
         Chore(context, dumps.stores_to_inspect, inspect, at_once=8).run(),
         Chore(context, dumps.stores_to_judge, judge, at_once=1).run(),  # Each may take gigabytes of memory.
         Chore(context, dark.stores_to_clean, clean, at_once=50).run(),
-        context.repeat(lambda: _follow_up_losses(context), every=0.5, dozes=True),
-        context.repeat(lambda: _seek_lost_files(context), every=0.5, dozes=True),
+        context.repeat(partial(_follow_up_losses, context), every=0.5, dozes=True),
+        context.repeat(partial(_seek_lost_files, context), every=0.5, dozes=True),
+        retry_set_aside(context, SEEKING),
     )
 
 
@@ -37,4 +42,4 @@ async def _follow_up_losses(context: Context) -> None:
 
 
 async def _seek_lost_files(context: Context) -> bool:
-    return await context.db.peek(dark.any_unsought) and await context.db.run(dark.seek_lost_files)
+    return await context.db.peek(dark.any_unsought) and bool(await steps.attempt(context.db, SEEKING))
