@@ -43,7 +43,7 @@ STEPS = (
     unless_paused("Making an erasure final", "did", erasing.make_final),
     unless_paused("Emptying an erased dataset", "did", erasing.empty_datasets),
     unless_paused("Deciding who pays for a file", "did", keepers.review),
-    unless_paused("Forgetting former locks", "did", lambda tx, _: former_locks.forget(tx)),
+    unless_paused("Forgetting former locks", "did", lambda tx, _: former_locks.forget(tx)),  # It only deletes.
 )
 
 

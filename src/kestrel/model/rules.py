@@ -151,6 +151,7 @@ class Rule:
     clause_ends: tuple[datetime | None, ...] | None = None  # When the clause lifetimes are over.
     came_back: CameBack | None = None
     redirected: bool = False  # A drain has put its own words in the place of a store's name.
+    in_parts: str | None = None  # Set if the evaluator places its datasets again, as it meets them.
 
     @property
     def wish(self) -> str:

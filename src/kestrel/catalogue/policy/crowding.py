@@ -45,6 +45,8 @@ async def must_divide(tx: Tx, rule: Rule, full: Collection[int]) -> bool:
     """
     if rule.stores is None or rule.terms.locked or rule.terms.grouping is Grouping.NONE:
         return False
+    if await planning.wider_than(tx, [rule.did], planning.MOST_REPLACED):
+        return False
     units = (await planning.units_beneath(tx, [rule.did]))[rule.did]
     if not units or (unit := max(units, key=lambda one: one.bytes)).files < 2:
         return False

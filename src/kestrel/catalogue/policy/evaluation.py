@@ -11,7 +11,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import neighbours, pending, planning, quotas, room, rules
+from kestrel.catalogue.policy import neighbours, parts, pending, planning, quotas, room, rules
 from kestrel.catalogue.policy.former_locks import FormerLocks
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import draining
@@ -81,9 +81,11 @@ class _Coverage:
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
         self._purse, self._former = purse, former
         self._placers: dict[int, Placer] = {}
+        self._judges: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._unclaimed: dict[int, int] = {}
         self._placed: list[tuple[int, int, Stores]] = []
+        self._unplaced: list[tuple[int, int, Stores]] = []  # What those replace, of rules that move in parts.
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls: dict[int, str] = {}
         self._departures: dict[int, draining.Departure] = {}
@@ -120,15 +122,25 @@ class _Coverage:
             (self._rules[rule], dataset)
             for dataset in datasets
             for rule, stores in self._above[dataset].items()
-            if stores is None and self._rules[rule].terms.grouping is Grouping.DATASET
+            if self._rules[rule].terms.grouping is Grouping.DATASET
+            and (stores is None or self._may_move(self._rules[rule], Unit(dataset, 0, 0, current=stores)))
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
         if units:
             self._unclaimed = (await room.read(tx, units)).left_for(*units)
+        moving: dict[int, list[int]] = defaultdict(list)
+        for rule, dataset in unplaced:
+            if self._above[dataset][rule.id] is not None:
+                moving[rule.id].append(dataset)
+        taken = {id_: await neighbours.of_leaver(tx, self._rules[id_], ids) for id_, ids in sorted(moving.items())}
         left = {account: self._purse.budgets[account].copy() for account in {rule.account for rule, _ in unplaced}}
         awaited = {dataset: set[int]().union(*filter(None, self._above[dataset].values())) for dataset in units}
         for rule, dataset in sorted(unplaced, key=lambda pair: -units[pair[1]][0].bytes):
             [unit] = units[dataset]
+            if (old := self._above[dataset][rule.id]) is not None:
+                paid, beside = dict.fromkeys(old, unit.bytes), taken[rule.id].get(dataset, ())
+                self._move(rule, replace(unit, current=old, paid=paid, taken=beside), left[rule.account])
+                continue
             before = self._as_before(rule, filter(unit.complete_at, unit.present), awaited[dataset])
             had = (
                 (self._former.stores(file, rule) for file in held if dataset in file.datasets) if rule.came_back else ()
@@ -138,6 +150,20 @@ class _Coverage:
                 awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
+
+    def _may_move(self, rule: Rule, unit: Unit) -> bool:
+        if not rule.in_parts or rule.stores is not None:
+            return False
+        if rule.id not in self._judges:  # It knows nothing of room, which is read only if it matters.
+            self._judges[rule.id] = planning.placer_for(rule.terms, self._grid, avoid=rule.avoid)
+        return set(self._judges[rule.id].keeps(unit) or ()) != set(unit.current) or not unit.current
+
+    def _move(self, rule: Rule, unit: Unit, left: Budget) -> None:
+        stores = self._placer(rule).keeps(unit) or self._choose_beside_others(rule, unit, left)
+        if set(stores) != set(unit.current):
+            self._above[unit.id][rule.id] = stores
+            self._unplaced.append((rule.id, unit.id, tuple(unit.current)))
+            self._placed.append((rule.id, unit.id, stores))
 
     def _placer(self, rule: Rule) -> Placer:
         if rule.id not in self._placers:
@@ -268,6 +294,7 @@ class _Coverage:
         relied_on = {*(row[0] for row in self._placed), *(rule for rule, _ in purse.drawn), *self._shortfalls}
         await rules.confirm_unchanged(tx, [self._rules[id_] for id_ in relied_on])
         await tx.for_all(SQL.note_shortfalls, sorted(self._shortfalls.items()))
+        await parts.unplace(tx, self._unplaced)
         await rules.put_placements(tx, self._placed)
         neighbours.note_departures(tx, self._departing)
         await quotas.draw(tx, purse.drawn)

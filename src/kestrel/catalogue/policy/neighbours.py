@@ -8,6 +8,7 @@ from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.decisions import draining
 from kestrel.decisions.draining import Departure
+from kestrel.model.errors import Lengthy
 from kestrel.model.files import Lock
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Rule
@@ -15,6 +16,7 @@ from kestrel.model.rules import Rule
 SQL = statements_beside(__file__)
 
 MOST_READ = 20_000  # Files. Of a larger rule, the first few of each dataset stand for the rest.
+MOST_PAIRS = 50_000  # Of a unit and another rule on its files. They are looked up during the turn.
 MOVING = 100  # Among the singletons.
 
 
@@ -38,15 +40,28 @@ async def take_turns(tx: Tx) -> None:
     await tx.lock(Gate.SINGLETON, [MOVING])
 
 
-async def taken(tx: Tx, rule: Rule, units: Collection[int], left: Collection[int]) -> dict[int, set[int]]:
-    """For each unit of which the rule has a copy at a store in `left`. Other rules' choices count like their locks."""
+async def of_leaver(tx: Tx, rule: Rule, units: Collection[int]) -> dict[int, set[int]]:
+    """`taken`, for all the stores that the rule must leave."""
+    return await taken(tx, rule, units, draining_stores(tx.grid).union(rule.avoid if rule.redirected else ()))
+
+
+async def taken(
+    tx: Tx, rule: Rule, units: Collection[int], left: Collection[int], *, briefly: bool = False
+) -> dict[int, set[int]]:
+    """For each unit of which the rule has a copy at a store in `left`. Other rules' choices count like their locks.
+
+    With `briefly` it raises Lengthy, rather than keep the turn from other rules for long.
+    """
     if not (left and units):
         return {}
+    if briefly and len(units) > MOST_READ:
+        raise Lengthy("It has too many datasets.")
     rows = await tx.rows(SQL.locks, list(units), max(1, MOST_READ // len(units)))
     gone = await departures(tx, (packing.unpack_locks(row["locks"]) for row in rows))
     found: dict[int, set[int]] = {}
+    pairs_found = 0
     others: dict[int, set[int]] = defaultdict(set)
-    for packed, older, ids in rows:
+    async for packed, older, ids in tx.paced(rows):
         if (locks := draining.beside(packing.unpack_locks(packed), rule.id, left, gone, dict.fromkeys(older))) is None:
             continue
         own = {lock.store for lock in packing.unpack_locks(packed) if lock.rule == rule.id}
@@ -54,6 +69,8 @@ async def taken(tx: Tx, rule: Rule, units: Collection[int], left: Collection[int
         for unit in ids:
             found.setdefault(unit, set()).update(lock.store for lock in locks if lock.store > 0)
             others[unit].update(strangers)
+        if briefly and (pairs_found := pairs_found + len(ids) * len(strangers)) > MOST_PAIRS:
+            raise Lengthy("It has too many neighbours.")
     if pairs := [(unit, other) for unit, ids in others.items() for other in ids]:
         await take_turns(tx)
         for unit, stores in await tx.for_all(SQL.chosen, pairs):

@@ -71,6 +71,23 @@ FROM (SELECT child, size, sum(size + 1) OVER (ORDER BY child) AS total, sum(size
           LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
       WHERE (SELECT kind FROM dids WHERE id = child) = 'dataset') children;
 
+-- name: expand_page
+-- At most $5 members of a wide container, after $4, take its place. Whatever is left stays one row.
+-- A container that is reached by several ways is queued once, and has a transaction to itself, as it counts for $6 files.
+WITH page AS MATERIALIZED (SELECT child FROM links WHERE parent = $1 AND child > $4 ORDER BY parent, child LIMIT $5),
+members AS (
+    SELECT child, CASE kind WHEN 'container' THEN $6::bigint ELSE (
+        SELECT coalesce(sum(files), 1) FROM counters WHERE kind = 'content' AND subject = child) END AS size
+    FROM page, LATERAL (SELECT kind FROM dids WHERE id = child OFFSET 0) d
+    WHERE CASE kind WHEN 'container' THEN NOT EXISTS (
+            SELECT FROM pending WHERE did = child AND rule IS NOT DISTINCT FROM $2::bigint AND releasing = $3 AND after_child = 0 OFFSET 0)
+        ELSE (SELECT true FROM contents WHERE dataset = child ORDER BY dataset, file LIMIT 1) END)
+INSERT INTO pending (did, rule, releasing, size, bulk, after_child, turn)
+SELECT child, $2, $3, size, true, 0, now() + make_interval(secs => $7::float8 * sum(size + 1) OVER (ORDER BY child)) FROM members
+UNION ALL
+SELECT $1, $2, $3, $6, true, max(child), now() + make_interval(secs => $7 * (SELECT coalesce(sum(size + 1), 0) FROM members) / 2)
+FROM page HAVING count(*) = $5;
+
 -- name: split
 -- Cuts a range of a dataset into ranges of $6 files, reading at most $7. Whatever is left stays one range.
 -- Their turns follow on from its own, $9.

@@ -27,6 +27,7 @@ RUNS = 1024  # Under a tight quota, files that go alone are packed as at most th
 MANY_UNITS = 500
 # Both leave time for the rest of the transaction, which is cut off after 20 s.
 MOST_UNITS = 300_000
+MOST_REPLACED = 100_000  # Collections. A wider rule is placed again in parts.
 COUNTING_TIME = 15.0
 MOST_COUNTED_UNASKED = 100_000  # Files, unless some are shared. The evaluator plans a stuck rule again and again.
 BY_TOTALS = "That is by its totals."
@@ -60,9 +61,13 @@ async def chosen_by_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict
     return {(dataset, clauses): tuple(stores) for dataset, clauses, stores in await tx.for_all(SQL.of_the_same, asked)}
 
 
+async def widths(tx: Tx, dids: Collection[int], most: int) -> dict[int, int]:
+    """How many collections are beneath each. It stops counting once there are more than `most`."""
+    return {row[0]: row[1] for row in await tx.rows(SQL.widths, list(dids), most)} if dids else {}
+
+
 async def wider_than(tx: Tx, dids: Collection[int], most: int) -> set[int]:
-    """Those with more than `most` collections beneath them."""
-    return set(await tx.column(SQL.wider_than, list(dids), most) if dids else ())
+    return {did for did, width in (await widths(tx, dids, most)).items() if width > most}
 
 
 async def free_space(tx: Tx) -> dict[int, int]:

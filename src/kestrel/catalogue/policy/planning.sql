@@ -14,9 +14,8 @@ SELECT id, id, 1, bytes,
     NULL
 FROM dids f WHERE id = ANY($1::bigint[]) AND kind = 'file';
 
--- name: wider_than
--- Those of $1 that have more than $2 collections beneath them.
-SELECT top FROM unnest($1::bigint[]) top WHERE EXISTS (SELECT FROM beneath(top) OFFSET $2::bigint + 1);
+-- name: widths
+SELECT top, (SELECT count(*) - 1 FROM (SELECT FROM beneath(top) LIMIT $2::bigint + 2) first) FROM unnest($1::bigint[]) top;
 
 -- name: stored
 -- All but `Occupancy.UNPAID`.

@@ -7,7 +7,7 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
-from kestrel.catalogue.policy import drift
+from kestrel.catalogue.policy import drift, parts
 from kestrel.catalogue.policy.drift import Drift
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.closures import Closures, closures
@@ -93,7 +93,7 @@ async def announce(tx: Tx, limit: int, share: Share = WHOLE) -> bool:
 
 
 async def _announce(tx: Tx, ids: list[int]) -> None:
-    changed, finished, walked = [], [], []
+    changed, finished, walked, moved = [], [], [], []
     for row, progress in await _read(tx, ids):
         if row["ended"]:
             if not row["walking"] and not any(files for _, files, _ in row["locks"]):
@@ -101,6 +101,8 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
             continue
         if row["grouping"] == Grouping.NONE and not row["walking"]:
             walked.append((row["id"],))
+        if row["in_parts"] == parts.MOVING and not progress.pending:
+            moved.append((row["id"], row["updated_at"]))
         short = any(status == LockStatus.UNPLACED and files for status, files, _ in row["locks"])
         short = short or bool(row["walking"] and row["shortfall"])  # The reason may come before the locks.
         if progress.state != row["announced"] or short != bool(row["shortfall"]):
@@ -108,6 +110,7 @@ async def _announce(tx: Tx, ids: list[int]) -> None:
         if progress.state != row["announced"] and progress.state is not RuleState.REPLICATING:
             tx.events.append(Event(f"rule.{progress.state.lower()}", row["did"], row["uuid"], detail=progress.error))
     await tx.for_all(SQL.announce, sorted(changed))
+    await parts.end_moves(tx, moved)
     await tx.for_all(SQL.forget_runs, walked)
     await tx.execute(SQL.refund, ids)
     if finished and await tx.rows(SQL.drop_ended, finished):

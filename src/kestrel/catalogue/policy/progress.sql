@@ -8,7 +8,8 @@ unsettled AS MATERIALIZED (
     UNION ALL
     SELECT did FROM containers c WHERE (SELECT count(*) FROM few) > $5 AND EXISTS (
         SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0))
-SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, failures.files AS failing, failures.error AS failure,
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.in_parts, r.updated_at,
+    failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
     CASE WHEN (SELECT EXISTS (SELECT FROM drifts)) THEN ARRAY(

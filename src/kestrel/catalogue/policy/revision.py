@@ -12,14 +12,20 @@ import asyncpg
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
-from kestrel.catalogue.policy import crowding, neighbours, pending, planning, progress, quotas, room, rules
+from kestrel.catalogue.policy import crowding, neighbours, parts, pending, planning, progress, quotas, room, rules
 from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Stores
 from kestrel.decisions.plans import Plan
-from kestrel.model.errors import DuplicateRule, UnsupportedOperation
+from kestrel.model.errors import (
+    DuplicateRule,
+    InsufficientAccountLimit,
+    InsufficientTargetRSEs,
+    Lengthy,
+    UnsupportedOperation,
+)
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
 from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleState, Terms
@@ -138,6 +144,9 @@ async def _place_again(
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
+    divisible = kind is DidKind.CONTAINER and was is grouping and (best_effort or by_drain)
+    if divisible and await planning.wider_than(tx, [old.did], planning.MOST_REPLACED):
+        return await _place_in_parts(tx, old, new, grouping, best_effort=best_effort)
     placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
     if was is not Grouping.NONE:
@@ -147,11 +156,16 @@ async def _place_again(
         draining = neighbours.draining_stores(tx.grid)
         leaves = draining.union(new.avoid)
         ids = [one.id for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
-        taken = await neighbours.taken(tx, old, ids, draining)
+        try:
+            taken = await neighbours.taken(tx, old, ids, draining, briefly=divisible)
+            left = new.avoid if new.redirected else ()
+            if new.avoid:
+                await neighbours.take_turns(tx)
+            beside_avoided = await neighbours.taken(tx, old, ids, left, briefly=divisible)
+        except Lengthy:
+            return await _place_in_parts(tx, old, new, grouping, best_effort=best_effort)
         forced = forced or bool(taken) or any(store in draining for unit in units for store in unit.current)
-        if new.avoid:
-            await neighbours.take_turns(tx)
-            taken = await neighbours.taken(tx, old, ids, new.avoid if new.redirected else ()) | taken
+        taken = beside_avoided | taken
         units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
     placer = planning.placer_for(
         new.terms,
@@ -172,6 +186,7 @@ async def _place_again(
     plan = await (planning.plan_what_fits if best_effort else planning.plan)(tx, subject, budget, placer)
     moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
     await tx.execute(SQL.unplace, old.id)
+    await parts.mark(tx, old, None)
     await rules.put_placements(tx, ((old.id, *placement) for placement in plan.placements.items()))
     if plan.carries_over:
         plan.counted = counted  # That has nothing for the files that came since.
@@ -186,6 +201,26 @@ async def _place_again(
     charged = [(new.account, store) for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
+
+
+async def _place_in_parts(tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, best_effort: bool) -> Plan | None:
+    budget = (await quotas.budgets(tx, [new.account]))[new.account]
+    stores, shortfall = None, old.shortfall
+    if grouping is Grouping.ALL:
+        unit, free = await parts.as_one(tx, new), (await room.read(tx, [old.did])).left_for(old.did)
+        placer = planning.placer_for(new.terms, tx.grid, free, new.avoid, apart=new.redirected)
+        try:
+            stores = placer.place(unit, budget)
+        except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:
+            if not best_effort:
+                raise
+            stores, shortfall = placer.salvage(unit), refusal.message
+        if set(stores) == set(old.stores or ()) and not shortfall:
+            return None
+    elif grouping is Grouping.DATASET:
+        await parts.mark(tx, old, parts.MOVING)
+    await _walk(tx, new, stores, shortfall)
+    return Plan(budget)
 
 
 async def _with_what_is_paid(

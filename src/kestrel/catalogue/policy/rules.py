@@ -1,9 +1,10 @@
 """Stating, changing and ending rules. Each takes one short transaction; the evaluator makes the locks."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
 from functools import partial
+from itertools import accumulate
 from typing import NamedTuple
 from uuid import UUID
 
@@ -45,6 +46,7 @@ SQL = statements_beside(__file__)
 EXPIRY_QUEUE = "expiry"
 MOST_COPIES = 200
 LONGEST_TEXT = 4000
+MOST_IN_ALL, BRIEFLY_IN_ALL = 2 * planning.MOST_UNITS, 25_000  # Collections beneath the DIDs of one transaction.
 A_STATEMENT = 2000  # Rules. Encoding more would hold up the process's other calls.
 
 
@@ -58,7 +60,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
     stores = None if row["stores"] is None else tuple(row["stores"])
     same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
-    columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected")}
+    columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected", "in_parts")}
     columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
     columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
     return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
@@ -128,12 +130,14 @@ async def add(
         async for request in tx.paced(requests)
     ]
     containers = [entry.id for entry in targets.values() if entry.kind is DidKind.CONTAINER]
-    too_wide = await planning.wider_than(tx, containers, planning.MANY_UNITS if briefly else planning.MOST_UNITS)
-    await ask_together(
-        earlier := Question(tx, list, SQL.earlier, *zip(*keys, strict=True)),
-        beneath := planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide),
-        allowed := quotas.budgets(tx, (request.account for request in requests)),
-    )
+    widths = await planning.widths(tx, containers, most := planning.MANY_UNITS if briefly else planning.MOST_UNITS)
+    too_wide = {id_ for id_, width in widths.items() if width > most}
+    too_many = set() if anyhow else _beyond(widths, too_wide, BRIEFLY_IN_ALL if briefly else MOST_IN_ALL)
+    earlier = Question(tx, list, SQL.earlier, *zip(*keys, strict=True))
+    beneath = planning.units_beneath(tx, {entry.id for entry in targets.values()} - too_wide - too_many)
+    allowed = quotas.budgets(tx, (request.account for request in requests))
+    # Beside others, the units of containers would cost the catalogue kilobytes each until the last had been read.
+    await ask_together(earlier, allowed, *([] if containers else [beneath]))
     found = [(key, row[0], row[1]) for key, row in zip(keys, await earlier, strict=True) if row[0]]
     stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
@@ -167,6 +171,10 @@ async def add(
                 raise (Lengthy if briefly else RequestTooLarge)(
                     f"{request.did} holds over {planning.MOST_UNITS:,} collections. State a rule for each part."
                 )
+            if target.id in too_many:
+                raise (Lengthy if briefly else RequestTooLarge)(
+                    f"With {request.did}, these rules are on over {MOST_IN_ALL:,} collections. State fewer at a time."
+                )
             if target.id in held and _is_for_upload(request.terms, held[target.id], tx.grid):
                 request = replace(request, by_upload=True)
             placer = planning.placer_for(request.terms, tx.grid, space.left_for(target.id), seed=target.id)
@@ -192,6 +200,12 @@ async def add(
         charged = {(request.account, store) for request, _, plan in accepted for store in +plan.cost}
         await quotas.confirm(tx, budgets, charged, beside_held=not anyhow)
     return outcomes
+
+
+def _beyond(widths: Mapping[int, int], refused: Collection[int], most: int) -> set[int]:
+    """The containers that come after `most` collections."""
+    ids = [id_ for id_ in widths if id_ not in refused]
+    return {id_ for id_, total in zip(ids, accumulate(map(widths.__getitem__, ids)), strict=True) if total > most}
 
 
 def _is_for_upload(terms: Terms, file: File, grid: Grid) -> bool:

@@ -147,7 +147,9 @@ def _is_cancelled() -> bool:
 
 async def each(db: Database, step: Step, items: Collection[Item], *, at_once: int = 1) -> bool:
     """For a step that works on one item at a time. Afterwards each is done, or set aside and sure of another try."""
-    if len(items) > 0 and await db.peek(partial(aside.waiting, steps=[step.name])):
+    if not items:
+        return False
+    if await db.peek(partial(aside.waiting, steps=[step.name])):
         items = await db.run(lambda tx: aside.others(tx, step.name, items))
     left, more = iter(items), False
 
