@@ -8,6 +8,6 @@
 
 **Fix.** The retry counts too. If some datasets of a container fit nowhere, the others still move.
 
-**Cost.** A rule that is not OK has its files counted whenever it is planned again under a finite limit, for up to 15 s. One that is too large for that is still judged by its totals.
+**Cost.** A rule that is not OK has its files counted whenever it is planned again under a finite limit, for up to 15 s. A stuck one that is too large for that is then [counted apart](stuck-on-own-copies.md).
 
 **Test.** `tests/catalogue/test_what_is_paid.py`, `test_a_dataset_that_outgrows_one_limit_moves_under_another`. Seen to fail without the fix. The script that showed it now passes.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a rule that is OK is judged by its totals. Any other is counted, with the evaluator's meaning of paid.
 
-**Cost.** A rule that is not OK has its files counted whenever it is planned again under a finite limit, for up to 15 s. One that is too large for that is still judged by its totals.
+**Cost.** A rule that is not OK has its files counted whenever it is planned again under a finite limit, for up to 15 s. A stuck one that is too large for that is then counted in a transaction that holds nothing and has no such limit.
 
-**Test.** `tests/catalogue/test_what_is_paid.py`, `test_a_rule_recovers_on_its_own_copies_when_a_drain_is_cancelled`. Seen to fail without the fix. The script that showed it now passes.
+**Test.** `tests/catalogue/test_what_is_paid.py`, `test_a_rule_recovers_on_its_own_copies_when_a_drain_is_cancelled`, and the one after it. Seen to fail without the fix. The script that showed it now passes.

@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from kestrel.catalogue.erasure import held
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names import dids, metadata, search
 from kestrel.catalogue.policy import matching, subscriptions
 from kestrel.daemons.evaluator import apply_subscriptions
@@ -38,6 +39,25 @@ async def test_a_refused_rule_is_reported_and_made_once_there_is_room(rig):
     await rig.set_quota("B", 7)
     await sql(rig, "UPDATE matches SET due = now()")
     assert list(await ruled(rig)) == ["raw1"]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        Template("one copy at B or C"),
+        Template(copies=1, rse_expression="B|C", source_replica_expression="A|C"),
+        Template(copies="*", rse_expression="B|C"),
+    ],
+)
+async def test_a_subscription_outlives_a_store_that_it_names(rig, template):
+    await subscribe(rig, rules=[template])
+    await store_removal.remove(rig.db, "C", partial(rig.db.run, long=True))
+    await rig.create("raw1")
+    await rig.upload("f", "A", dataset="raw1")
+    assert list(await ruled(rig)) == ["raw1"]
+    await rig.evaluate()
+    assert await locked_at(rig, "f") == "B"
+    assert [one.error for one in await rig.db.read(subscriptions.listed)] == [None]
 
 
 @pytest.mark.parametrize(

@@ -4,12 +4,13 @@ import asyncio
 from dataclasses import replace
 from functools import partial
 from importlib.resources import files
+from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.policy import limits, quotas, revision, rules, shortfalls
+from kestrel.catalogue.policy import limits, planning, quotas, revision, rules, shortfalls
 from kestrel.catalogue.views import measures
 from kestrel.daemons import evaluator, mover
 from kestrel.model.errors import InsufficientAccountLimit
@@ -48,6 +49,19 @@ async def test_a_rule_recovers_on_its_own_copies_when_a_drain_is_cancelled(rig, 
     await change_store(rig, "A", draining=False)
     await place_again(rig)
     assert await state(rig, rule) == "OK"
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
+async def test_it_recovers_so_even_if_counting_it_takes_too_long_for_a_transaction(rig, monkeypatch, grouping):
+    await two_files(rig)
+    rule = await add_as(rig, await new_account(rig, "mei", {"*": 20}), "top", "A", grouping=grouping)
+    await rig.evaluate()
+    await change_store(rig, "A", draining=True)
+    await settle(rig)
+    await change_store(rig, "A", draining=False)
+    monkeypatch.setattr(planning, "rows_in_time", AsyncMock(return_value=None))
+    async with rig.running(evaluator):
+        await rig.until_state(rule)
 
 
 @EVERY_GROUPING

@@ -1,7 +1,7 @@
 """The README's known issues, each shown by a script on real processes. `make known` runs them.
 
 A script exits with 1 while its bug shows, 0 when it does not, and 2 if its set-up failed. `--control` leaves the
-trigger out. Most take minutes, and those of `scale` gigabytes. A fix removes its script and README line.
+trigger out. Most take minutes. A fix removes its script and README line.
 """
 
 import os

@@ -234,6 +234,24 @@ MUTATIONS = {
     "fence-of-reads": Mutation(
         DATABASE, '(connection, "EXECUTE fence", tx.grid)', '(connection, "", tx.grid)', STANDBY
     ),
+    # Setting work aside.
+    "aside-in-an-outage": Mutation(
+        "catalogue/queues/steps.py",
+        "await db.commits_promptly() and not any(task.done() for task in watch)",
+        "True",
+        "catalogue/test_set_aside.py::test_work_that_overruns_is_set_aside_but_not_in_an_outage",
+    ),
+    "aside-wanted-again": Mutation(
+        "catalogue/queues/aside.sql",
+        "UPDATE set_aside SET asked = asked + 1",
+        "UPDATE set_aside SET asked = asked",
+        "catalogue/test_set_aside.py::test_an_item_that_is_wanted_again_during_its_try_gets_another",
+    ),
+    "aside-is-not-ok": skipping(
+        "catalogue/policy/progress.py",
+        'row["unfollowed"] is not None',
+        "catalogue/test_set_aside.py::test_a_rule_that_could_not_leave_a_store_is_not_ok_and_its_drain_is_not_done",
+    ),
     # Which disk may lead, and which catalogue is served.
     "fence-from-the-start": Mutation(
         "launcher/ha/patient_patroni.py",

@@ -71,6 +71,18 @@ def test_failures_lead_to_every_source_in_turn_and_then_round_again():
     assert set(tried[:12]) == set(tried[12:]) == set(range(1, 13))
 
 
+def test_one_task_that_is_still_needed_does_not_keep_the_needless_ones_at_a_closed_store():
+    world = World({SOURCE: {}, WELL: {"can_write": False}})
+    world.queue(world.files([1000] * 20_000), (SOURCE,), WELL, urgency=Urgency.BULK)
+    backlog, needed, seen = world.scheduler.backlog, set(sorted(world.tasks)[5::10]), set()
+    for _ in range(300):
+        world.run_for(0.1)
+        if review := reviews.take_due(backlog, world.now):
+            seen |= {ticket.id for _, ticket in review.waiting}
+            reviews.conclude(backlog, review, {t.id: t.files for _, t in review.waiting if t.id in needed}, world.now)
+    assert seen == set(world.tasks)
+
+
 def test_all_the_tasks_of_a_flow_that_has_lost_its_source_are_reviewed_before_it_rests():
     world = World({SOURCE: {}, WELL: {"can_write": False}})
     world.queue(world.files([1000] * 20_000), (SOURCE,), WELL, urgency=Urgency.BULK)

@@ -14,6 +14,7 @@ from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import Share
 from kestrel.catalogue.queues.steps import Step
 from kestrel.decisions.throttle import EVERYONE
+from kestrel.model.errors import Lengthy
 from kestrel.runner.context import Context
 from kestrel.runner.pace import Patience
 from kestrel.runner.process import together
@@ -30,9 +31,12 @@ FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule 
 BULK_GIVES_WAY = 1.0  # Seconds between its transactions while small work is in arrears.
 
 
-async def _replace(tx: Tx, share: Share) -> None:
-    """An item is a rule, and the stores that it is to avoid."""
-    await revision.replace(tx, share.item[0], share.item[1:])
+async def _replace(db: Database, share: Share) -> None:
+    """An item is a rule, and the stores that it is to avoid. One that takes long to count gets a try of its own."""
+    try:
+        await revision.replace_counted(db, share.item[0], share.item[1:], at_leisure=share.asked is not None)
+    except Lengthy:
+        await db.run(partial(share.leave, items=[share.item]))
 
 
 async def _follow(tx: Tx, share: Share) -> None:
@@ -41,7 +45,7 @@ async def _follow(tx: Tx, share: Share) -> None:
     tx.stirred.add(rule)
 
 
-REPLACING = steps.in_transaction("Placing a stuck rule again", "rule", _replace)
+REPLACING = Step("Placing a stuck rule again", "rule", _replace, limit=None)
 FOLLOWING = steps.in_transaction(drift.STEP, "rule", _follow)
 ANNOUNCE = steps.in_transaction(
     "Announcing a rule's state", "rule", lambda tx, share: progress.announce(tx, STIRRED_AT_ONCE, share)

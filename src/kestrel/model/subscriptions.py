@@ -1,16 +1,17 @@
 """A subscription: a standing order for rules on every new collection that matches a filter."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from hashlib import blake2b
 from typing import Any, Literal
 
 import msgspec
 
-from kestrel.model.errors import InvalidObject
+from kestrel.model.errors import InvalidObject, KestrelError
 from kestrel.model.grid import Grid
 from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Terms
 from kestrel.model.sentences import Sentence, parse_sentence
+from kestrel.model.stores import Store
 from kestrel.model.units import lifetime_of
 
 
@@ -68,3 +69,16 @@ class Subscription:
     expires_at: datetime | None
     created_at: datetime
     updated_at: datetime
+    former_stores: list[Store]  # Removed since its rules were given.
+
+    def meaning(self, template: Template, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
+        """Words that name a store which has gone mean what they did. It is no longer among their choices."""
+        try:
+            return template.meaning(grid, now)
+        except KestrelError:
+            names = {store.name for store in grid.stores.values()}
+            if not (
+                gone := {one.name: replace(one, draining=True) for one in self.former_stores if one.name not in names}
+            ):
+                raise
+        return template.meaning(Grid([*grid.stores.values(), *gone.values()]), now)

@@ -54,7 +54,9 @@ async def review_withdrawn(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH, clock.surely_reached())])
+    due = await orders.cases(
+        tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH, clock.surely_reached())]
+    )
     if await erasures.lapse(tx, due):
         return True
     if due:

@@ -123,7 +123,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
 
     @cache
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
-        return live[id_].rules[position].meaning(tx.grid, now)
+        return live[id_].meaning(live[id_].rules[position], tx.grid, now)
 
     errors: dict[Match, str] = {}
     others = {row[0] for row in due} - live.keys()

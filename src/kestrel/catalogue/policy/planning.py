@@ -215,14 +215,15 @@ async def _by_totals(tx: Tx, subject: Subject, budget: Budget, placer: Placer, *
     return await _at_length(tx, work) if len(subject.units) > MANY_UNITS else work()
 
 
-async def count(tx: Tx, subject: Subject, *, any_account: bool = False) -> list[Group] | None:
+async def count(tx: Tx, subject: Subject, *, any_account: bool = False, at_leisure: bool = False) -> list[Group] | None:
     """None if it takes too long. As for the evaluator, every lock of the rule's account pays, leaving or not."""
     did, grouping, units, rule, *_ = subject
     payer = (rule.id, None if any_account else rule.account) if rule else (None, None)
     alone = grouping is Grouping.NONE
     statement = SQL.totals_of.format((SQL.by_runs if alone else SQL.by_datasets).strip().removesuffix(";"))
     runs = (RUNS, sum(unit.files for unit in units)) if alone else ()
-    rows = await rows_in_time(tx, COUNTING_TIME, statement, did, *payer, *runs)
+    reading = tx.rows if at_leisure else partial(rows_in_time, tx, COUNTING_TIME)
+    rows = await reading(statement, did, *payer, *runs)
     return None if rows is None else [Group(*row) for row in rows]
 
 

@@ -5,11 +5,13 @@ Lock order: the rule's row, the turn among rules that move, its placements and r
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import replace as changed
+from functools import partial
 
 import asyncpg
 
+from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.policy import crowding, neighbours, parts, pending, planning, progress, quotas, room, rules
@@ -18,7 +20,7 @@ from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Stores
-from kestrel.decisions.plans import Plan
+from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
     InsufficientAccountLimit,
@@ -32,6 +34,8 @@ from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleState, Term
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
+
+Counter = Callable[[Tx, planning.Subject], Awaitable[list[Group] | None]]
 
 
 async def take(tx: Tx, id_: int) -> Rule | None:
@@ -120,7 +124,7 @@ async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     return True
 
 
-async def replace(tx: Tx, id_: int, avoid: Collection[int] = ()) -> bool:
+async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: Counter = planning.count) -> bool:
     """Places the rule again under its own terms, as far as it can be. Returns whether any stores may change.
 
     What has left the expression moves, and so does what is not yet complete at a store in `avoid`, if there is
@@ -133,11 +137,45 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = ()) -> bool:
     if avoid and await crowding.must_divide(tx, rule, avoid):
         await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
         await quotas.cancel_reservations(tx, [rule.id])
-    return await _place_again(tx, rule, new, best_effort=True) is not None
+    return await _place_again(tx, rule, new, best_effort=True, counter=counter) is not None
+
+
+async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_leisure: bool) -> None:
+    """Like `replace`, but a rule whose files must be counted is never judged by its totals for lack of time.
+
+    It raises Lengthy, or else counts them `at_leisure`, in a transaction that holds nothing and has no such limit.
+    """
+    counted: tuple[Rule | None, list[Group] | None] = None, None
+    uncounted: list[planning.Subject] = []
+
+    async def counter(tx: Tx, subject: planning.Subject) -> list[Group] | None:
+        if subject.rule == counted[0]:
+            return counted[1]
+        if at_leisure or (groups := await planning.count(tx, subject)) is None:
+            uncounted.append(subject)
+            raise Lengthy("Its files must be counted.")
+        return groups
+
+    while True:  # It is counted again only if it was changed meanwhile.
+        try:
+            await db.run(partial(replace, id_=id_, avoid=avoid, counter=counter))
+            return
+        except Lengthy:
+            if not at_leisure:
+                raise
+        subject = uncounted.pop()
+        counted = subject.rule, await db.run(partial(planning.count, subject=subject, at_leisure=True), long=True)
 
 
 async def _place_again(
-    tx: Tx, old: Rule, new: Rule, *, best_effort: bool, by_drain: bool = False, inherited: bool = False
+    tx: Tx,
+    old: Rule,
+    new: Rule,
+    *,
+    best_effort: bool,
+    by_drain: bool = False,
+    inherited: bool = False,
+    counter: Counter = planning.count,
 ) -> Plan | None:
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
@@ -180,7 +218,7 @@ async def _place_again(
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
     subject = planning.Subject(old.did, grouping, units, new, holdings=None if forced else Holdings(new.account))
     if new.account == old.account and Grouping.NONE not in (was, grouping):
-        subject = await _with_what_is_paid(tx, subject, old, budget, reserved, best_effort=best_effort)
+        subject = await _with_what_is_paid(tx, subject, old, budget, reserved, counter, best_effort=best_effort)
     elif placer.stays and grouping is Grouping.NONE and any(budget.room(store) < math.inf for store in placer.stores):
         subject = subject._replace(groups=await planning.count(tx, subject, any_account=True))
     plan = await (planning.plan_what_fits if best_effort else planning.plan)(tx, subject, budget, placer)
@@ -224,11 +262,18 @@ async def _place_in_parts(tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, b
 
 
 async def _with_what_is_paid(
-    tx: Tx, subject: planning.Subject, old: Rule, budget: Budget, reserved: dict[int, int], *, best_effort: bool
+    tx: Tx,
+    subject: planning.Subject,
+    old: Rule,
+    budget: Budget,
+    reserved: dict[int, int],
+    counter: Counter,
+    *,
+    best_effort: bool,
 ) -> planning.Subject:
     """A rule that is met pays for its chosen stores and no others. Of any other rule, only its files can tell."""
     if await _is_in_doubt(tx, subject, old, budget, best_effort=best_effort):
-        subject = subject._replace(groups=await planning.count(tx, subject))
+        subject = subject._replace(groups=await counter(tx, subject))
         if not best_effort:
             return subject
     # Each chosen store is paid for by locks, or by what is still reserved there.

@@ -115,7 +115,7 @@ async def add(
     With `briefly`, a rule that has many datasets, or whose files must be counted, is turned down as Lengthy.
     With `anyhow`, for rules that come back, one that lacks quota or stores is accepted and is stuck until it has them.
     If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
-    With `reworded`, the clauses are Kestrel's own wording of some that it has accepted.
+    With `reworded`, the expressions are some that Kestrel has accepted before, perhaps in its own wording.
     """
     targets = await dids.find_steady(tx, (request.did for request in requests))
     async with files.hold(tx, (entry.id for entry in targets.values() if entry.kind is DidKind.FILE)) as held:
@@ -165,7 +165,7 @@ async def add(
                 message = f"The account already has this rule on {request.did}: {twin.hex}."
                 raise DuplicateRule(message, rule=twin.hex, same_request=digests.get(twin) == rule_ids.digest(request))
             if not anyhow:
-                check_terms(request.terms, tx.grid, Terms(request.terms.clauses) if reworded else None)
+                check_terms(request.terms, tx.grid, request.terms if reworded else None)
                 check_lifetime(request.lifetime)
             if target.id in too_wide and not anyhow:
                 raise (Lengthy if briefly else RequestTooLarge)(

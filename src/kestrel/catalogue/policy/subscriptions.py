@@ -17,6 +17,7 @@ from kestrel.model.events import Event
 from kestrel.model.filters import OWN_KEYS, Filter, check_spelling, fault_of
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Refused
+from kestrel.model.stores import Store
 from kestrel.model.subscriptions import Subscription, Template
 
 SQL = statements_beside(__file__)
@@ -37,6 +38,7 @@ class Standing(NamedTuple):
 def from_row(row: asyncpg.Record) -> Subscription:
     columns = {name: row[name] for name in Subscription.__slots__}
     columns["rules"] = msgspec.convert(row["rules"], list[Template])
+    columns["former_stores"] = [Store(**one) for one in row["former_stores"]]
     return Subscription(**columns)
 
 
@@ -56,7 +58,7 @@ def _unreadable(subscription: Subscription, grid: Grid, now: datetime) -> str | 
     """Its rules were sound when they were given, but stores come and go, and dates pass."""
     try:
         for template in subscription.rules:
-            template.meaning(grid, now)
+            subscription.meaning(template, grid, now)
     except KestrelError as refusal:
         return refusal.message
     return None

@@ -12,8 +12,11 @@ Outcomes = list[rules.Accepted | KestrelError]
 
 
 async def add_unless_met(tx: Tx, requests: list[RuleRequest], *, briefly: bool = False) -> Outcomes:
-    """DuplicateRule is then the outcome only where the twin is as good, or is of the same subscription."""
-    return await _add(tx, requests, returning=False, reworded=False, briefly=briefly)
+    """DuplicateRule is then the outcome only where the twin is as good, or is of the same subscription.
+
+    Their expressions were accepted earlier, and may name stores that have gone since.
+    """
+    return await _add(tx, requests, returning=False, reworded=True, briefly=briefly)
 
 
 async def bring_back(tx: Tx, requests: list[RuleRequest]) -> Outcomes:

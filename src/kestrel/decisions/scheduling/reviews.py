@@ -1,7 +1,7 @@
 """When the tasks of flows that cannot run are looked at. Their files may have gained a source or lost their locks.
 
-One task of a flow is tried, then more if that one had changed, and otherwise none for longer each time. But a flow that
-lacks only a source has all its tasks swept before it rests, since any of them may have gained one.
+One task of a flow is tried. If that one had changed all are swept, and otherwise none is tried for longer each time.
+A flow that lacks only a source is always swept before it rests, since any of its tasks may have gained one.
 """
 
 from collections.abc import Mapping
@@ -78,6 +78,8 @@ def conclude(backlog: Backlog, review: Review, left: Mapping[int, list[int]], no
                 _put_off(flow, now, least=(now - flow.sweep_began) / SWEEP_SHARE)
         elif not smaller:
             _put_off(flow, now)
+        elif not flow.gone:
+            flow.unswept, flow.sweep_began = len(flow.waiting), now
         changed |= smaller or bool(flow.unswept)
         if files:
             backlog.hand_back(flow, [ticket])
