@@ -237,7 +237,7 @@ MUTATIONS = {
     # Setting work aside.
     "aside-in-an-outage": Mutation(
         "catalogue/queues/steps.py",
-        "await db.commits_promptly() and not any(task.done() for task in watch)",
+        "await db.commits_promptly() and lookout.outages == outages",
         "True",
         "catalogue/test_set_aside.py::test_work_that_overruns_is_set_aside_but_not_in_an_outage",
     ),

@@ -54,7 +54,7 @@ async def _serve(role: str, main: Main, config: NodeConfig, meanwhile: Main | No
 
 async def attend(context: Context, main: Main, meanwhile: Main | None = None) -> None:
     """Runs `main` with a heartbeat and wake-ups, and closes the context afterwards."""
-    steps.HANDS.set(steps.Hands(context.worker))
+    steps.HANDS.set(context.hands)
     standing_in = asyncio.create_task(_stand_in(context, meanwhile))
     try:
         try:
@@ -88,7 +88,7 @@ async def _await_catalogue(context: Context) -> None:
     while True:
         try:
             await context.db.peek(lambda tx: _relieve_the_dead(tx, context.role))
-            await steps.blame_deaths(context.db)  # Before it takes up the same work.
+            await context.hands.tidy(context.db)  # Before it takes up the work that they died of.
             return await _beat(context)
         except ServiceUnavailable as error:
             log.warning("%s", error.message)

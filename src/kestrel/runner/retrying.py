@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 from kestrel.catalogue.queues import aside, steps
-from kestrel.catalogue.queues.steps import HANDS, Step
+from kestrel.catalogue.queues.steps import Step
 from kestrel.runner.context import Context
 
 EVERY = 0.5  # Seconds.
@@ -16,9 +16,7 @@ async def retry_set_aside(context: Context, *known: Step) -> None:
     wakes = {name: asyncio.Event() for name in by_name}
 
     async def look_for_retries() -> None:
-        if hands := HANDS.get():
-            await hands.put_down(db)
-        await steps.blame_deaths(db)
+        await context.hands.tidy(db)
         for name in await db.peek(partial(aside.waiting, steps=by_name)):
             wakes[name].set()
 

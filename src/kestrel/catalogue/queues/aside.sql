@@ -39,13 +39,19 @@ ON CONFLICT (id) DO UPDATE SET worker = $2, items = $5;
 DELETE FROM in_hand USING set_config('synchronous_commit', 'off', true) WHERE id = ANY($1::bigint[]);
 
 -- name: put_all_down
-DELETE FROM in_hand WHERE worker = $1;
+DELETE FROM in_hand USING set_config('synchronous_commit', 'off', true) WHERE worker = $1;
 
 -- name: dropped
 -- What dead workers had in hand. Each comes with those of its items that are set aside, or have been dropped before.
-WITH forgotten AS (DELETE FROM in_hand WHERE worker IS NULL AND since NOT BETWEEN now() - interval '1 hour' AND now() + '1 min')
-UPDATE in_hand h SET worker = NULL, since = now()
-WHERE worker IS NOT NULL AND NOT EXISTS (SELECT FROM workers w WHERE w.id = h.worker AND seen_at > now() - make_interval(secs => $1))
+-- Every daemon asks, so it waits for nothing.
+WITH forgotten AS (DELETE FROM in_hand WHERE id = ANY(ARRAY(
+    SELECT id FROM in_hand WHERE worker IS NULL AND since NOT BETWEEN now() - interval '1 hour' AND now() + '1 min'
+    FOR UPDATE SKIP LOCKED)))
+UPDATE in_hand h SET worker = NULL, since = now() FROM set_config('synchronous_commit', 'off', true)
+WHERE id = ANY(ARRAY(
+    SELECT id FROM in_hand held WHERE worker IS NOT NULL
+        AND NOT EXISTS (SELECT FROM workers w WHERE w.id = held.worker AND seen_at > now() - make_interval(secs => $1))
+    FOR UPDATE SKIP LOCKED))
 RETURNING step, kind, ARRAY(SELECT unnest(items) INTERSECT (
     SELECT unnest(items) FROM in_hand earlier WHERE earlier.step = h.step AND earlier.worker IS NULL
     UNION ALL SELECT item::text FROM set_aside a WHERE a.step = h.step));

@@ -13,6 +13,7 @@ from contextlib import asynccontextmanager, suppress
 from contextvars import Context, ContextVar
 from dataclasses import dataclass
 from functools import partial
+from weakref import WeakKeyDictionary
 
 from kestrel.catalogue.db.connections import for_everyone
 from kestrel.catalogue.db.database import Database
@@ -27,6 +28,7 @@ OVERRUN = 22.0  # Seconds. Just over the catalogue's own limit for a transaction
 SHORTEST_LIMIT = 3.0  # Of the catalogue's. If it gives up on work sooner, the work was not too long.
 LOOK_EVERY = 1.0  # Seconds between looks at the catalogue while a try lasts.
 WARY_FOR = 60.0  # Seconds.
+INQUEST_EVERY = 2.0  # Seconds.
 TOO_LONG = "It took too long."
 
 
@@ -54,44 +56,71 @@ class Hands:
         self.worker = worker
         self.wary_until = time.monotonic() + WARY_FOR
         self.done: set[int] = set()  # Records that are yet to be removed.
+        self._next_inquest = 0.0
 
-    async def put_down(self, db: Database) -> None:
+    async def tidy(self, db: Database) -> None:
+        """Removes its own records that are done with, and has those of dead processes judged."""
         if ids := set(self.done):
             await db.peek(partial(aside.put_down, ids=ids))
             self.done -= ids
+        if time.monotonic() >= self._next_inquest:
+            self._next_inquest = time.monotonic() + INQUEST_EVERY
+            if await db.peek(aside.any_dropped):
+                await db.peek(aside.blame_deaths)
 
 
 HANDS: ContextVar[Hands | None] = ContextVar("hands", default=None)
 
 
+class _Lookout:
+    """Looks at the catalogue while any try is slow. There is one for all, since looks must not add to an overload."""
+
+    def __init__(self) -> None:
+        self.outages = 0
+        self._slow: set[object] = set()
+        self._task: asyncio.Task[None] | None = None
+
+    def begin(self, db: Database, try_: object) -> None:
+        self._slow.add(try_)
+        self._task = self._task or asyncio.create_task(self._look(db), context=Context())
+
+    def end(self, try_: object) -> None:
+        self._slow.discard(try_)
+
+    async def _look(self, db: Database) -> None:
+        try:
+            with suppress(ServiceUnavailable):  # This process is stopping.
+                while self._slow:
+                    if not await db.commits_promptly():
+                        self.outages += 1
+                    await asyncio.sleep(LOOK_EVERY)
+        finally:
+            self._task = None
+
+
+_LOOKOUTS: WeakKeyDictionary[Database, _Lookout] = WeakKeyDictionary()
+
+
 @asynccontextmanager
 async def watched(db: Database, limit: float | None = None) -> AsyncIterator[None]:
     """Tells work that is too long from an outage, which look alike to the work. Raises TookTooLong for the first."""
-    began, watch = time.monotonic(), list[asyncio.Task[None]]()
-
-    async def until_outage() -> None:
-        with suppress(ServiceUnavailable):
-            while await db.commits_promptly():
-                await asyncio.sleep(LOOK_EVERY)
-
-    timer = asyncio.get_running_loop().call_later(
-        LOOK_EVERY, lambda: watch.append(asyncio.create_task(until_outage(), context=Context()))
-    )
+    lookout, try_ = _LOOKOUTS.setdefault(db, _Lookout()), object()
+    began, outages = time.monotonic(), lookout.outages
+    timer = asyncio.get_running_loop().call_later(LOOK_EVERY, lookout.begin, db, try_)
     try:
         async with asyncio.timeout(limit) as deadline:
             yield
     except (TimeoutError, ServiceUnavailable) as error:
         if not deadline.expired() and (isinstance(error, TimeoutError) or time.monotonic() - began < SHORTEST_LIMIT):
             raise
-        if await db.commits_promptly() and not any(task.done() for task in watch):
+        if await db.commits_promptly() and lookout.outages == outages:
             raise TookTooLong(TOO_LONG) from error
         if deadline.expired():
             raise ServiceUnavailable("The catalogue is away or too busy. It is safe to try again.") from error
         raise
     finally:
         timer.cancel()
-        for task in watch:
-            task.cancel()
+        lookout.end(try_)
 
 
 def reason_for(error: Exception) -> str:
@@ -135,14 +164,6 @@ async def attempt(db: Database, step: Step, share: Share | None = None) -> objec
     finally:
         if hands and record:
             hands.done.add(record)
-            with suppress(ServiceUnavailable):  # The next try, or the next look at what is set aside, does it.
-                if not _is_cancelled():
-                    await hands.put_down(db)
-
-
-def _is_cancelled() -> bool:
-    task = asyncio.current_task()
-    return bool(task and task.cancelling())
 
 
 async def each(db: Database, step: Step, items: Collection[Item], *, at_once: int = 1) -> bool:
@@ -166,8 +187,3 @@ async def retry(db: Database, step: Step) -> None:
     """Tries alone each of the step's items whose rest is over."""
     while share := await db.peek(partial(aside.claim, step=step.name, kind=step.kind)):
         await attempt(db, step, share)
-
-
-async def blame_deaths(db: Database) -> None:
-    if await db.peek(aside.any_dropped):
-        await db.run(aside.blame_deaths)
