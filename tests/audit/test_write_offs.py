@@ -226,3 +226,37 @@ async def test_the_last_file_of_a_store_with_no_marker_can_be_written_off_in_the
     assert "may not be lost" in await refusal(rig)
     set_fault(rig.sites["A"].state, "ok")
     assert not await refusal(rig)
+
+
+@pytest.mark.parametrize("online", [Locality.DISK, Locality.DISK_AND_TAPE])
+async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online_and_on_tape(
+    rig, audit, monkeypatch, online
+):
+    doubts, answer = Doubts(rig), Locality.TAPE
+
+    async def localities(_, store, paths):
+        return dict.fromkeys(paths, answer)
+
+    async def spare_goes():
+        file = await rig.file("f")
+        with suppress(Later):
+            await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+        return "A" not in rig.on_disk("f")
+
+    monkeypatch.setattr(Tape, "localities", localities)
+    await doubts.state_kind("T", "dcache")
+    await rig.set("upload.keep", "0s")
+    await rig.upload("f", "A", b"physics")
+    (rig.sites["T"].root / "old").write_bytes(b"physics")
+    await audit.register("f", "T", "old", b"physics")
+    await rig.add_rule("f", "T")
+    await rig.evaluate()
+    assert not await spare_goes()
+    verifier, file = Verifier(rig.context), await rig.file("f")
+    with pytest.raises(Later, match="recalled"):
+        await verifier.probe(doubts.task("probe", "T", file), file.id)
+    answer = online
+    await verifier.probe(doubts.task("probe", "T", file), file.id)
+    answer = Locality.TAPE
+    assert await spare_goes() == (online is Locality.DISK_AND_TAPE)
+    assert bool((await rig.file("f")).at(rig.store("T").id, ReplicaState.BAD)) == (online is Locality.DISK)

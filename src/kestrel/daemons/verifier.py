@@ -7,7 +7,7 @@ from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.decisions import upload_copies
-from kestrel.decisions.store_kinds import trust_in
+from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
 from kestrel.decisions.transitions import goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
@@ -125,12 +125,21 @@ class Verifier:
             read = not store.tape and worth_reading(file, facts) and (task.job == Job.PROBE or fault is not None)
             if read:
                 fault = await self._read_in_turn(task, file, replica)
+            elif task.job == Job.PROBE and file.bytes and not fault and may_be_off_tape(store, replica):
+                fault, read = await self._fault_when_online(file, replica), True
             elif store.tape:
                 fault = fault or _fault_at(await self._locality(file, replica))
             elif not fault and not trust_in(store).asks_its_disks:
                 fault = await self._looks.serving(file, replica)
             if fault or read:
                 await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+
+    async def _fault_when_online(self, file: File, replica: Replica) -> str | None:
+        locality = await self._proven_locality(file, replica)
+        fault = "it is not on tape" if locality is Locality.DISK else _fault_at(locality)
+        if not fault and not locality.on_tape:
+            raise Later(f"The store reports it as {locality}.", blamed=replica.store)
+        return fault
 
     async def rescue(self, task: Task, id_: int) -> None:
         if not (file := await self._look(id_)) or not file.lost or file.verified(task.store):

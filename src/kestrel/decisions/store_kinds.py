@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from datetime import timedelta
 from typing import NamedTuple
 
+from kestrel.model.files import Replica
 from kestrel.model.stores import Store, StoreKind
 
 
@@ -47,6 +48,11 @@ TRUST: dict[StoreKind | None, Trust] = {
 
 def trust_in(store: Store) -> Trust:
     return TRUST[store.kind]
+
+
+def may_be_off_tape(store: Store, replica: Replica) -> bool:
+    """It was adopted on a `TAPE` that proves nothing, and has not been seen online and on tape since."""
+    return store.tape and not trust_in(store).tape_means_tape and replica.read_at is None
 
 
 def longest_overrun(stores: Iterable[Store]) -> timedelta:
