@@ -1,21 +1,24 @@
 # An unmounted partition of one XRootD made its files lost
 
-**Found by:** an independent test of the connectors, by a model
+**Found by:** an independent test of the connectors, by a model.
 
 **How it showed:** With `oss.space`, sound files were unlisted at once and could be written off, and deletions that did nothing
 were recorded.
 
-**Cause:** The marker lies on none of the partitions, yet was trusted to speak for all.
+**Cause:** The marker lies on none of the partitions, yet was trusted to speak for all. Every reading request follows the link, so
+a name whose target is away looks like no name.
 
-**Fix:** **Partly open.** No write-off rests on such a store's "not found" before `verify.patience`. A missing replica is still
-unlisted at once, and a sole one shows as lost until its partition is back. A deletion that finds nothing is still recorded, which
-leaves a dark file, and a new file on the bare mount point is still accepted.
+**Fix:** XRootD's rename looks at its destination without following links, before it looks for its source. So after a 404, a
+rename of a random name onto the path tells the two apart, and moves nothing. A link that is left gets `verify.patience`, for
+unlisting and for deletions. No write-off rests on such a store's "not found" before `verify.patience`, since a read-only one
+refuses the rename. A new file that the server writes onto the bare mount point is hidden when the mount returns, and is then lost
+like any other that its store drops.
 
-**Cost:** A write-off at such a store waits a day.
+**Cost:** One more request for each 404. A dead partition's replicas are repaired after a day, as at a cluster, unless they are
+declared lost.
 
-**Test:** `tests/audit/test_write_offs.py`, `test_not_found_at_a_cluster_permits_a_write_off_only_once_it_has_lasted[xrootd]`. The
-find's script still shows the unlisting, and is an expected failure.
+**Test:** `drivers/test_real_storage.py`, `test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file`, at a real XRootD,
+which failed without the fix. The find's script is clean.
 
 **Tried and failed:** Giving one XRootD a cluster's patience in everything, and then in all but unlisting. The fault test failed
-with both: real losses stayed listed for a day, and a dead upload kept its dataset's rules from being OK. A real fix needs a
-marker on each partition.
+with both: real losses stayed listed for a day, and a dead upload kept its dataset's rules from being OK.

@@ -14,6 +14,10 @@ from tests.support.xrootd import running_xrootd
 pytestmark = pytest.mark.slow
 
 CLUSTER = {"grid": '[stores.HOME]\n[stores.BACK]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'}
+EVENTS = """SELECT e.kind FROM events e JOIN dids d ON d.id = e.did JOIN stores s ON s.id = e.store
+    WHERE d.name = %s AND s.name = 'SPACES'"""
+PUT_OFF = "SELECT FROM tasks WHERE error LIKE '%may be away%'"
+NOT_FOUND = "SELECT FROM replicas WHERE state = 'deleting' AND keep_until > now() + '1h'"
 
 
 @pytest.fixture
@@ -62,3 +66,33 @@ def test_files_flow_through_real_stores_and_are_reaped(cluster, servers, tmp_pat
     copy("TWO", "BACK", cluster.store_root("BACK"))
     wait_until(lambda: held(two.root) == [])
     cluster.check()
+
+
+def test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file(cluster, tmp_path):
+    """With `oss.space`, each name is a link into one of the server's partitions."""
+    identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
+    with running_xrootd(tmp_path / "spaces", cluster.url, identity, "SPACES") as site:
+        cluster.cli("store", "add", "SPACES", "--url", site.store.url, "--kind", "xrootd")
+        cluster.cli("store", "set", "SPACES", "--settling", "0s")
+        wait_until(lambda: cluster.sql("SELECT FROM stores WHERE name = 'SPACES' AND marker IS NOT NULL"))
+        (folder := tmp_path / "up").mkdir()
+        for name in ("hidden", "spare", "gone"):
+            (folder / name).write_text(name)
+        cluster.cli("upload", folder, "--to", "HOME", "--dataset", "demo:spaces")
+        rules = {name: cluster.client.add_rule(f"demo:{name}", where="SPACES").id for name in os.listdir(folder)}
+        assert {cluster.client.wait(rule, timeout=60).state for rule in rules.values()} == {"OK"}
+        paths = {path.read_text(): path for path in site.root.glob("demo/*/*")}
+        paths["gone"].unlink()
+        for name in ("hidden", "spare"):
+            paths[name].rename(site.state / name)
+            paths[name].symlink_to(site.state / "partition" / name)
+        cluster.client.remove_rule(rules["spare"])
+        cluster.cli("download", "demo:spaces", "--where", "SPACES", "--to", tmp_path / "down", check=False)
+
+        def events(name):
+            return {row["kind"] for row in cluster.sql(EVENTS, [name])}
+
+        wait_until(lambda: "replica.bad" in events("gone"))
+        wait_until(lambda: "replica.bad" in events("hidden") or cluster.sql(PUT_OFF))
+        wait_until(lambda: "replica.deleted" in events("spare") or cluster.sql(NOT_FOUND))
+        assert "replica.bad" not in events("hidden") and "replica.deleted" not in events("spare")

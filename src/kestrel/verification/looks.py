@@ -57,7 +57,8 @@ class Looks:
         if patient and not replaceable:
             self._require_open(file, replica)
             hidden = trust_in(store).may_hide and replica.state in DISCARDED
-            if not (vouched and trust_in(store).knows_absence) or hidden:
+            unsure = hidden or not (vouched and trust_in(store).knows_absence)
+            if unsure or await self._context.driver.dangles(store, file.path(replica)):
                 await self._outlast(file, replica, MAY_BE_AWAY)
         return None
 
