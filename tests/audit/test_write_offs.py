@@ -1,5 +1,6 @@
 """A file is written off only if each of its remains is known to have no good bytes. The rescue looks for those."""
 
+import asyncio
 import os
 from contextlib import suppress
 
@@ -260,3 +261,27 @@ async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online
     answer = Locality.TAPE
     assert await spare_goes() == (online is Locality.DISK_AND_TAPE)
     assert bool((await rig.file("f")).at(rig.store("T").id, ReplicaState.BAD)) == (online is Locality.DISK)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KL5-write-off-at-silent-store")
+async def test_good_bytes_are_not_written_off_at_a_store_that_was_wrongly_declared_dead(rig, audit):
+    await rig.upload("f", "A")
+    await lost_long_ago(rig, audit, "A")
+    await drain(rig, "A", dead=True)
+    set_fault(rig.sites["A"].state, "down")
+    assert await refusal(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-KL1-rotten-large-witnesses")
+async def test_a_tape_copy_that_has_rotted_behind_its_checksum_is_no_witness(rig):
+    doubts = Doubts(rig)
+    await rig.upload("f", "T", LARGE)
+    while not (await step(rig, Verifier(rig.context).confirm_on_tape, "T")).available:
+        await asyncio.sleep(0.1)
+    file = await doubts.leave_spare("f", "A", keep="T", data=LARGE)
+    before = (path := rig.on_disk("f")["T"]).stat()
+    path.write_bytes(bytes(len(LARGE)))
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with suppress(Later):
+        await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert "A" in rig.on_disk("f")

@@ -5,9 +5,11 @@ from datetime import timedelta
 
 import pytest
 
+from kestrel.catalogue.copies import loose_paths
 from kestrel.catalogue.lifecycle import early_paths, uploads
 from kestrel.daemons import reaper
 from kestrel.decisions import transitions
+from kestrel.model.files import ReplicaState
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.verification.sweeper import sweep
@@ -90,3 +92,19 @@ async def test_a_store_without_its_mount_does_not_end_the_watch(start):
     await asyncio.sleep(1)
     await sweep_now(rig, tokens_over=True)
     assert await rig.value("SELECT count(*) FROM loose_paths") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KP5-late-copy-of-a-dead-mover")
+async def test_a_copy_that_a_dying_mover_sends_after_its_path_is_off_the_record_is_deleted(start):
+    rig = await start()
+    file = await rig.upload("f", "A")
+    attempt = transitions.begin(file, rig.store("B").id, ReplicaState.COPYING)
+
+    async def give_up(tx):
+        loose_paths.watch_copy(tx, file, attempt)
+
+    await rig.db.run(give_up)
+    await sweep_now(rig, tokens_over=True)
+    await rig.context.driver.copy(rig.store("A"), file.path(*file.available), rig.store("B"), file.path(attempt))
+    await sweep_now(rig)
+    assert not rig.files_at("B")
