@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
 from hashlib import blake2b
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -45,6 +45,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
 
             async with witnesses.called(url_of, restores, line) as sparing:
                 notes = await reprieves.repeat(db, sparing, note)
+                notes += chain(*await sparing.each(lambda _, old: differences.protect(db, old)))
             async with witnesses.called(url_of, restores) as listing:
                 await listing.each(list_losses)
         await db.run(partial(ledger.note_compared, restores=restores))

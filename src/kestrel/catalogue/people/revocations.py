@@ -37,13 +37,16 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
     if newer.keys:  # Only someone with the catalogue's own password can add one.
         await tx.execute(SQL.drop_keys)
         await tx.for_all(SQL.add_keys, newer.keys)
+    newcomers = await tx.for_all(SQL.add_shut_out, newer.accounts)
     await tx.for_all(SQL.note_leavers, newer.leavers)
     # With no hash at all, the grid file's first password would be set again.
     unknown = await passwords.hashed(secrets.token_hex())
     identities, accounts, hashes = ([row[column] for row in newer.members] for column in range(3))
+    locked = await tx.column(SQL.lock, identities, hashes, unknown, ROOT)
+    locked += await tx.column(SQL.add_locked, identities, hashes, unknown)
     return [
-        *(f"{name} stays shut out." for (name,) in await tx.for_all(SQL.shut_out, newer.accounts)),
+        *(f"{name} stays shut out." for (name,) in (*newcomers, *await tx.for_all(SQL.shut_out, newer.accounts))),
         *(f"{name} is still no administrator." for (name,) in await tx.for_all(SQL.demote, newer.accounts)),
         *(f"{who} stays out of {name}." for who, name in await tx.rows(SQL.drop_members, identities, accounts, ROOT)),
-        *(f"{who} needs a new password." for who in await tx.column(SQL.lock, identities, hashes, unknown, ROOT)),
+        *(f"{who} needs a new password." for who in locked),
     ]

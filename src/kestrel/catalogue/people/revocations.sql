@@ -5,7 +5,7 @@ SELECT created_at FROM accounts WHERE name = $1;
 SELECT id, private_pem, signs_from FROM signing_keys;
 
 -- name: accounts
-SELECT name, status, admin FROM accounts;
+SELECT name, status, admin, kind FROM accounts;
 
 -- name: members
 SELECT i.name, a.name, i.password_hash
@@ -20,16 +20,27 @@ DELETE FROM signing_keys;
 -- name: add_keys
 INSERT INTO signing_keys SELECT * FROM unnest($1::text[], $2::text[], $3::timestamptz[]);
 
+-- name: add_shut_out
+INSERT INTO accounts (name, kind, status)
+SELECT name, kind, 'suspended' FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
+WHERE status <> 'active' AND name NOT IN (SELECT name FROM accounts) RETURNING name;
+
+-- name: add_locked
+-- The grid file's first password would otherwise be set again.
+INSERT INTO identities (name, password_hash)
+SELECT DISTINCT name, $3::text FROM unnest($1::text[], $2::text[]) n (name, hash) WHERE hash IS NOT NULL
+ON CONFLICT DO NOTHING RETURNING name;
+
 -- name: note_leavers
 INSERT INTO leavers SELECT n.name, a.id FROM unnest($1::text[], $2::text[]) n (name, account)
 JOIN accounts a ON a.name = n.account ON CONFLICT DO NOTHING;
 
 -- name: shut_out
-UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[], $3::bool[]) n (name, status, admin)
+UPDATE accounts a SET status = 'suspended' FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
 WHERE a.name = n.name AND a.status = 'active' AND n.status <> 'active' RETURNING a.name;
 
 -- name: demote
-UPDATE accounts a SET admin = false FROM unnest($1::text[], $2::text[], $3::bool[]) n (name, status, admin)
+UPDATE accounts a SET admin = false FROM unnest($1::text[], $2::text[], $3::bool[], $4::text[]) n (name, status, admin, kind)
 WHERE a.name = n.name AND a.admin AND NOT n.admin RETURNING a.name;
 
 -- name: drop_members

@@ -1,5 +1,6 @@
 """What a replaced catalogue has otherwise than the backup, of things that carry no date. It takes a pass over both."""
 
+import json
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -8,6 +9,7 @@ import asyncpg
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import stores
 from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER, SETTINGS
@@ -20,6 +22,28 @@ _PAGED = (
     ("attachment", "detachment", SQL.contents, (0, 0), SQL.other_members),
     ("attachment", "detachment", SQL.links, (0, 0), SQL.other_members),
 )
+_STATED = [  # Of a store.
+    *("url", "tape", "attributes", "capacity", "cache", "settling", "max_inbound", "max_outbound", "can_read"),
+    *("can_write", "draining", "downtimes", "read_urls", "space_report", "kind", "token_base"),
+]
+
+
+async def protect(db: Database, replaced: Replaced) -> list[str]:
+    """Keeps what has been closed to deletion or made monotonic. Returns what it has changed, in words."""
+    undeletable = await replaced.read(lambda tx: tx.column(SQL.undeletable))
+    notes = [f"{name} stays closed to deletion." for name in await db.run(partial(_forbid_deletion, names=undeletable))]
+    count = 0
+    after: tuple[object, ...] = (0, 0)
+    while rows := await replaced.read(partial(_page, statement=SQL.monotonic, after=after)):
+        count += len(await db.run(partial(Tx.for_all, statement=SQL.make_monotonic, rows=[row[2:] for row in rows])))
+        after = rows[-1][:2]
+    return notes + [f"Collections that stay monotonic: {count:,}."] * bool(count)
+
+
+async def _forbid_deletion(tx: Tx, names: list[str]) -> list[str]:
+    laxer = [name for name, store in (await stores.hold(tx)).items() if name in names and store.can_delete]
+    await stores.save(tx, {name: {"can_delete": False} for name in laxer})
+    return laxer
 
 
 async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
@@ -31,6 +55,14 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
     for account, where in sorted(had.keys() | has.keys()):
         if (limit := had.get((account, where))) != has.get((account, where)):
             yield Lost("quota", where, account, limit or "none")
+    stated, restored = await replaced.read(_terms), await db.read(_terms)
+    for thing in sorted(stated.keys() & restored.keys()):
+        if changed := {key: value for key, value in stated[thing].items() if restored[thing][key] != value}:
+            yield Lost(*thing, json.dumps(changed, ensure_ascii=False))
+    async for name, owner, *_ in _differing(replaced, db, SQL.closed, (0, 0), SQL.other_open):
+        yield Lost("closing", name, owner)
+    async for name, owner, size, _ in _differing(db, replaced, SQL.unarrived, (0, 0), SQL.other_arrived):
+        yield Lost("file", name, owner, size)
     for given, taken, page, start, probe in _PAGED:
         async for name, owner, detail, _ in _differing(replaced, db, page, start, probe):
             yield Lost(given, name, owner, detail)
@@ -42,6 +74,10 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
 async def _settings(tx: Tx) -> dict[str, str]:
     given = await tx.rows(SQL.settings, [DELETION_PAUSED.key, RESTORED_AT.key, RESUME_AFTER.key])
     return {key: setting.default for key, setting in SETTINGS.items()} | {row[0]: row[1] for row in given}
+
+
+async def _terms(tx: Tx) -> dict[tuple[str, str, str], dict[str, object]]:
+    return {(kind, name, owner): json.loads(terms) for kind, name, owner, terms in await tx.rows(SQL.terms, _STATED)}
 
 
 async def _quotas(tx: Tx) -> dict[tuple[str, str], str]:

@@ -8,6 +8,41 @@ SELECT key, value FROM settings WHERE key <> ALL($1::text[]);
 SELECT a.name, l.expression, coalesce(l.bytes || ' bytes', 'unlimited')
 FROM limits l JOIN accounts a ON a.id = l.account WHERE a.status <> 'deleted';
 
+-- name: terms
+-- What an operator states of a store or a subscription.
+SELECT 'store change', name, '', (
+    SELECT jsonb_object_agg(key, value)::text FROM jsonb_each(to_jsonb(s)) WHERE key = ANY($1::text[])) FROM stores s
+UNION ALL SELECT 'subscription change', s.name, a.name,
+    jsonb_build_object('filter', filter, 'rules', rules, 'active', active, 'priority', priority, 'expires_at', expires_at)::text
+FROM subscriptions s JOIN accounts a ON a.id = s.account;
+
+-- name: closed
+SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)
+WHERE (c.id, 0) > ($1, $2) AND NOT c.open ORDER BY c.id LIMIT $3;
+
+-- name: other_open
+SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), '', false
+FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name) JOIN collections c USING (id) WHERE c.open;
+
+-- name: unarrived
+SELECT id, 0, scope, name FROM dids WHERE (id, 0) > ($1, $2) AND state::text = 'provisional' ORDER BY id LIMIT $3;
+
+-- name: other_arrived
+SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner), d.bytes || ' bytes', false
+FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
+WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas r WHERE r.file = d.id AND r.state = 'archiving');
+
+-- name: undeletable
+SELECT name FROM stores WHERE NOT can_delete;
+
+-- name: monotonic
+SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)
+WHERE (c.id, 0) > ($1, $2) AND c.monotonic ORDER BY c.id LIMIT $3;
+
+-- name: make_monotonic
+UPDATE collections c SET monotonic = true FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
+WHERE c.id = d.id AND NOT c.monotonic RETURNING c.id;
+
 -- name: metadata
 SELECT m.did, m.key, d.scope, d.name, m.key, m.value::text FROM metadata m JOIN names d ON d.id = m.did
 WHERE (m.did, m.key) > ($1, $2) ORDER BY m.did, m.key LIMIT $3;

@@ -1,0 +1,76 @@
+"""What was protected, confirmed or shut out after a backup, beyond the orders on data."""
+
+import csv
+import json
+import zlib
+from pathlib import Path
+
+import pytest
+import requests
+
+from kestrel.model.errors import CannotAuthenticate
+from tests.launcher.test_after_restore import GRID, cluster, upload  # noqa: F401
+
+
+def restore(cluster, folder):  # noqa: F811
+    """What it lists as lost, by kind and name."""
+    with Path(cluster.json("restore", folder, "--yes")["lost_list"]).open() as file:
+        return {(row["kind"], row["name"]): row["detail"] for row in csv.DictReader(file)}
+
+
+def test_protections_stay_and_other_changes_are_listed(cluster, tmp_path):  # noqa: F811
+    upload(cluster.client, tmp_path, "demo:closed", "one")
+    upload(cluster.client, tmp_path, "demo:growing", "two")
+    cluster.cli("subscription", "add", "raw", "one copy on tape", "--match", "scope=ada")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("store", "set", "B", "--no-delete", "--attribute", "tier=3")
+    cluster.cli("dataset", "close", "demo:closed")
+    cluster.client.put("/dids/demo/growing/status", {"monotonic": True})
+    cluster.sql("""UPDATE subscriptions SET filter = '{"scope": ["demo"]}'""")
+    lost = restore(cluster, tmp_path / "backup")
+    assert not cluster.client.get("/rses/B")["availability_delete"]
+    assert cluster.client.get("/dids/demo/growing")["monotonic"]
+    assert lost.keys() == {("store change", "B"), ("subscription change", "raw"), ("closing", "demo:closed")}
+    assert json.loads(lost["store change", "B"]).keys() == {"attributes"}
+
+
+def test_someone_who_came_and_was_shut_out_since_stays_out(cluster, tmp_path):  # noqa: F811
+    cluster.cli("backup", tmp_path / "backup")
+    (grid := tmp_path / "grid.toml").write_text(GRID + '[accounts.eve]\npassword = "1"\n[accounts.raj]\npassword = "1"')
+    cluster.cli("apply", grid, "--yes")
+    cluster.cli("account", "suspend", "eve")
+    restore(cluster, tmp_path / "backup")
+    cluster.cli("apply", grid, "--yes")
+    assert cluster.client.get("/accounts/eve")["status"] == "SUSPENDED"
+    with pytest.raises(CannotAuthenticate):  # He may have replaced it.
+        cluster.client_as("raj", "1").get("/accounts/whoami")
+
+
+def start_upload(cluster, name, data):  # noqa: F811
+    file = {"did": f"demo:{name}", "bytes": len(data), "adler32": f"{zlib.adler32(data):08x}"}
+    return cluster.client.post("/v1/uploads", {"store": "A", "files": [file]})[0]
+
+
+def finish(cluster, ticket):  # noqa: F811
+    return cluster.client.post("/v1/uploads/finish", {"attempts": [ticket["attempt"]]})[0]["state"]
+
+
+def test_an_attempt_is_not_confirmed_by_a_file_that_has_got_its_id(cluster, tmp_path):  # noqa: F811
+    cluster.cli("backup", tmp_path / "backup")
+    first = start_upload(cluster, "first", b"first")
+    restore(cluster, tmp_path / "backup")
+    second = start_upload(cluster, "second", b"second")
+    assert requests.put(second["url"], b"second", verify=cluster.ca_file).ok
+    assert (finish(cluster, second), finish(cluster, first)) == ("available", "failed")
+
+
+def test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed(cluster, tmp_path):  # noqa: F811
+    ticket = start_upload(cluster, "late", b"late")
+    start_upload(cluster, "never", b"never")
+    cluster.cli("backup", tmp_path / "backup")
+    assert requests.put(ticket["url"], b"late", verify=cluster.ca_file).ok
+    assert finish(cluster, ticket) == "available"
+    cluster.store_root("A")  # Until the client's path has gone.
+    assert restore(cluster, tmp_path / "backup").keys() == {("file", "demo:late")}
+    cluster.cli("recover")
+    assert next(cluster.client.replicas("demo:late")).states == {"A": "AVAILABLE"}
