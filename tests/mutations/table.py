@@ -410,7 +410,7 @@ MUTATIONS = {
     ),
     "new-file-patience": skipping(
         "verification/looks.py",
-        "not (vouched and trust_in(store).knows_absence) or hidden",
+        "hidden or not (vouched and trust_in(store).knows_absence)",
         "catalogue/test_endings_and_stores.py::test_an_unverified_upload_outlasts_a_data_server_that_is_away",
     ),
     "marker-before-check": Mutation(
