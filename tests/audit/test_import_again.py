@@ -30,6 +30,7 @@ class SmallRucio(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Answering)
         self.cluster, self.folder, self.name = cluster, folder, f"u{secrets.token_hex(4)}"
         self.files, self.rules, self.attributes, self.stores = {}, [], [], ["A", "B"]
+        self.store_attributes = {}
         self.open, self.limit, self.failing = True, 10**6, None
         self.reading_at_b = "davs"  # Or "srm", which Rucio then prefers, or None if only its transfers may read.
 
@@ -81,6 +82,8 @@ class SmallRucio(ThreadingHTTPServer):
                 address = {"scheme": "davs", "hostname": "127.0.0.1", "port": self.server_port, "prefix": "/data/"}
                 on = {f"availability_{one}": store != "SHUT" for one in ("read", "write", "delete")}
                 return [on | {"rse_type": "DISK", "protocols": [address | {"domains": {"wan": wan}}]}]
+            case ["rses", _, "attr"]:
+                return [self.store_attributes]
             case ["rses", store, "lfns2pfns"]:
                 return [{did: self.url(store, did.partition(":")[2]) for did in query["lfn"]}]
             case ["accounts"]:
@@ -234,3 +237,30 @@ def test_a_repeat_does_not_check_again_what_kestrel_lists(rucio):
     assert rucio.run() == {}
     (rucio.cluster.store_root("A") / rucio.name / "old-first").unlink()
     assert rucio.run() == {}
+
+
+@pytest.mark.parametrize("removed", [False, True])
+def test_a_repeat_reports_what_was_changed_here_and_follows_what_was_changed_there(rucio, removed):
+    client, cli, key = rucio.cluster.client, rucio.cluster.cli, rucio.name
+    rucio.add_file("second")
+    rucio.store_attributes = {key: 1}
+    assert rucio.run() == {}
+    rucio.store_attributes, rucio.limit = {key: 2}, 10**7
+    assert rucio.run() == {} and client.store("A")["attributes"][key] == "2"
+    if removed:
+        client.delete(f"/rses/A/attr/{key}")
+        client.delete(f"/accounts/{key}/limits/global/A")
+    else:
+        cli("store", "set", "A", "--attribute", f"{key}=3")
+        cli("quota", "set", key, "A", "1kB")
+    client.detach(f"{key}:run", f"{key}:first")
+    assert rucio.run().keys() == {f"attribute {key} of A", f"limit of {key} on A", f"members of {key}:run"}
+    limits = {one["expression"]: one["limit"] for one in client.get("/v1/quotas", account=key)}
+    assert (client.store("A")["attributes"].get(key), limits.get("A")) == ((None, None) if removed else ("3", 1000))
+    assert limits["B"] == 10**7 and [file.did for file in client.files(f"{key}:run")] == [f"{key}:second"]
+
+
+def test_a_file_with_an_unfit_name_is_reported_and_stops_nothing(rucio):
+    rucio.add_file("mu+mu.root")
+    assert f"file {rucio.name}:mu+mu.root" in rucio.run()
+    assert [file.did for file in rucio.cluster.client.files(f"{rucio.name}:run")] == [f"{rucio.name}:first"]

@@ -12,7 +12,7 @@ from kestrel.client import Client
 from kestrel.client.connections import Server
 from kestrel.client.naming import name_files
 from kestrel.client.stores import Stores
-from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.errors import DataIdentifierNotFound, ServiceUnavailable
 from kestrel.model.names import Did
 
 GRID = """
@@ -208,3 +208,19 @@ def test_an_upload_outlasts_a_store_that_is_down_for_some_seconds(cluster, run):
     done = cluster.client.upload([file], to="SPARE", dataset=run.did)
     back.join()
     assert (len(done.sent), done.failed) == (1, {})
+
+
+def test_a_refused_detachment_is_refused_after_a_lost_answer_too(cluster, run, monkeypatch):
+    names = cluster.client.upload(run.folder, to="HOME", dataset=run.did).sent
+    cluster.client.detach(run.did, names[:1])
+    lost = lose_one_answer(monkeypatch, lambda method, *_: method == "DELETE")
+    with pytest.raises(DataIdentifierNotFound):
+        cluster.client.detach(run.did, names[:1])
+    assert lost
+
+
+def test_a_download_of_a_file_that_is_still_settling_asks_for_a_repeat(cluster, run):
+    cluster.cli("store", "set", "UNSYNCED", "--settling", "1h")
+    cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did, patience=0)
+    result = cluster.cli("download", run.did, "--to", run.out, check=False)
+    assert (result.returncode, "UNSYNCED has yet to confirm" in result.stderr) == (75, True)

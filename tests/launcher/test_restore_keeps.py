@@ -75,3 +75,12 @@ def test_an_upload_that_was_open_at_the_backup_and_confirmed_since_is_listed(clu
     assert restore(cluster, tmp_path / "backup").keys() == {("file", "demo:late")}
     cluster.cli("recover")
     assert next(cluster.client.replicas("demo:late")).states == {"A": "AVAILABLE"}
+
+
+@pytest.mark.parametrize("change", ["oidc.issuer=", "oidc.audience=narrower"])
+def test_an_issuer_or_a_proxy_that_is_no_longer_trusted_as_it_was_is_switched_off(cluster, tmp_path, change):  # noqa: F811
+    cluster.cli("settings", "set", "oidc.issuer=https://127.0.0.1:1/", "api.proxies=192.0.2.1")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("settings", "set", change, "api.proxies=192.0.2.2")
+    restore(cluster, tmp_path / "backup")
+    assert not cluster.sql("SELECT FROM settings WHERE key IN ('oidc.issuer', 'api.proxies') AND value <> ''")

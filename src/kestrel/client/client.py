@@ -190,15 +190,12 @@ class Client(Transport):
 
         def send(some: list[dict[str, str]]) -> None:
             nonlocal detached
-            doubts = self.doubts
             try:
                 self.delete(route("dids", *_did(parent), "dids"), {"dids": some})
             except DataIdentifierNotFound as refusal:
-                own = self.doubts > doubts  # A try whose answer was lost has done it.
-                if refusal.details.get("members") != 0 or (detached and not own):
+                if refusal.details.get("members") != 0 or detached:
                     raise
-                if not own:
-                    return refusals.append(refusal)
+                return refusals.append(refusal)
             detached += len(some)
 
         _in_calls(children, "detached", send)

@@ -5,14 +5,18 @@ Nothing is granted from the replaced catalogue, since an intruder may be the rea
 
 import secrets
 from datetime import datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import settings
 from kestrel.catalogue.people import passwords
 from kestrel.model.accounts import ROOT
+from kestrel.model.settings import API_PROXIES, OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE, Setting
 
 SQL = statements_beside(__file__)
+
+_TRUST: tuple[tuple[Setting[Any], ...], ...] = ((OIDC_ISSUER, OIDC_AUDIENCE, OIDC_SCOPE), (API_PROXIES,))
 
 Rows = list[tuple[object, ...]]
 
@@ -23,11 +27,13 @@ class Access(NamedTuple):
     accounts: Rows
     members: Rows
     leavers: Rows
+    trust: dict[str, str]  # The settings that say whose word on a caller is believed.
 
 
 async def read(tx: Tx) -> Access:
-    tables = [list(map(tuple, await tx.rows(query))) for query in (SQL.keys, SQL.accounts, SQL.members, SQL.leavers)]
-    return Access(await tx.value(SQL.founded_at, ROOT), *tables)
+    queries = (SQL.keys, SQL.accounts, SQL.members, SQL.leavers)
+    keys, accounts, members, leavers = [list(map(tuple, await tx.rows(query))) for query in queries]
+    return Access(await tx.value(SQL.founded_at, ROOT), keys, accounts, members, leavers, await _trust(tx))
 
 
 async def repeat(tx: Tx, newer: Access) -> list[str]:
@@ -49,4 +55,18 @@ async def repeat(tx: Tx, newer: Access) -> list[str]:
         *(f"{name} is still no administrator." for (name,) in await tx.for_all(SQL.demote, newer.accounts)),
         *(f"{who} stays out of {name}." for who, name in await tx.rows(SQL.drop_members, identities, accounts, ROOT)),
         *(f"{who} needs a new password." for who in locked),
+        *await _distrust(tx, newer.trust),
     ]
+
+
+async def _trust(tx: Tx) -> dict[str, str]:
+    stated = {row["key"]: row["value"] for row in await tx.rows(SQL.settings)}
+    return {one.key: stated.get(one.key, one.default) for group in _TRUST for one in group}
+
+
+async def _distrust(tx: Tx, newer: dict[str, str]) -> list[str]:
+    older = await _trust(tx)
+    changed = [group[0].key for group in _TRUST if any(older[one.key] != newer[one.key] for one in group)]
+    off = {key: "" for key in changed if older[key]}
+    await settings.change(tx, off)
+    return [f"{key} is switched off, since what it trusts was changed after the backup." for key in off]

@@ -14,6 +14,9 @@ FROM memberships m JOIN identities i ON i.id = m.identity JOIN accounts a ON a.i
 -- name: leavers
 SELECT l.name, a.name FROM leavers l JOIN accounts a ON a.id = l.account;
 
+-- name: settings
+SELECT key, value FROM settings;
+
 -- name: drop_keys
 DELETE FROM signing_keys;
 

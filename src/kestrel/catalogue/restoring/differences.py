@@ -57,7 +57,8 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
             yield Lost("quota", where, account, limit or "none")
     stated, restored = await replaced.read(_terms), await db.read(_terms)
     for thing in sorted(stated.keys() & restored.keys()):
-        if changed := {key: value for key, value in stated[thing].items() if restored[thing][key] != value}:
+        changed = {key: value for key, value in stated[thing].items() if restored[thing][key] != value}
+        if changed and changed != {"kind": None}:  # A restore states the kinds of stand-ins.
             yield Lost(*thing, json.dumps(changed, ensure_ascii=False))
     async for name, owner, *_ in _differing(replaced, db, SQL.closed, (0, 0), SQL.other_open):
         yield Lost("closing", name, owner)

@@ -31,7 +31,8 @@ WHERE (c.dataset, c.file) > ($1, $2) AND greatest(d.created_at, f.created_at) > 
 ORDER BY c.dataset, c.file LIMIT $4;
 
 -- name: members_among
-SELECT file FROM contents WHERE dataset = $1 AND file = ANY($2::bigint[]);
+SELECT file FROM contents WHERE dataset = $1 AND file = ANY($2::bigint[])
+UNION ALL SELECT child FROM links WHERE parent = $1 AND child = ANY($2::bigint[]);
 
 -- name: erased
 SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)

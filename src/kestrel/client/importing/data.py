@@ -14,7 +14,7 @@ from kestrel.client.importing.rules import RuleImport
 from kestrel.client.importing.source import Rucio, did_of
 from kestrel.client.transport import route
 from kestrel.model.errors import DataIdentifierNotFound
-from kestrel.model.names import Did
+from kestrel.model.names import Did, parse_did
 
 THREADS = 4
 BATCH = 500
@@ -56,7 +56,13 @@ class DataImport:
         return described
 
     def _import_files(self, names: list[str]) -> None:
-        if not (files := self._described(names)):
+        for name in names:
+            self._left_out.add(name)
+            with self._ledger.trying(f"file {name}"):
+                parse_did(name)
+                self._left_out.remove(name)
+        fit = [name for name in names if name not in self._left_out]
+        if not fit or not (files := self._described(fit)):
             return
         theirs, entries = self._replicas_of(files), defaultdict(list)
         verified = self._listed_already(files) & theirs.keys()
@@ -132,13 +138,21 @@ class DataImport:
             with self._ledger.trying(f"members of {did}"):
                 members = [did_of(one) for one in self._rucio.values(route("dids", *_named(did).values(), "dids"))]
                 present = [member for member in members if member not in self._left_out]
+                present, detached = self._without_detached(did, present)
                 self._kestrel.attach(did, present)
                 self._ledger.count("memberships", len(present))
                 if len(present) < len(members):
                     lacking = f"{len(members) - len(present):,} of its {len(members):,} members"
-                    self._ledger.problems[f"members of {did}"] = f"It lacks {lacking}, and was left open."
+                    why = f" Some were detached in Kestrel, such as {min(detached)}." if detached else ""
+                    self._ledger.problems[f"members of {did}"] = f"It lacks {lacking}, and was left open.{why}"
                 elif not described[did]["is_open"]:
                     self._kestrel.close_dataset(did)
+
+    def _without_detached(self, parent: str, members: list[str]) -> tuple[list[str], set[str]]:
+        detached = set()
+        for some in batches(members, BATCH):
+            detached.update(self._kestrel.post("/v1/import/detached", {"parent": parent, "members": some}))
+        return [member for member in members if member not in detached], detached
 
 
 def _in_batches(names: Iterable[str], size: int, work: Callable[[list[str]], None]) -> None:

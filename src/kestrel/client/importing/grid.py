@@ -3,7 +3,9 @@
 import math
 import re
 import threading
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -11,6 +13,7 @@ from kestrel.client.importing.ledger import Ledger
 from kestrel.client.importing.source import Rucio
 from kestrel.client.transport import Transport, route
 from kestrel.model.errors import Duplicate, UnsupportedOperation
+from kestrel.model.grid_file import as_text
 from kestrel.model.urls import single_slashes
 
 SWITCHES = ("availability_read", "availability_write", "availability_delete")
@@ -26,13 +29,14 @@ class GridImport:
         self._adding_account = threading.Lock()
         self._roots: dict[str, list[str]] = {}  # By store: what may stand before a replica's path in its URL.
         self._protocols: dict[str, list[dict[str, Any]]] = {}
+        self._taken: dict[str, str] = kestrel.get("/v1/import/values")
 
     def run(self) -> list[str]:
         """Returns the scopes."""
-        urls = {store["name"]: store["url"] for store in self._kestrel.get("/v1/stores")}
+        known = {store["name"]: store for store in self._kestrel.get("/v1/stores")}
         for name in [rse["rse"] for rse in self._rucio.values("/rses/")]:
             with self._ledger.trying(f"store {name}"):
-                self._import_store(name, urls.get(name))
+                self._import_store(name, known.get(name, {}).get("url"), known.get(name, {}).get("attributes", {}))
         for account in self._rucio.values("/accounts/"):
             self.require_account(account["account"])
         scopes = []
@@ -60,7 +64,7 @@ class GridImport:
                 return self.path_at(store, self._rucio.get(route("rses", store, "lfns2pfns"), **question)[did])
         return None
 
-    def _import_store(self, name: str, url: str | None) -> None:
+    def _import_store(self, name: str, url: str | None, stated: dict[str, str]) -> None:
         """A store that Kestrel has already keeps its address and its switches."""
         rse = self._rucio.get(route("rses", name))
         if url is None:
@@ -79,9 +83,21 @@ class GridImport:
         self._roots[name] = sorted(roots, key=len, reverse=True)
         for key, value in self._rucio.get(route("rses", name, "attr") + "/").items():
             if key != name and not _SECRET.search(key):
-                with self._ledger.trying(f"attribute {key} of {name}"):
-                    self._kestrel.post(route("rses", name, "attr", key), {"value": value})
+                take = partial(self._kestrel.post, route("rses", name, "attr", key), {"value": value})
+                self._follow(f"attribute {key} of {name}", as_text(value), stated.get(key), take)
         self._ledger.count("stores")
+
+    def _follow(self, thing: str, theirs: str, ours: str | None, take: Callable[[], object]) -> None:
+        """Takes Rucio's value only if ours is still what an import last took."""
+        with self._ledger.trying(thing):
+            if ours not in (theirs, self._taken.get(thing)):
+                raise UnsupportedOperation(
+                    f"It is {theirs} in Rucio, and {ours or 'not set'} in Kestrel. Change either."
+                )
+            if ours != theirs:
+                take()
+            if self._taken.get(thing) != theirs:
+                self._kestrel.post("/v1/import/values", {"thing": thing, "value": theirs})
 
     def require_account(self, name: str) -> None:
         """Rucio lists only active accounts, and the others may still own something."""
@@ -121,11 +137,15 @@ class GridImport:
             limits[expression] = min(limit["limit"], limits.get(expression, math.inf))
         ours = {one["expression"]: one["limit"] for one in self._kestrel.get("/v1/quotas", account=name)}
         for expression, size in limits.items():
-            with self._ledger.trying(f"limit of {name} on {expression}"):
-                if (limit := ours.get(expression, -1)) is not None and limit < size:  # An operator may have raised it.
-                    body = {"bytes": -1 if size == math.inf else int(size)}
-                    self._kestrel.post(path + route("limits", "global", expression), body)
-                self._ledger.count("limits")
+            limit = ours.get(expression, -1)
+            if limit is not None and limit <= size:  # An operator may have raised it.
+                body = {"bytes": -1 if size == math.inf else int(size)}
+                take = partial(self._kestrel.post, path + route("limits", "global", expression), body)
+                theirs_in_words = "unlimited" if size == math.inf else f"{int(size)} bytes"
+                self._follow(
+                    f"limit of {name} on {expression}", theirs_in_words, None if limit < 0 else f"{limit} bytes", take
+                )
+            self._ledger.count("limits")
 
 
 def _web_protocol(rse: dict[str, Any]) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from kestrel.api.merging import attempt
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.uploads import Md5, Size
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.admin import imported
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
@@ -22,6 +23,7 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
+from kestrel.catalogue.restoring import refilling
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import AccountNotFound, DataIdentifierAlreadyExists, KestrelError, ServiceUnavailable
@@ -146,6 +148,34 @@ async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
 async def pause_for_import(call: Call, body: Pause) -> None:
     """Stops all expiry, erasure and deletion. Once the import has finished, for a delete token's life at least."""
     await call.write(restore.finish_import if body.finished else restore.begin_import)
+
+
+class Taken(Input):
+    thing: Annotated[str, msgspec.Meta(max_length=2000)]
+    value: Annotated[str, msgspec.Meta(max_length=10_000)]
+
+
+class Members(Input):
+    parent: str
+    members: Annotated[list[str], msgspec.Meta(max_length=MOST_HELD)]
+
+
+@route("GET", "/v1/import/values", Who.ADMIN)
+async def list_imported_values(call: Call) -> dict[str, str]:
+    """Each attribute and limit as an import last found it in Rucio."""
+    return await call.read(imported.values)
+
+
+@route("POST", "/v1/import/values", Who.ADMIN)
+async def note_imported_value(call: Call, body: Taken) -> None:
+    await call.write(lambda tx: imported.note(tx, {body.thing: body.value}))
+
+
+@route("POST", "/v1/import/detached", Who.ADMIN)
+async def list_detached(call: Call, body: Members) -> list[str]:
+    """Those of the members that were detached from the parent here, as far as the history goes back."""
+    parent, members = parse_did(body.parent), list(map(parse_did, body.members))
+    return sorted(map(str, await call.read(lambda tx: refilling.detached(tx, parent, members))))
 
 
 @route("POST", "/v1/import/collections", Who.ADMIN)
