@@ -285,3 +285,14 @@ async def test_a_tape_copy_that_has_rotted_behind_its_checksum_is_no_witness(rig
     with suppress(Later):
         await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
     assert "A" in rig.on_disk("f")
+
+
+@pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])
+async def test_a_reading_that_belies_the_stores_checksum_permits_a_write_off_only_once_it_has_lasted(rig, audit, data):
+    await rig.upload("f", "A", data)
+    await lost_long_ago(rig, audit, "A")
+    set_fault(rig.sites["A"].state, "corrupt")
+    await step(rig, Verifier(rig.context).rescue, "A")
+    assert "may not be lost" in (await refusal(rig) or "")
+    await audit.sql("UPDATE absences SET rotten_since = rotten_since - interval '25 hours'")
+    assert not await refusal(rig)

@@ -227,7 +227,10 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
     if subject.remains is Remains.SOUND:
         return f"{subject.name} is not lost: a store has its bytes, and they will be listed again"
     if subject.remains is Remains.UNREAD:
-        return f"{subject.name} may not be lost: a store still shows it, and the verifier has yet to read it"
+        return (
+            f"{subject.name} may not be lost: a store still shows it, and the verifier has yet to read it "
+            "or, if the store's checksum is right, to find it wrong for verify.patience"
+        )
     if subject.remains is Remains.UNSEEN:
         return (
             f"{subject.name} may not be lost: a store that had it does not answer or may have a data server away, "

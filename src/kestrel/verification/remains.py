@@ -9,7 +9,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import absences
 from kestrel.decisions.ending import Remains
 from kestrel.model.files import File, Replica
-from kestrel.model.settings import READ_DIRECTLY
+from kestrel.model.settings import PATIENCE, READ_DIRECTLY
 from kestrel.model.tasks import Later
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
@@ -56,12 +56,17 @@ class Sifter:
         return not fault
 
     async def is_ruled_out(self, file: File, replica: Replica, facts: Facts) -> bool:
-        """By a late reading, since which its store shows no change."""
-        return await self._known_rotten(await self._described(file, replica, facts))
+        """By a late reading, since which its store shows no change.
+
+        If the store's checksum is right, the bytes may be spoilt only on their way, so that must have lasted.
+        """
+        span = await self._known_rotten(await self._described(file, replica, facts))
+        return span is not None and (bool(fault_in(file, facts)) or span >= self._context.db.grid[PATIENCE])
 
     async def _described(self, file: File, replica: Replica, facts: Facts) -> tuple[int, int, str]:
         node = await self._context.driver.describe(self._context.db.grid.stores[replica.store], file.path(replica))
-        return file.id, replica.incarnation, f"{facts.bytes} {facts.adler32:08x} {node and node.modified}"
+        shown = f"{facts.bytes} {facts.adler32:08x} {node and node.modified}"
+        return file.id, replica.incarnation, f"{shown} {replica.read_at}"  # A good reading ends a spell too.
 
 
 async def remains_of(context: Context, lost: Collection[File]) -> dict[Replica, Remains]:
@@ -74,8 +79,9 @@ async def remains_of(context: Context, lost: Collection[File]) -> dict[Replica, 
             seen[replica] = Remains.NONE_SOUND
             return
         seen[replica] = Remains.UNREAD
-        if not context.db.grid.stores[replica.store].tape and file.bytes <= context.db.grid[READ_DIRECTLY]:
-            seen[replica] = Remains.SOUND if await sifter.is_sound(file, replica, facts) else Remains.NONE_SOUND
+        small = not context.db.grid.stores[replica.store].tape and file.bytes <= context.db.grid[READ_DIRECTLY]
+        if small and await sifter.is_sound(file, replica, facts):
+            seen[replica] = Remains.SOUND
         elif await sifter.is_ruled_out(file, replica, facts):
             seen[replica] = Remains.NONE_SOUND
 

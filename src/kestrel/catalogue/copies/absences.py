@@ -33,7 +33,7 @@ async def note_rot(tx: Tx, read: list[tuple[int, int, str]]) -> list[None]:
     return [None] * len(read)
 
 
-async def known_rotten(tx: Tx, shown: list[tuple[int, int, str]]) -> list[bool]:
-    """Whether each was found wrong in the last day, and its store describes it as it did then."""
-    rotten = set(map(tuple, await tx.for_all(SQL.known_rotten, shown)))
-    return [one in rotten for one in shown]
+async def known_rotten(tx: Tx, shown: list[tuple[int, int, str]]) -> list[timedelta | None]:
+    """For how long readings have found each wrong, if one did in the last day and its store describes it as then."""
+    spans = {tuple(row[:3]): row[3] for row in await tx.for_all(SQL.known_rotten, shown)}
+    return [spans.get(one) for one in shown]

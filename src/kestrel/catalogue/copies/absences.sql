@@ -11,13 +11,14 @@ ON CONFLICT (file, incarnation) DO UPDATE SET seen_at = now(),
 RETURNING file, incarnation, seen_at - since;
 
 -- name: note_rot
-INSERT INTO absences (file, incarnation, rotten_as, read_at)
-SELECT *, now() FROM unnest($1::bigint[], $2::bigint[], $3::text[])
+INSERT INTO absences (file, incarnation, rotten_as, read_at, rotten_since)
+SELECT *, now(), now() FROM unnest($1::bigint[], $2::bigint[], $3::text[])
 ON CONFLICT (file, incarnation) DO UPDATE SET seen_at = now(), since = absences.since + (now() - absences.seen_at),
+    rotten_since = CASE WHEN absences.rotten_as = excluded.rotten_as THEN absences.rotten_since ELSE now() END,
     rotten_as = excluded.rotten_as, read_at = now();
 
 -- name: known_rotten
-SELECT file, incarnation, rotten_as
+SELECT file, incarnation, rotten_as, read_at - rotten_since
 FROM unnest($1::bigint[], $2::bigint[], $3::text[]) shown (file, incarnation, rotten_as)
 JOIN absences USING (file, incarnation, rotten_as) WHERE read_at > now() - interval '1 day';
 
