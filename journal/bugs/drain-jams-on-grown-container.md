@@ -15,3 +15,4 @@ aside](work-set-aside.md): the sweep goes on, but that rule is not OK and the dr
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_a_large_rule_leaves_a_store_in_parts_and_keeps_apart_from_others` and
 the three beside it. The find's script no longer shows the bug.
+The test that is named was seen to fail with the fix taken out.

@@ -13,3 +13,4 @@ each part takes the turn by itself.
 it for up to 15 s.
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_a_large_rule_leaves_a_store_in_parts_and_keeps_apart_from_others`.
+The test that is named was seen to fail with the fix taken out.

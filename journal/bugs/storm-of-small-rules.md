@@ -12,3 +12,4 @@
 
 **Test:** `tests/catalogue/test_wide_containers.py`, `test_rules_that_are_stirred_at_once_are_announced_in_bounded_batches`. The
 find's script no longer shows the bug.
+The test that is named was seen to fail with the fix taken out.

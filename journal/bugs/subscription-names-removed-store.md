@@ -12,3 +12,4 @@ then no choice.
 **Cost:** A subscription that needs that very store is still refused, and shown so.
 
 **Test:** `tests/catalogue/test_subscriptions.py`, `test_a_subscription_outlives_a_store_that_it_names`.
+The test that is named was seen to fail with the fix taken out.

@@ -155,7 +155,8 @@ class _Coverage:
         if not rule.in_parts or rule.stores is not None:
             return False
         if rule.id not in self._judges:  # It knows nothing of room, which is read only if it matters.
-            self._judges[rule.id] = planning.placer_for(rule.terms, self._grid, avoid=rule.avoid)
+            avoid = rule.avoid if rule.in_parts == parts.MOVING else ()  # They may have room again by now.
+            self._judges[rule.id] = planning.placer_for(rule.terms, self._grid, avoid=avoid)
         return set(self._judges[rule.id].keeps(unit) or ()) != set(unit.current) or not unit.current
 
     def _move(self, rule: Rule, unit: Unit, left: Budget) -> None:
