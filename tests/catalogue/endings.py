@@ -104,6 +104,8 @@ class Model:
         own = account in self.owners(child) | self.admins and self.owners(child) & self.owners(parent)
         if own and child in self.orders and self.orders[child].begins <= self.now:
             self.orders[child].withdrawn = True
+            if (lifetime := self.orders[child].displaced) and lifetime.begins <= self.now:
+                self.orders[child].displaced = None
 
     def may_write_off(self, name, account):
         kept = any(rule.locked or rule.account != account for rule in self.covering(name))

@@ -340,7 +340,7 @@ class History:
         raise AssertionError(f"an erasure never happens: {model.orders}")
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, 14}))  # In 14, an attachment withdraws a displaced lifetime too.
 async def test_data_ends_when_the_model_allows_it_and_never_else(rig, seed):
     history = History(rig, seed)
     await history.set_up()

@@ -6,6 +6,7 @@ It comes after the census, since a restore rightly takes back acknowledged write
 import asyncio
 import itertools
 import os
+import re
 import subprocess
 import sys
 import time
@@ -27,12 +28,14 @@ class Operator:
         self._recorder, self._numbers = recorder, itertools.count()
 
     def restore(self, backup, moment, stores, patience):
-        """Returns whether every step succeeded."""
+        """Returns whether deletion goes on again. That must be safe even if some files could not be recovered."""
         to = datetime.fromtimestamp(moment, UTC).isoformat()
-        steps = [["audit", "collect", store] for store in stores]
-        steps += [["recover", "--dir", self._folder], ["deletion", "resume"]]
-        restored = self._run(["restore", backup, "--to", to, "--yes", "--dir", self._folder], 0)
-        return restored and all(self._run(step, patience) for step in steps)
+        if not self._run(["restore", backup, "--to", to, "--yes", "--dir", self._folder], 0):
+            return False
+        for store in stores:
+            self._run(["audit", "collect", store], patience)
+        self._run(["recover", "--dir", self._folder], 0)  # It waits for the old catalogue's tokens.
+        return self._run(["deletion", "resume"], patience)
 
     def _run(self, arguments, patience):
         """It is repeated until it succeeds. Only its last outcome is recorded."""
@@ -63,11 +66,19 @@ async def take_census(user, lines, patience):
     await user.session.call("check", "POST", "/v1/check")
 
 
+def _misses_only_destroyed_files(h, call):
+    """`kestrel recover` rightly fails for a sole copy that a story has removed, and names each file on a line."""
+    held = {file_of(copy.path) for copy in h.copies.values() if copy.on_disk}
+    names = re.findall(rf"^  (?:{SCOPE}:)?(\S+)", call.answer or "", re.MULTILINE)
+    return names and all(name.startswith("sole-") and name not in held for name in names)
+
+
 def a_restore_loses_no_file(h):
     """Of those that were listed just before it, but for any whose erasure was still to come."""
     for call in h.calls["command"]:
-        yield "Restoring works as the manual says", not call.done and f"{call}"
-    if not (h.calls["command"] and all(call.done for call in h.calls["command"])):
+        failed = not (call.done or _misses_only_destroyed_files(h, call))
+        yield "Restoring works as the manual says", failed and f"{call}"
+    if not any(call.done and "resume" in call.about["words"] for call in h.calls["command"]):
         return
     sound, answers = defaultdict(set), {call.about["file"]: call for call in h.calls["restored"]}
     for kept in h.kept:

@@ -66,8 +66,13 @@ def restored(listed, kept, status=200):
         rule(0, "s", "A"),
         call(49, "progress", {id_: {"state": "OK", "pending": False} for id_ in "rs"}, rules=[], final=True),
     ]
-    command = Call("restore", "command", {}, 60, 61, status)
+    command = Call("resume", "command", {"words": ["deletion", "resume"]}, 60, 61, status)
     return [*stays, census, command, after, *(Kept(store, PATHS[store], SIZE, SUM) for store in kept)]
+
+
+def not_recovered(*names):
+    said = "".join(f"\n  run:{name} at A: the store does not have it." for name in names)
+    return [Call("recover", "command", {"words": ["recover"]}, 55, 56, 400, f"Some files failed:{said}")]
 
 
 def clients_path(path, *events):
@@ -96,6 +101,7 @@ def clients_path(path, *events):
         written_off(intact=False),
         [*written_off(intact=True, kept=False), Fault("corrupt", "store", "host", 7, 2, "A")],
         restored("A", "A"),
+        not_recovered("sole-1"),
         clients_path(CLIENTS_PATH),
         [*clients_path("run/0/f.1-0fffff")[:-1], *clients_path(CLIENTS_PATH, "deleted A")],
     ],
@@ -124,6 +130,8 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", [*written_off(intact=True), Fault("bare", "store", "host", 7, 2, "A")]),
         ("P2", written_off(intact=False, listed=True)),
         ("Restoring", restored("A", "A", status=400)),
+        ("Restoring", not_recovered("sole-1", "f")),
+        ("Restoring", [*not_recovered("sole-1"), OnDisk("A", "run/0/sole-1.3-a", SIZE, SUM, 0)]),
         ("Restoring", restored("A", "")),
         ("Restoring", restored("", "A")),
         ("Restoring", restored("A", "B")),
