@@ -91,6 +91,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 ## Looking for faults
 
 - [Fault testing](fault-testing.md)
+- [Did any eased test hide a fault?](eased-tests.md)
 - [What a reading of the safety core found](review.md)
 
 ## Measuring

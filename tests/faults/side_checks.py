@@ -8,6 +8,12 @@ from tests.faults.record import NEVER
 from tests.faults.terms import UPLOAD_WINDOW
 
 
+def _opened(call):
+    """Only a file that has an open upload is told that its store is silent, so an earlier try has then opened one."""
+    error = call.done and call.answer[0]["error"]
+    return call.done and (not error or bool(call.failed_tries and error.get("details", {}).get("store_silent")))
+
+
 def uploads_fit_the_quota(h):
     """Judged only until the first of them may have been given up, which makes room."""
     contests, bills = defaultdict(list), {call.about["payer"]: call for call in h.calls["held"] if call.done}
@@ -17,7 +23,7 @@ def uploads_fit_the_quota(h):
         size, room, end = calls[0].about["bytes"], calls[0].about["room"], h.soonest(calls[0].sent, UPLOAD_WINDOW)
         away = any(h.maybe_in_downtime(c.about["store"], c.sent, c.answered) for c in calls if "store" in c.about)
         if all(call.answered < end for call in calls) and not away:
-            opened = sum(call.done and not call.answer[0]["error"] for call in calls)
+            opened = sum(map(_opened, calls))
             yield "P7 uploads fill a limit to the byte", opened != min(room // size, len(calls)) and f"{calls}"
             if (bill := bills.get(payer)) and bill.answered < end:
                 wrong = [row["held"] for row in bill.answer] != [opened * size]

@@ -5,7 +5,19 @@ from msgspec.structs import replace
 
 from tests.faults.record import Call, Fault, Kept, OnDisk
 from tests.faults.schedule import MENUS, WIDE, draw
-from tests.faults.test_checker import PATHS, SIZE, STORY, SUM, at_store, breaches, call, feed, listing, rule
+from tests.faults.test_checker import (
+    PATHS,
+    SIZE,
+    STORY,
+    SUM,
+    at_store,
+    breaches,
+    call,
+    competing_uploads,
+    feed,
+    listing,
+    rule,
+)
 
 LAYOUT = {"catalogue": ["a", "b", "c"], "services": ["d", "e"], "lookups": ["f"], "stores": ["g", "h"]}
 CLIENTS_PATH = "run/0/f.1-fffff"
@@ -70,6 +82,13 @@ def restored(listed, kept, status=200):
     return [*stays, census, command, after, *(Kept(store, PATHS[store], SIZE, SUM) for store in kept)]
 
 
+def told_silent(opened, failed_tries):
+    """There is room for two. The third is told that its store is silent."""
+    *others, third, held = competing_uploads(opened, held=20)
+    silent = [{"error": {"details": {"store_silent": True}}}]
+    return [*others, replace(third, answer=silent, failed_tries=failed_tries), held]
+
+
 def not_recovered(*names):
     said = "".join(f"\n  run:{name} at A: the store does not have it." for name in names)
     return [Call("recover", "command", {"words": ["recover"]}, 55, 56, 400, f"Some files failed:{said}")]
@@ -102,6 +121,7 @@ def clients_path(path, *events):
         [*written_off(intact=True, kept=False), Fault("corrupt", "store", "host", 7, 2, "A")],
         restored("A", "A"),
         not_recovered("sole-1"),
+        told_silent(1, ["TimeoutError"]),
         clients_path(CLIENTS_PATH),
         [*clients_path("run/0/f.1-0fffff")[:-1], *clients_path(CLIENTS_PATH, "deleted A")],
     ],
@@ -130,6 +150,8 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", [*written_off(intact=True), Fault("bare", "store", "host", 7, 2, "A")]),
         ("P2", written_off(intact=False, listed=True)),
         ("Restoring", restored("A", "A", status=400)),
+        ("P7", told_silent(1, [])),
+        ("P7", told_silent(2, ["TimeoutError"])),
         ("Restoring", not_recovered("sole-1", "f")),
         ("Restoring", [*not_recovered("sole-1"), OnDisk("A", "run/0/sole-1.3-a", SIZE, SUM, 0)]),
         ("Restoring", restored("A", "")),

@@ -1,0 +1,41 @@
+# Did any eased test hide a fault?
+
+**Status:** closed. One did, and one model was wrong. A model that wrote none of the code or the tests read each change. "Read" below means that nothing was run for it.
+
+## Changes since 0.2
+
+| Change | Outcome | Reason |
+|---|---|---|
+| The fault test's bound on `replica.deleted` counted every client's path | **Hid a bug. Strict again** | Now only a failed upload's path counts. The record of seed 73061, which had passed, then showed [two deletions of one replica](bugs/upload-deleted-twice-in-the-feed.md) |
+| `test_import.py` no longer checked that a repeat leaves listed replicas alone | **Check brought back** | The old line was about the progress file, which is gone. Now a repeat runs while a store finds none of its files. It fails if both the importer and the API check again; either one's skipping is enough |
+| `tests/support/audit.py` marks dumps as showing a new replica | Kept | The mark switches a safeguard off, so tests that a file must stay are harder with it. Without it 19 tests fail or cannot set up; the messages that we read were of files held for approval, as [the manual](../docs/audit.md#dark-files) says. `test_dark_evidence.py` tests the safeguard without the mark, and the fault test must see dark files go, through real dumps |
+| Hypothesis has no deadline | Kept (read) | The deadline timed examples by the wall clock, and no property is about speed. The number of examples is unchanged. An example that has merely become slow now goes unnoticed |
+| The endings model | **It was wrong. Mended** | Each of its four new rules is a sentence of [erasure.md](../docs/erasure.md): attaching withdraws an order, a displaced lifetime returns, an inherited rule is not ended, and "delete after" lapses. But it brought back a lifetime that was over when its file was attached, which the manual forbids. One seed of 48, number 14, showed that, with the product in the right; it is now always run. Seeds 24 and 41 erased nothing. The first eight seeds pass with any of the last three rules taken out, so those rest on `test_standing_orders.py` |
+| The refusal in `test_an_undo_that_cannot_bring_a_rule_back_fails` is planted by SQL | Kept (read) | The old cause, a weight that is no number, no longer stops an undo, and has its own test now. The assertions on the exit code and the message are the same |
+| `"7."` in `test_subscriptions.py` is found as a number | Kept (read) | The manual says that a number equals any spelling of it. `7.` was a number when asked for and not when stored, so the old expectation was the bug. Whole lists are still compared |
+
+## Earlier easings
+
+| | What was eased | Outcome | Reason |
+|---|---|---|---|
+| KT1 | Conformance: a planted file for the stock client's PUT at stores that redirect, and no rate limit | Kept (read) | Kestrel refuses that client there, which `test_storage_systems.py` checks; the comment named the wrong file. `test_busy_stores.py` has the limit. The status codes are still exact |
+| KT2 | The endings model accepted any postponement | Already strict again (read) | It asserts a cause for each. See also the row above |
+| KT3 | A file that is lost again at a corrupting store | Kept (read) | It needs the fault at that store, in that time, and a second `replica.bad` that every reader heard. Six planted cases hold it so |
+| KT4 | A 404 just before a lost mount | Kept, and **tightened** | The slack is zero on one machine. But any of these faults excused any wrong read. Now a lost mount excuses only a 404, and corruption only wrong bytes |
+| KT5 | The tape's delay, and the rest between sick faults | Kept (read) | The checker's figure had to be the store's, and a longer delay gives Kestrel more time to be wrong in. The rest lets the next fault happen at all |
+| KT6 | 5,000 datasets in `test_arrears` | Kept (read) | It is only the supply for the callers. No limit changed |
+| KT7 | Whole days, a second look, a read-only witness | Kept (read) | The first two remove races of the tests' own. The third makes the case that the test is named for |
+| KT8 | The control for two reapers took any breach | **Tightened** | It names the breach again. `test_check.py` shows that a deleted last copy is reported |
+| KT9 | The mix's instrument, and the choice of K | Not settled | It bears on a figure for speed and on no promise. The README says that it was one run. We did not measure again |
+| KT10 | Two harmless stories for reports of P4 | Kept (read) | A report is cleared only by a whole trace of one, and two planted bugs test that. The second story is a stated assumption. The 99 old reports stay unjudged |
+| KT11 | A census that began late | No test was changed | That round says nothing about how soon rules are met. Later rounds had the usual limit |
+| KT12 | Seed 92002 was not run again | Run again | No read was wrong. [The runs](fault-testing/runs.md#wider-faults) has what else it showed |
+| KT13 | A wrong clock on the primary | **A real limit, and stated** (read) | Lifetimes still end early by a jump, until the primary hands over. That takes no last copy, and an undo window loses a minute at most. P1 to P7 are still checked for those files; their timers are not |
+| KT14 | Bytes of a PUT that was given up or late; a replaced bad replica; a second clean-up | Kept (read) | The first ends once the file is known to be verified, and nobody was told that those bytes were safe. The second needs the replacement to be there first. The third needs a write in between. Each has a planted case on either side |
+| KT15 | "A store keeps what it has given a checksum for" | It hid a real loss, [fixed apart from this review](bugs/kl3-power-loss-after-checksum.md) | The assumption now holds only after the settling time. The README has what is left |
+| KT16 | Destroy a machine only while all three are in step | Kept (read) | A node in mid-rewind has no usable disk, so that would be two at once. The catalogue then waits, and [failover.md](../docs/failover.md#when-it-waits-for-you) says so |
+| KT17 | Assumptions about late tries | Tested now | They are left only for Rucio's client, which cannot number its tries. The fault test's proxy now holds numbered ones back |
+| KT18 | A lock must be proven | Kept (read) | From outside, a deletion decided just before a rule cannot be told from a wrong one. P3 still catches a rule that says OK meanwhile, and `test_races.py` forces the race |
+| KT19 | Waiting for a revocation; pending work; the full disk | Kept (read) | The fault test holds revocation to one second. The listing is still compared exactly for each state. The disk test now forces what it waited for |
+| KT20 | Assumptions on kinds, patience, tokens, rot and clocks | Real limits, and stated (read) | The one on rot hid a loss, [since narrowed](bugs/known-KL1-rotten-large-witnesses.md). The README lists what is left of it, and of an XRootD partition that is away |
+| KT21 | Tests that are skipped without root and the like | Kept (read) | Each skips on a probe of the machine, and never on its own failure. Without root the main fault test passes without partitions and power losses, and does not say so |
