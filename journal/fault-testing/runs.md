@@ -2,6 +2,28 @@
 
 [The last round](../../docs/performance/faults.md) supersedes these. The newest come first.
 
+## Wider faults
+
+These ran in namespaces on one machine of 32 cores, which other work kept at a load of 40 to 170. So their waits say little about Kestrel.
+
+| Seed | Code | Run | Faults | Calls | Never answered | Result |
+|---|---|---|---|---|---|---|
+| 73061 | `bd8c25b` | 240 s, K = 0.6, narrow | 151 | 102,453 | Not recorded | Passed. Judged again with the strict bound on events, it showed [a second `replica.deleted`](../bugs/upload-deleted-twice-in-the-feed.md) |
+| 28101 | `bd8c25b` | 150 s, K = 0.6 | 86 | 62,233 | 44 | [Acknowledged writes were lost](../bugs/standby-promoted-after-losing-its-name.md), and the same events. A mistake in the test ended its restore early |
+| 92002 | `df4bb84` | 335 s, K = 1, narrow | 204 | 34,736 | 12,431 | The same events. Writes stopped for 124 s and 75 s, at a load of about 160; nearly all failed tries had timed out. No breach of P1 to P7 |
+| 28102 | With both fixes | 200 s, K = 0.4, mostly the wide faults | 109 | 50,141 | 1,697 | No breach before the restore. `kestrel recover` failed for 8 files that were being copied at the restored moment, and the run ended there |
+| 28104 | `613d2e8` | 180 s, K = 0.4 | 104 | 71,128 | 0 | No breach before the restore. The same for 6 files, and resuming deletion then took their last copies (`restore-deletes-upload-in-copy`) |
+
+The checker was wrong four times. Each change was made after reading the calls, and has planted cases on both sides, but for the second.
+- A call that was given up counted as passed over while half of all tries were timing out. Now the client's other writes must have been prompt.
+- A late try to finish an upload is answered, and not refused. It only has its one attempt checked, so it is left out.
+- `kestrel recover` rightly fails for a sole copy that a story has destroyed.
+- A repeated start of an upload that is told that its store is silent counted as refused. Only a file with an open upload is told so.
+
+Two breaches of earlier runs had never been traced, and their records are gone. One was "the last good copy stays", for an upload that was deleted and sent again
+under a new id. Seed 28101 had a breach of that shape, because the start of the upload was among its lost writes; we cannot show that the cause was the same. The other was
+a deletion that the feed did not tell of. No run here had that.
+
 ## On 40 VMs, at `3b1c7cc`
 
 The method was that of the last round, but for the census of one site in each deployment, which began six minutes after the users had stopped.
