@@ -6,12 +6,15 @@ import pytest
 
 from kestrel.catalogue.erasure import erasing, erasures, held
 from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.lifecycle.adoption import Existing
+from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rules
 from kestrel.launcher import backup
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
+from kestrel.verification.adoption import adopt
 from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way, upload_as, wait_months
 from tests.support.restoring import restored_beside
 from tests.support.rig import did, only
@@ -92,6 +95,18 @@ async def test_a_file_that_is_confirmed_again_outlives_an_earlier_order(rig, ord
     await rig.db.run(erasing.make_final)  # Before any review.
     await wait_months(rig)
     assert await under_way(rig) == [] and list(rig.on_disk("f")) == ["A"]
+
+
+async def test_a_file_that_is_registered_again_outlives_an_earlier_order(rig):
+    file = await rig.upload("f", "A")
+    await erase_held(rig)
+    rig.sites["B"].plant("site/f", b"physics")
+    lying = Existing(Upload(file.did, file.bytes, file.adler32, "B", rig.author, afresh=True), "site/f")
+    assert await adopt(rig.context, rig.store("B"), [lying], rig.db.run) == [True]
+    await pass_time(rig, 4 * DAY)
+    await rig.db.run(erasing.make_final)
+    await wait_months(rig)
+    assert await under_way(rig) == [] and (await rig.file("f")).available
 
 
 @pytest.mark.parametrize("order", ["held", "erase"])

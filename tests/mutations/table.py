@@ -203,6 +203,16 @@ MUTATIONS = {
         "return bool(file.replicas) or any(",
         "transfers/test_upload_troubles.py::test_rucios_client_is_answered_only_once_its_upload_has_settled",
     ),
+    "upload-open-at-a-restore": skipping(
+        "catalogue/lifecycle/uploads.py",
+        "upload_copies.was_open_at_restore(replica, tx.grid)",
+        "transfers/test_upload_troubles.py::test_an_upload_that_was_open_at_a_restore_is_never_given_up",
+    ),
+    "attempt-names-its-file": skipping(
+        "api/routes/copies/uploads.py",
+        "rest[1] != _digest(file)",
+        "transfers/test_upload_troubles.py::test_an_attempt_is_not_confirmed_by_another_file_with_its_id",
+    ),
     "rescued-copy-settles": skipping(
         "catalogue/lifecycle/replicas.py",
         "verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER",

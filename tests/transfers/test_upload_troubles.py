@@ -7,9 +7,12 @@ from importlib.resources import files
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec import structs
 
 from kestrel.api.routes.copies import rucio_uploads
+from kestrel.api.routes.copies import uploads as routes
 from kestrel.catalogue.copies import space
+from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions import upload_copies
@@ -17,11 +20,14 @@ from kestrel.decisions.transitions import was_pending
 from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Later
+from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.tape import Locality
 from kestrel.verification import scratch
 from kestrel.verification import upload_copies as copying
 from kestrel.verification.md5s import Md5s
+from kestrel.verification.tape import Localities
 from tests.support.rig import did, eventually, only
 from tests.transfers.test_upload_copies import DATA, answered_pending, listed, refuse, rot, written
 
@@ -174,6 +180,68 @@ async def test_a_first_upload_that_never_arrives_holds_its_rule_up_only_for_its_
     await unclaimed(rig, file)
     await rig.evaluate()
     assert (await rig.progress(rule)).state == "OK"
+
+
+async def a_try(rig, file, replica):
+    wanted = replicas.Scratch(file.id, replica.store, timedelta(), rescue=True)
+    return only(await rig.db.run(lambda tx: replicas.begin_scratch(tx, [wanted])))
+
+
+@pytest.mark.parametrize("copying", [True, False])
+async def test_an_upload_that_was_open_at_a_restore_is_never_given_up(start, copying):
+    """The catalogue that was replaced went on to list its copy, and to delete the client's path."""
+    rig = await start()
+    await rig.set("upload.window", "1h" if copying else "1s")
+    file, replica = await rig.start_upload("f", "A", DATA)
+    if copying:
+        rig.sites["A"].plant(file.path(await a_try(rig, file, replica)), DATA)
+    await rig.db.run(restore.pause_deletion)
+    await rig.db.refresh_grid()
+    await asyncio.sleep(1.1)
+    await unclaimed(rig, file)
+    assert (await rig.file("f")).lost
+    if copying:
+        async with rig.running(verifier):
+            assert (await listed(rig)).read_bytes() == DATA
+
+
+async def test_a_rescue_does_not_rest_for_the_tries_of_the_upload(start):
+    rig = await start()
+    file, replica, _ = await written(rig)
+    file, replica = await answered_pending(rig, file, replica)
+    for _ in range(7):
+        await a_try(rig, file, replica)
+    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "a garbled read")]))
+    await verifier.Verifier(rig.context).rescue(Mock(store=replica.store), file.id)
+    assert (await rig.file("f")).available
+
+
+async def test_a_claim_makes_no_try_at_an_upload_that_has_left_a_tapes_buffer(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0.05, mount_delay=0.05)})
+    file, replica = await rig.start_upload("f", "T", DATA)
+
+    async def chunks():
+        yield DATA
+
+    async def left_the_buffer():
+        return await Localities(rig.context)(file, replica) is Locality.TAPE
+
+    await rig.context.driver.put(rig.store("T"), file.path(replica), len(DATA), chunks)
+    await eventually(left_the_buffer)
+    with pytest.raises((Later, StorageError)):
+        await rig.checker.claimed(file, replica, None)
+    assert (await rig.file("f")).replicas == (replica,)
+
+
+async def test_an_attempt_is_not_confirmed_by_another_file_with_its_id(start, monkeypatch):
+    """As a restore gives one out again."""
+    rig = await start()
+    file, replica = await rig.start_upload("f", "A", DATA)
+    attempt = routes.attempt_id(file, replica)
+    file = await rig.arrive(file, replica, DATA)
+    for name, state in {"f": "available", "other": "failed"}.items():
+        monkeypatch.setattr(routes, "_FINISHING", Mock(one=AsyncMock(return_value=structs.replace(file, name=name))))
+        assert (await routes._finish(Mock(caller=Mock(id=file.owner)), attempt)).state == state
 
 
 async def free(rig):

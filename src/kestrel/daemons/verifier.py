@@ -175,7 +175,7 @@ class Verifier:
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
         """A late DELETE may still land on a path that was handed to deletion, and a write on a client's."""
-        for earlier in upload_copies.tries(file, replica.store)[1:]:  # None goes while the file is lost.
+        for earlier in upload_copies.rewrites(file, replica.store)[1:]:  # None goes while the file is lost.
             _rest_between_writes(file, earlier, "Its good bytes will be copied to a new path again.")
         copy = await self._scratches.rescue(file, replica)
         if fault := await fault_of(self._context, file, copy, read=True):
@@ -208,7 +208,7 @@ class Verifier:
 
 
 def _rest_between_writes(file: File, last: Replica, why: str) -> None:
-    earlier = len(upload_copies.tries(file, last.store))  # Tries that still take room there.
+    earlier = len(upload_copies.rewrites(file, last.store))  # Tries that still take room there.
     rest = min(LONGEST_REWRITE_REST, REWRITE_REST * 4**earlier)
     if last.read_at and 0 <= (waited := (file.seen_at - last.read_at).total_seconds()) < rest:
         raise Later(why, delay=min(LONGEST_RETRY, rest - waited))

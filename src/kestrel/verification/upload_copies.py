@@ -16,6 +16,7 @@ from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import looker
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_of
 from kestrel.verification.md5s import Md5s
 from kestrel.verification.scratch import Scratches
@@ -54,6 +55,8 @@ class UploadCopies:
             raise
 
     async def _in_turn(self, file: File, upload: Replica, by_verifier: bool) -> Finding:
+        if self._context.db.grid.stores[upload.store].tape and not file.verified(upload.store):
+            await self._require_on_disk(file, upload, by_verifier)
         latest: File | None = file
         for _ in range(LOOKS):
             if not latest or not latest.still(upload) or latest.verified(upload.store):
@@ -70,6 +73,17 @@ class UploadCopies:
             await asyncio.sleep(PAUSE)
             latest = await self._look(file.id)
         raise Later("Another process is copying it within the store.", delay=2)
+
+    async def _require_on_disk(self, file: File, upload: Replica, by_verifier: bool) -> None:
+        """A try at what has left the buffer would fail, and lengthen the rest."""
+        try:
+            locality = await self._locality(file, upload)
+        except StorageError:  # The copy may work all the same.
+            return
+        if by_verifier:
+            await self._recalls.require_on_disk(file, upload, locality)
+        elif locality is Locality.TAPE:
+            raise Later("It must be recalled from tape, which is the verifier's work.")
 
     async def _from_disk(self, file: File, upload: Replica, by_verifier: bool) -> Finding | None:
         try:

@@ -17,7 +17,7 @@ from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Entries
-from kestrel.catalogue.policy import pending, quotas
+from kestrel.catalogue.policy import pending, quotas, windows
 from kestrel.decisions import ending, transitions
 from kestrel.decisions.payers import Room
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
@@ -66,7 +66,7 @@ async def register(
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
     writers = await paths.writers(tx, (one.path for one in checked))
-    payers = {one.upload.author.account for one in checked if one.upload.within_quota}
+    payers = {one.upload.author.account for one in checked if one.upload.afresh}
     payers |= {one.owner for one in known.values() if payers}
     room = Room(await quotas.budgets(tx, payers, with_held=True), {})
     outcomes: dict[int, bool | KestrelError] = {}
@@ -84,7 +84,7 @@ async def register(
                     raise Duplicate(f"{path} ends like a replica of another file, and may be its bytes. Rename it.")
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
-                if upload.within_quota:
+                if upload.afresh:
                     _pay(room, file, store, upload)
                 fit[index] = file
             except KestrelError as refusal:
@@ -99,6 +99,9 @@ async def register(
         for file in created.values():
             if not file.replicas:
                 ending.abandon_if_hopeless(file)
+    confirmed = (index for index in fit if checked[index].upload.afresh and isinstance(outcomes[index], bool))
+    windows.note_wanted(tx, again := {fit[index].id for index in confirmed} - held.new)
+    windows.note_release(tx, again)
     await pending.add_files(tx, added)
     await quotas.confirm(tx, room.budgets, room.charged, with_held=True)
     return [outcomes[index] for index in range(len(checked))]
