@@ -105,8 +105,8 @@ async def test_a_file_that_is_registered_again_outlives_an_earlier_order(rig):
     assert await adopt(rig.context, rig.store("B"), [lying], rig.db.run) == [True]
     await pass_time(rig, 4 * DAY)
     await rig.db.run(erasing.make_final)
-    await wait_months(rig)
-    assert await under_way(rig) == [] and (await rig.file("f")).available
+    await expire(rig)
+    assert await under_way(rig) == [] and len((await rig.file("f")).available) == 2
 
 
 @pytest.mark.parametrize("order", ["held", "erase"])

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 from msgspec import structs
 
@@ -69,6 +70,7 @@ class _QuietChecker(UploadChecker):
         super().__init__(rig.context)
         self._rig, self._give_up, scratches = rig, self._conclude, self._copies._scratches
         self._conclude, scratches._begin, scratches._pull = self._replace_upload, self._name_copy, self._plant_copy
+        self._copies._require_on_disk = AsyncMock()  # The rig's copy needs no recall.
         self._unrecorded = {}
 
     async def arrive(self, file, upload, data):
