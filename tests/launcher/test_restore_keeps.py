@@ -55,7 +55,6 @@ def finish(cluster, ticket):  # noqa: F811
     return cluster.client.post("/v1/uploads/finish", {"attempts": [ticket["attempt"]]})[0]["state"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upload-confirmed-by-anothers-id")
 def test_an_attempt_is_not_confirmed_by_a_file_that_has_got_its_id(cluster, tmp_path):  # noqa: F811
     cluster.cli("backup", tmp_path / "backup")
     first = start_upload(cluster, "first", b"first")
