@@ -8,7 +8,7 @@
 
 **Fix.** A new rule prefers the stores of one with the same clauses above each of its datasets.
 
-**Cost.** One more statement for each batch of rules on collections. Only 20 rules of each collection are read, and none for a container of
+**Cost.** One or two more statements for each batch of rules on collections. Only 20 rules of each collection are read, and none for a container of
 over 500 datasets. A rule still avoids a store that has meanwhile become full or unwell, on purpose: that costs a copy, and gets the data
 safe sooner.
 

@@ -58,7 +58,10 @@ def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
 
 async def chosen_by_the_same(tx: Tx, asked: Collection[tuple[int, str]]) -> dict[tuple[int, str], Stores]:
     """For each dataset and stored clauses: where a rule that asks the same has it."""
-    return {(dataset, clauses): tuple(stores) for dataset, clauses, stores in await tx.for_all(SQL.of_the_same, asked)}
+    found = await tx.for_all(SQL.of_the_same, asked)
+    by_dataset = [(rule, dataset) for dataset, _, rule, stores in found if stores is None]
+    placed = {(rule, dataset): stores for rule, dataset, stores in await tx.for_all(SQL.placed, by_dataset)}
+    return {(id_, clauses): tuple(stores or placed.get((rule, id_), ())) for id_, clauses, rule, stores in found}
 
 
 async def widths(tx: Tx, dids: Collection[int], most: int) -> dict[int, int]:

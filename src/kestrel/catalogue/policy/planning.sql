@@ -61,11 +61,12 @@ FROM ({}) grouped, LATERAL (
 SELECT rule, dataset, stores FROM placements WHERE rule = ANY($1::bigint[]) ORDER BY rule, dataset;
 
 -- name: of_the_same
--- For each dataset, the stores of one rule above it that has these clauses. It is only a preference, so few are read.
-SELECT dataset, clauses, same.stores FROM unnest($1::bigint[], $2::text[]) asked (dataset, clauses), LATERAL (
-    SELECT stores FROM (
-        SELECT coalesce(r.stores, (SELECT stores FROM placements p WHERE (p.rule, p.dataset) = (r.id, asked.dataset))) AS stores
-        FROM above(ARRAY[asked.dataset]) up, LATERAL (
-            SELECT id, stores FROM (SELECT * FROM rules WHERE did = up.ancestor AND NOT ended LIMIT 20) few
-            WHERE grouping <> 'NONE' AND clauses = asked.clauses::jsonb LIMIT 1) r) found
-    WHERE stores IS NOT NULL LIMIT 1) same;
+-- For each dataset, one rule above it that has these clauses. It is only a preference, so few are read.
+SELECT dataset, clauses, same.* FROM unnest($1::bigint[], $2::text[]) asked (dataset, clauses), LATERAL (
+    SELECT r.id, r.stores FROM above(ARRAY[asked.dataset]) up,
+        LATERAL (SELECT * FROM rules WHERE did = up.ancestor AND NOT ended LIMIT 20) r
+    WHERE r.grouping <> 'NONE' AND r.clauses = asked.clauses::jsonb LIMIT 1) same;
+
+-- name: placed
+SELECT rule, dataset, stores FROM unnest($1::bigint[], $2::bigint[]) asked (rule, dataset),
+    LATERAL (SELECT stores FROM placements p WHERE (p.rule, p.dataset) = (asked.rule, asked.dataset) OFFSET 0) p;
