@@ -489,6 +489,18 @@ MUTATIONS = {
         "if False:",
         "catalogue/test_what_is_paid.py::test_a_retirement_moves_no_copy",
     ),
+    "moves-to-closed-store": Mutation(
+        "decisions/placement.py",
+        "return id_ not in unit.current\n",
+        "return False\n",
+        "transfers/test_leaving_stores.py::test_a_rule_leaves_a_full_store_only_for_one_that_can_be_written_now",
+    ),
+    "downtime-counts-as-sickness": Mutation(
+        "decisions/leaving.py",
+        "store.last_reopened(now) or failing_since",
+        "failing_since",
+        "unit/test_leaving.py::test_a_sick_stores_time_runs_from_the_end_of_its_last_downtime",
+    ),
     "drain-merges-reworded": Mutation(
         "decisions/placement.py",
         "if not self._apart:",

@@ -9,12 +9,24 @@ from typing import cast
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import crowding, drift, evaluation, matching, pending, progress, revision, shortfalls
+from kestrel.catalogue.policy import (
+    buffers,
+    crowding,
+    drift,
+    evaluation,
+    matching,
+    pending,
+    progress,
+    revision,
+    shortfalls,
+)
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import Share
 from kestrel.catalogue.queues.steps import Step
+from kestrel.decisions import leaving
 from kestrel.decisions.throttle import EVERYONE
 from kestrel.model.errors import Lengthy
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.runner.pace import Patience
 from kestrel.runner.process import together
@@ -28,6 +40,7 @@ ANNOUNCING = Patience(1.0, 2)
 REPLACED_AT_ONCE = 4
 MOST_SMALL_LANES = 4
 FIRST_REST, LONGEST_REST = 5.0, 600.0  # Seconds between tries to move one rule off a full store.
+RECOUNT_REST = 10  # Times as long as it took to count what waits in buffers.
 BULK_GIVES_WAY = 1.0  # Seconds between its transactions while small work is in arrears.
 
 
@@ -79,14 +92,17 @@ async def follow_stores(db: Database) -> bool:
 
 
 class FullStores:
-    """Moves rules off the stores that have no room for them."""
+    """Moves rules off the stores that have no room for them, or that keep their copies from being finished."""
 
     def __init__(self, db: Database) -> None:
         self._db = db
         self._rests: dict[int, tuple[float, float]] = {}  # By rule: when its rest ends, and how long that was.
+        self._refuges = leaving.Refuges()
 
     async def leave(self) -> None:
         stranded, now = await self._db.peek(crowding.stranded), time.monotonic()
+        if self._refuges.have_grown(self._db.grid, clock.now()):
+            self._rests.clear()
         self._rests = {rule: rest for rule, rest in self._rests.items() if now < rest[0] + LONGEST_REST}
         due = [rule for rule in stranded if rule not in self._rests or self._rests[rule][0] <= now]
         for rule in due:
@@ -128,12 +144,18 @@ async def main(context: Context) -> None:
         await replace_all(db, hopeful)
         outlooks = latest
 
+    async def count_buffered() -> None:
+        began = time.monotonic()
+        await buffers.recount(db)
+        await asyncio.sleep(RECOUNT_REST * (time.monotonic() - began))
+
     await together(
         retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, *MATCHING),
         poll(small, every=1, woken_by=listen(pending.QUEUE)),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
         poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),
         poll(retry_shortfalls, every=2),
+        poll(count_buffered, every=2),
         poll(FullStores(db).leave, every=2),
         poll(partial(follow_stores, db), every=0.5),
         poll(partial(apply_subscriptions, db), every=0.5),

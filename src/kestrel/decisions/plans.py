@@ -225,7 +225,10 @@ def merged(units: list[Unit]) -> Unit:
     files, size = sum(unit.files for unit in units), sum(unit.bytes for unit in units)
     awaited = set.intersection(*(set(unit.awaited) for unit in units)) if units else ()
     taken = {store for unit in units for store in unit.taken}
-    return Unit(first, files, size, present, current, paid, awaited=awaited, taken=taken)
+    filled = [unit for unit in units if unit.files]
+    whole_at = Counter(store for unit in filled for store in unit.present if unit.complete_at(store))
+    partial = [store for store in present if whole_at[store] < len(filled)]
+    return Unit(first, files, size, present, current, paid, awaited=awaited, taken=taken, partial=partial)
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:

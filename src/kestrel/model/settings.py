@@ -74,7 +74,7 @@ RELOCATE_AFTER = _define(
     "transfer.relocate_after",
     "12h",
     parse_period,
-    "How long a store may be sick before unfinished copies go elsewhere.",
+    "How long a store may be sick, or fail a rule's copies, before unfinished copies go elsewhere.",
 )
 
 SPACE_EVERY = _define("space.every", "5min", parse_duration, "How often the stores' reports of free space are read.")

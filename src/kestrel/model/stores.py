@@ -67,6 +67,9 @@ class Store:
     report_stamp: float | None = None
     report_problem: str | None = None
     full_until: datetime | None = None  # It has refused copies for lack of room, and counts as full until then.
+    full_with: int | None = None  # The bytes that Kestrel had there when it last did.
+    full_limit: int | None = None  # Its `limit` then.
+    reopened_at: datetime | None = None  # When the last downtime ended that is no longer in `downtimes`.
     rooted_at: datetime | None = None  # When it got its URL. What lay there before is not of Kestrel's making.
     kind: StoreKind | None = None  # None if it was never stated.
     token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
@@ -119,6 +122,15 @@ class Store:
         """The end of the downtime that it is in, if there is one and that has an end."""
         ends = [one.end for one in self.downtimes if one.covers(now)]
         return max(filter(None, ends)) if ends and all(ends) else None
+
+    def last_reopened(self, now: datetime) -> datetime | None:
+        """When it last came out of a downtime. That is now, if it is in one."""
+        ends = (min(one.end or now, now) for one in self.downtimes if one.start <= now)
+        return max(filter(None, (self.reopened_at, *ends)), default=None)
+
+    def is_unwell(self, now: datetime) -> bool:
+        """Copies to it have to wait, though rules may choose it."""
+        return self.sick_writing_since is not None or self.in_downtime(now)
 
     def readable(self, now: datetime) -> bool:
         return self.can_read and not self.in_downtime(now)

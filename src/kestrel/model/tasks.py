@@ -8,6 +8,7 @@ from typing import NamedTuple
 STUCK_AFTER = 3  # Failed attempts at a copy before its rule is reported stuck.
 SHUN_AFTER = 6  # Failed attempts, in some 15 s, after which a copy turns to its worse sources. A recall is dear.
 LONGEST_RETRY = 3600.0  # Seconds by which a task is put off at most.
+NO_ROOM = "is full: it has no room for"  # In the reason of a copy that would take a store past its capacity.
 INTERNAL_ERROR = "Internal error"  # Begins the reason for a failure of our own, which blames no store.
 
 

@@ -41,6 +41,11 @@ def fits(file: File, store: Store, room: int) -> bool:
     return room >= -OVERDRAFT * (store.limit or 0) and bool(file.at(store.id, ReplicaState.BAD))
 
 
+async def written(tx: Tx, stores: Collection[int]) -> dict[int, int]:
+    """The bytes at each store, without those that are only on their way."""
+    return dict(map(tuple, await tx.rows(SQL.written, list(stores)))) if stores else {}
+
+
 async def outlook(tx: Tx, store: int) -> tuple[int, int]:
     """For a store that has a capacity: its free bytes, and those queued for deletion that wait for no other store."""
     [(used, going)] = await tx.rows(SQL.outlook, store, list(_unreadable(tx) - {store}))

@@ -3,6 +3,11 @@
 SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part <> 3)
 FROM unnest($1::int[]) store;
 
+-- name: written
+-- `Occupancy.AVAILABLE` and `LEAVING`.
+SELECT store, (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = store AND part IN (0, 2))
+FROM unnest($1::int[]) store;
+
 -- name: outlook
 SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part <> 3) AS used,
     (SELECT coalesce(sum(bytes), 0)::bigint FROM (

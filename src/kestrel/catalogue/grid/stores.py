@@ -56,19 +56,24 @@ async def change_attributes(tx: Tx, name: str, values: Mapping[str, str | None])
 async def schedule_downtime(tx: Tx, name: str, start: datetime | None, end: datetime | None) -> Downtime:
     """With no start, it begins now."""
     tx.grid.store_named(name)
-    planned, now = (await hold(tx))[name].downtimes, clock.now()
+    store, now = (await hold(tx))[name], clock.now()
     new = Downtime((start or now).astimezone(UTC), end and end.astimezone(UTC))
     if new.over(max(new.start, now)):
         raise InvalidObject("A downtime must end in the future, and after it starts. Nothing was changed.")
-    await change(tx, name, downtimes=downtimes.schedule(planned, new, now))
+    await _set_downtimes(tx, store, downtimes.schedule(store.downtimes, new, now))
     return new
 
 
 async def cancel_downtimes(tx: Tx, name: str, start: datetime | None) -> None:
     """The one that starts at that time, or else all."""
     tx.grid.store_named(name)
-    planned = (await hold(tx))[name].downtimes
-    await change(tx, name, downtimes=tuple(one for one in planned if start and one.start != start))
+    store = (await hold(tx))[name]
+    await _set_downtimes(tx, store, tuple(one for one in store.downtimes if start and one.start != start))
+
+
+async def _set_downtimes(tx: Tx, store: Store, planned: tuple[Downtime, ...]) -> None:
+    await change(tx, store.name, downtimes=planned)
+    await tx.execute(SQL.note_reopening, store.id, store.last_reopened(clock.now()))
 
 
 async def state_kinds(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:

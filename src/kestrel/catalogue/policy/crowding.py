@@ -1,44 +1,77 @@
-"""Finds the rules whose copies wait at a full store, and that have other stores to go to.
+"""Finds the rules whose copies wait at a store that is full or keeps failing them, and that have others to go to.
 
 Stores are chosen for a dataset as it is, often empty, so no choice can be sure of room for what it will become.
 """
 
 from collections import defaultdict
-from collections.abc import Collection
 from datetime import timedelta
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import planning, quotas, room, rules
+from kestrel.catalogue.policy import buffers, planning, quotas, room, rules
+from kestrel.decisions import leaving, plans
 from kestrel.model.rules import Grouping, Rule
+from kestrel.model.settings import RELOCATE_AFTER
+from kestrel.model.tasks import NO_ROOM, STUCK_AFTER
 from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 PATIENCE = timedelta(hours=1)
+RETRIED_WITHIN = timedelta(minutes=2)  # A task's age says nothing of how long it has been failing. Its attempts do.
+SECOND_CHANCE = 10  # Times `RELOCATE_AFTER`, before a rule goes back to a store that it left.
 
 
 async def stranded(tx: Tx) -> dict[int, set[int]]:
-    """By rule: the stores that have no room for its waiting copies. Queued deletions count as room, for a while."""
-    refusing = {store.id for store in tx.grid.stores.values() if store.is_full(clock.now())}
-    limited = [store.id for store in tx.grid.stores.values() if store.limit is not None or store.id in refusing]
-    waiting = await tx.rows(SQL.waiting, limited, PATIENCE) if limited else []
-    outlooks = {store: await space.outlook(tx, store) for store in {row["store"] for row in waiting}}
-    full: dict[int, set[int]] = defaultdict(set)
-    for rule, store, size, overdue in waiting:
-        free, going = outlooks[store]
-        if store in refusing or size > free + (0 if overdue else going):
-            full[rule].add(store)
-    found = map(rules.from_row, await tx.rows(SQL.live, list(full)) if full else ())
+    """By rule: the stores that it is to leave or keep off."""
+    left: dict[int, set[int]] = defaultdict(set)
+    for rule, store in await _at_full_stores(tx):
+        left[rule].add(store)
+    for rule, store in await buffers.at(tx, leaving.hopeless(tx.grid, clock.now())):
+        left[rule].add(store)
+    wary = set()
+    for rule, store, for_long in await _failing(tx):
+        if store not in left[rule] and not for_long:  # The files may be at fault, and then fail everywhere.
+            wary.add(rule)
+        left[rule].add(store)
+    found = map(rules.from_row, await tx.rows(SQL.live, list(left)) if left else ())
     return {
-        rule.id: full[rule.id]
+        rule.id: left[rule.id].union(rule.avoid if rule.id in wary else ())
         for rule in found
         if len(planning.placer_for(rule.terms, tx.grid).stores) > rule.terms.copies
     }
 
 
-async def must_divide(tx: Tx, rule: Rule, full: Collection[int]) -> bool:
+async def _at_full_stores(tx: Tx) -> list[tuple[int, int]]:
+    """Rules and stores. Queued deletions count as room, for a while. A cache is full only once it can evict no more."""
+    now = clock.now()
+    stores = {id_: store for id_, store in tx.grid.stores.items() if not store.in_downtime(now)}
+    limited = [id_ for id_, store in stores.items() if store.limit is not None or store.is_full(now)]
+    waiting = await tx.rows(SQL.waiting, limited, PATIENCE, NO_ROOM) if limited else []
+    outlooks = {store: await space.outlook(tx, store) for store in {row["store"] for row in waiting}}
+    found = []
+    for rule, store, size, overdue, turned_away in waiting:
+        free, going = outlooks[store]
+        short = size > free + (0 if overdue else going) and (turned_away or not stores[store].cache)
+        if short or stores[store].is_full(now):
+            found.append((rule, store))
+    return found
+
+
+async def _failing(tx: Tx) -> list[tuple[int, int, bool]]:
+    """Rules, the stores at which they fail in ways that trip no breaker, and whether that has gone on for very long."""
+    grid, now = tx.grid, clock.now()
+    if (patience := grid[RELOCATE_AFTER]) is None:
+        return []
+    return [
+        (rule, id_, leaving.out_of_patience(grid, store, since, now, SECOND_CHANCE))
+        for rule, id_, since in await tx.rows(SQL.failing, max(STUCK_AFTER, patience // RETRIED_WITHIN), NO_ROOM)
+        if (store := grid.stores.get(id_)) and leaving.out_of_patience(grid, store, since, now)
+    ]
+
+
+async def must_divide(tx: Tx, rule: Rule) -> bool:
     """Whether what the rule keeps together fits too few of its stores whole, though it would fit them file by file.
 
     That cannot be undone. So unless it is larger than those stores themselves, room gets some time to appear.
@@ -47,15 +80,17 @@ async def must_divide(tx: Tx, rule: Rule, full: Collection[int]) -> bool:
         return False
     if await planning.wider_than(tx, [rule.did], planning.MOST_REPLACED):
         return False
-    units = (await planning.units_beneath(tx, [rule.did]))[rule.did]
-    if not units or (unit := max(units, key=lambda one: one.bytes)).files < 2:
+    if (unit := plans.merged((await planning.units_beneath(tx, [rule.did]))[rule.did])).files < 2:
         return False
-    budget = (await quotas.budgets(tx, [rule.account]))[rule.account]
-    allowed = planning.placer_for(rule.terms, tx.grid).stores
-    usable = [one for id_, one in allowed.items() if id_ in rule.stores or (one.takes_rules and budget.room(id_) > 0)]
-    left, size, copies = (await room.read(tx, [rule.did])).left_for(rule.did), unit.bytes, rule.terms.copies
-    shares = [min(size, max(0, left.get(one.id, size)) + unit.present.get(one.id, 0)) for one in usable]
-    if shares.count(size) >= copies or sum(shares) < size * copies:
+    budget, placer = (await quotas.budgets(tx, [rule.account]))[rule.account], await room.placer_for(tx, rule)
+    usable = [
+        id_
+        for id_, store in placer.stores.items()
+        if id_ in rule.stores or (store.takes_rules and id_ not in placer.unwell and budget.room(id_) > 0)
+    ]
+    dead = leaving.hopeless(tx.grid, clock.now()).intersection(rule.stores)
+    if not leaving.fits_only_divided(placer, unit, usable, dead):
         return False
-    large_enough = sum(one.limit is None or one.limit >= size for one in allowed.values())
-    return large_enough < copies or bool(await tx.value(SQL.has_waited, rule.id, list(full), PATIENCE))
+    if leaving.outgrows_capacities(placer, unit) or not all(map(unit.complete_at, dead)):
+        return True
+    return bool(await tx.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE))

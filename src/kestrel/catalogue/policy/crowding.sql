@@ -1,6 +1,11 @@
 -- name: waiting
-SELECT rule, store, sum(bytes)::bigint, min(since) < now() - $2::interval FROM tasks
+SELECT rule, store, sum(bytes)::bigint, min(since) < now() - $2::interval, bool_or(strpos(error, $3) > 0) FROM tasks
 WHERE attempts > 0 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND blamed = ANY($1::int[]) GROUP BY 1, 2;
+
+-- name: failing
+SELECT rule, store, min(since) FROM tasks
+WHERE attempts > 0 AND attempts >= $1 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND strpos(error, $2) = 0
+GROUP BY 1, 2;
 
 -- name: has_waited
 SELECT EXISTS (SELECT FROM tasks WHERE rule = $1 AND attempts > 0 AND blamed = store AND store = ANY($2::int[])

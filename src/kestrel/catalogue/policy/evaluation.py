@@ -127,7 +127,8 @@ class _Coverage:
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
         if units:
-            self._unclaimed = (await room.read(tx, units)).left_for(*units)
+            leaving_full = any(rule.in_parts and rule.avoid for rule, _ in unplaced)
+            self._unclaimed = (await room.read(tx, units, leaving_full=leaving_full)).left_for(*units)
         moving: dict[int, list[int]] = defaultdict(list)
         for rule, dataset in unplaced:
             if self._above[dataset][rule.id] is not None:

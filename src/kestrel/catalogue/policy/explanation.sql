@@ -6,6 +6,11 @@ SELECT store, sources, blamed, attempts >= $2, attempts > 0, recall IS NOT NULL,
     sum(cardinality(files)), sum(bytes)::bigint, min(since), min(due), max(attempts), min(error)
 FROM tasks WHERE rule = $1 GROUP BY 1, 2, 3, 4, 5, 6;
 
+-- name: buffered
+-- As `queued` gives them.
+SELECT store, '{}'::int[], NULL::int, false, false, false, files, bytes, coalesce(sick_writing_since, now()), now(), 0, NULL
+FROM buffered b JOIN stores s ON s.id = b.store WHERE rule = $1 AND store = ANY($2::int[]);
+
 -- name: work_left
 -- At each store: the work that is done before ours ends, if rules share equally.
 WITH backlog AS MATERIALIZED (

@@ -51,8 +51,10 @@ def units_beneath(tx: Tx, dids: Collection[int]) -> Question[dict[int, list[Unit
 
 def _units(rows: Sequence[Any]) -> dict[int, list[Unit]]:
     found: dict[int, list[Unit]] = defaultdict(list)
-    for top, id_, files, size, present, counted in rows:
-        found[top].append(Unit(id_, files, size, dict(present), counted=counted))
+    for top, id_, files, size, holdings, counted in rows:
+        present = {store: held for store, held, _ in holdings}
+        lacking = tuple(store for store, _, lacks in holdings if lacks)
+        found[top].append(Unit(id_, files, size, present, counted=counted, partial=lacking))
     return found
 
 
@@ -73,9 +75,9 @@ async def wider_than(tx: Tx, dids: Collection[int], most: int) -> set[int]:
     return {did for did, width in (await widths(tx, dids, most)).items() if width > most}
 
 
-async def free_space(tx: Tx) -> dict[int, int]:
-    """Bytes left at each store that has a capacity, counting those in flight."""
-    capacity = {store.id: store.limit for store in tx.grid.stores.values() if store.limit is not None}
+async def free_space(tx: Tx, learned: Mapping[int, int] = {}) -> dict[int, int]:
+    """Bytes left at each store that has a capacity, or has one in `learned`, counting those in flight."""
+    capacity = {store.id: store.limit for store in tx.grid.stores.values() if store.limit is not None} | dict(learned)
     used = {row[0]: row[1] for row in await tx.rows(SQL.stored, list(capacity))} if capacity else {}
     return {store: size - used.get(store, 0) for store, size in capacity.items()}
 

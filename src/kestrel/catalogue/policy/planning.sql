@@ -1,7 +1,7 @@
 -- name: units
 -- The kind is tested apart from the look-up, or a plan made while there were few collections would read them all.
 SELECT top, d.id, coalesce(content.files, 0)::bigint, coalesce(content.bytes, 0)::bigint,
-    ARRAY(SELECT (part, sum(bytes)::bigint) FROM counters WHERE kind = 'present' AND subject = d.id
+    ARRAY(SELECT (part, sum(bytes)::bigint, sum(files) < content.files) FROM counters WHERE kind = 'present' AND subject = d.id
           GROUP BY part HAVING sum(files) > 0),
     (SELECT pg_current_snapshot()::text)
 FROM unnest($1::bigint[]) top, beneath(top) b,
@@ -10,7 +10,8 @@ FROM unnest($1::bigint[]) top, beneath(top) b,
 WHERE d.kind = 'dataset'
 UNION ALL
 SELECT id, id, 1, bytes,
-    ARRAY(SELECT (store, f.bytes) FROM replicas WHERE file = f.id AND state IN ('uploading', 'archiving', 'available')),
+    ARRAY(SELECT (store, f.bytes, state = 'archiving' AND bool_or(state = 'available') OVER ())
+          FROM replicas WHERE file = f.id AND state IN ('uploading', 'archiving', 'available')),
     NULL
 FROM dids f WHERE id = ANY($1::bigint[]) AND kind = 'file';
 

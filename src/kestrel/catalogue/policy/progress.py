@@ -47,7 +47,7 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
     for status, files, bytes_ in row["locks"]:
         count[status], size[status] = files, bytes_
     ok, replicating, lost, unplaced = count
-    failing = min(replicating, (row["failing"] or 0) + (row["hindered"] or 0))
+    failing = min(replicating, (row["failing"] or 0) + (row["hindered"] or 0) + (row["buffered"] or 0))
     error = None
     if lost:
         error = "Some files are lost: no good copy of them is left."
@@ -55,6 +55,7 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
         error = row["shortfall"] or UNPLACED
     elif failing:
         error = closed.cause(row["hindered_at"], row["hindered_from"]) or row["failure"]
+        error = error or closed.cause(row["buffered_at"], ())
     elif row["unfollowed"]:
         error = f"It could not be placed again after a change to a store, and is being tried again. {row['unfollowed']}"
     stuck = lost + unplaced + failing

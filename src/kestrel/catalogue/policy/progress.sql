@@ -15,6 +15,7 @@ SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.in_
     CASE WHEN (SELECT EXISTS (SELECT FROM drifts)) THEN ARRAY(
         SELECT (store, tape, attributes::text, r.clauses::text, r.weight, r.stores) FROM drifts WHERE next_rule <= r.id) END AS drifts,
     hindered.files AS hindered, hindered.store AS hindered_at, hindered.sources AS hindered_from,
+    buffered.files AS buffered, buffered.store AS buffered_at,
     (SELECT coalesce(error, '') FROM set_aside WHERE step = $6 AND item > ARRAY[r.id] AND item < ARRAY[r.id + 1] LIMIT 1) AS unfollowed,
     own.walking,
     own.walking OR CASE WHEN (SELECT true FROM links WHERE parent = r.did LIMIT 1)
@@ -26,7 +27,9 @@ FROM rules r,
              WHERE rule = r.id AND attempts > 0 AND attempts >= $2) failures,
     LATERAL (SELECT sum(cardinality(files)) FILTER (WHERE attempts < $2) AS files, min(sources) AS sources,
                  coalesce(min(store) FILTER (WHERE store = ANY($3)), min(store)) AS store
-             FROM hindered_tasks(r.id, $3, $4) WHERE $3::int[] <> '{}' OR $4::int[] <> '{}') hindered
+             FROM hindered_tasks(r.id, $3, $4) WHERE $3::int[] <> '{}' OR $4::int[] <> '{}') hindered,
+    LATERAL (SELECT sum(files)::bigint AS files, min(store) AS store FROM buffered
+             WHERE rule = r.id AND store = ANY($3) AND $3::int[] <> '{}') buffered
 WHERE r.id = ANY($1::bigint[]);
 
 -- name: oldest_stirred

@@ -134,7 +134,7 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: Counte
     if not (rule := await take(tx, id_)):
         return False
     new = changed(rule, avoid=tuple(sorted(avoid)))
-    if avoid and await crowding.must_divide(tx, rule, avoid):
+    if avoid and await crowding.must_divide(tx, new):
         await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
         await quotas.cancel_reservations(tx, [rule.id])
     return await _place_again(tx, rule, new, best_effort=True, counter=counter) is not None
@@ -205,15 +205,8 @@ async def _place_again(
         forced = forced or bool(taken) or any(store in draining for unit in units for store in unit.current)
         taken = beside_avoided | taken
         units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
-    placer = planning.placer_for(
-        new.terms,
-        tx.grid,
-        (await room.read(tx, [old.did])).left_for(old.did),
-        new.avoid,
-        seed=None if best_effort else old.did,
-        apart=new.redirected,
-        stays=new.account != old.account and _placing(new.terms) == _placing(old.terms),
-    )
+    stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)
+    placer = await room.placer_for(tx, new, seed=None if best_effort else old.did, stays=stays)
     reserved, counted = await quotas.cancel_reservations(tx, [old.id])
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
     subject = planning.Subject(old.did, grouping, units, new, holdings=None if forced else Holdings(new.account))
@@ -245,8 +238,7 @@ async def _place_in_parts(tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, b
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
     stores, shortfall = None, old.shortfall
     if grouping is Grouping.ALL:
-        unit, free = await parts.as_one(tx, new), (await room.read(tx, [old.did])).left_for(old.did)
-        placer = planning.placer_for(new.terms, tx.grid, free, new.avoid, apart=new.redirected)
+        unit, placer = await parts.as_one(tx, new), await room.placer_for(tx, new)
         try:
             stores = placer.place(unit, budget)
         except (InsufficientAccountLimit, InsufficientTargetRSEs) as refusal:

@@ -3,13 +3,19 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 
+from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import planning
+from kestrel.decisions import leaving
+from kestrel.decisions.placement import Placer
+from kestrel.model.rules import Rule
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
 MOST_TASKS = 10_000  # At each store. It is only a preference, so a longer queue need not be read to its end.
+CACHED_SAMPLE = 10_000  # Files at each cache whose sizes stand for the rest.
 
 
 class Room:
@@ -28,9 +34,25 @@ class Room:
         return {store: size + own[store] for store, size in self._free.items()}
 
 
-async def read(tx: Tx, dids: Collection[int]) -> Room:
-    """For plans of rules on these DIDs."""
-    room = Room(free := await planning.free_space(tx))
+async def read(tx: Tx, dids: Collection[int], *, leaving_full: bool = False) -> Room:
+    """For plans of rules on these DIDs. One that is leaving a store must not go back to one that was as full."""
+    room = Room(free := await planning.free_space(tx, await _learned_capacities(tx) if leaving_full else {}))
     for did, store, size in await tx.rows(SQL.claims, list(free), list(dids), MOST_TASKS) if free else ():
         room.claim(did, {store: size})
     return room
+
+
+async def _learned_capacities(tx: Tx) -> dict[int, int]:
+    stores = tx.grid.stores
+    holdings = await space.written(tx, [id_ for id_, one in stores.items() if leaving.refused_lately(one, clock.now())])
+    sizes = {id_: leaving.learned_capacity(stores[id_], holds) for id_, holds in holdings.items()}
+    return {id_: size for id_, size in sizes.items() if size is not None}
+
+
+async def placer_for(tx: Tx, rule: Rule, *, seed: int | None = None, stays: bool = False) -> Placer:
+    """For placing a rule again."""
+    free = (await read(tx, [rule.did], leaving_full=bool(rule.avoid))).left_for(rule.did)
+    placer = planning.placer_for(rule.terms, tx.grid, free, rule.avoid, seed=seed, apart=rule.redirected, stays=stays)
+    if rule.avoid and (caches := [id_ for id_, store in placer.stores.items() if store.cache]):
+        placer.evictable = dict(map(tuple, await tx.rows(SQL.evictable, caches, CACHED_SAMPLE)))
+    return placer

@@ -16,3 +16,9 @@ by_did AS (
     FROM (SELECT rule, store, sum(bytes) AS bytes FROM by_rule GROUP BY 1, 2) summed GROUP BY 1, 2)
 SELECT CASE WHEN did IN (SELECT unnest($2::bigint[])) THEN did END, store, sum(bytes)::bigint FROM by_did
 WHERE did IS NOT NULL GROUP BY 1, 2;
+
+-- name: evictable
+SELECT s.store, coalesce((SELECT count(*) FROM replica_notes WHERE store = s.store AND cached_at IS NOT NULL) * (
+    SELECT avg((SELECT bytes FROM dids WHERE id = file))
+    FROM (SELECT file FROM replica_notes WHERE store = s.store AND cached_at IS NOT NULL LIMIT $2) sample), 0)::bigint
+FROM unnest($1::int[]) s (store);

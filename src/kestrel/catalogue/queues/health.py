@@ -13,7 +13,7 @@ SET_BREAKERS = """
         sick_writing_since = CASE WHEN $3 THEN coalesce(sick_writing_since, now()) END,
         sickness = CASE WHEN $2 OR $3 THEN coalesce($4, sickness) END
     WHERE id = $1 AND (sick_reading_since IS NOT NULL, sick_writing_since IS NOT NULL) = ($5, $6) RETURNING name"""
-MARK_FULL = "UPDATE stores SET full_until = now() + $2::interval WHERE id = $1"
+MARK_FULL = "UPDATE stores SET full_until = now() + $2::interval, full_with = $3, full_limit = $4 WHERE id = $1"
 FULL_FOR = timedelta(minutes=10)
 CRAWLING = "it has slowed to under a tenth of its usual rate, and is slow to answer a ping."
 
@@ -50,9 +50,10 @@ async def reset(tx: Tx, id_: int, direction: Direction) -> None:
         await _set(tx, store, tripped(store) & ~direction, None)
 
 
-async def mark_full(tx: Tx, id_: int) -> None:
+async def mark_full(tx: Tx, id_: int, held: int) -> None:
     """Rules then leave it or pass it over, where they can. Its capacity is left alone, or a cache would evict."""
-    await tx.execute(MARK_FULL, id_, FULL_FOR)
+    if store := tx.grid.stores.get(id_):
+        await tx.execute(MARK_FULL, id_, FULL_FOR, held, store.limit)
 
 
 async def _set(tx: Tx, store: Store, new: Direction, sickness: str | None) -> None:

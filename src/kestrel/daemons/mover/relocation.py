@@ -5,29 +5,31 @@ import time
 from functools import partial
 
 from kestrel.catalogue.policy import revision
+from kestrel.decisions import leaving
 from kestrel.decisions.scheduling import reviews
 from kestrel.decisions.scheduling.flows import Backlog
 from kestrel.model.errors import KestrelError, ServiceUnavailable
-from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
 log = logging.getLogger(__name__)
 
-TRY_AGAIN_AFTER = 3600.0  # A rule that could not move may have gained quota, or another store.
+TRY_AGAIN_AFTER = 3600.0  # A rule that could not move may have gained quota or room.
 
 
 class Relocation:
     def __init__(self, context: Context, backlog: Backlog) -> None:
         self._db, self._backlog = context.db, backlog
         self._tried: dict[tuple[int, int], float] = {}  # By rule and store.
+        self._refuges = leaving.Refuges()
 
     async def relocate(self) -> None:
         grid, now = self._db.grid, time.monotonic()
-        if (patience := grid[RELOCATE_AFTER]) is None or not self._backlog.hindered:
+        if not self._backlog.hindered:
             return
-        limit = clock.now() - patience
-        hopeless = {s.id for s in grid.stores.values() if s.sick_writing_since and s.sick_writing_since < limit}
+        hopeless = leaving.hopeless(grid, clock.now())
+        if self._refuges.have_grown(grid, clock.now()):
+            self._tried.clear()
         self._tried = {key: at for key, at in self._tried.items() if key[1] in hopeless and now - at < TRY_AGAIN_AFTER}
         stranded = {(f.key.rule, f.key.store) for f in self._backlog.hindered if f.key.store in hopeless and f.key.rule}
         for rule, store in stranded - self._tried.keys():

@@ -6,7 +6,7 @@ from functools import partial
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.queues import health
 from kestrel.model.settings import DELETION_PAUSED
-from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
+from kestrel.model.tasks import NO_ROOM, STUCK_AFTER, Later, Obstructed
 from kestrel.model.transfers import Ticket
 from kestrel.model.units import format_size
 from kestrel.net.clock import clock
@@ -30,7 +30,7 @@ class Room:
             self.wake.set()
             if store.id not in self._hopeless:
                 return Later(f"{store.name} is making room.", delay=WAIT, blamed=store.id)
-        reason = f"{store.name} is full: it has no room for {format_size(size)} more."
+        reason = f"{store.name} {NO_ROOM} {format_size(size)} more."
         if store.cache and self._db.grid[DELETION_PAUSED]:
             reason += " It evicts nothing while deletion is paused."
         return Obstructed(reason, delay=min(LONGEST_WAIT, 1 + ticket.attempts / 3), blamed=store.id)
@@ -44,7 +44,8 @@ class Room:
 
     async def make(self) -> None:
         for store in list(self._refusing):
-            await self._db.run(partial(health.mark_full, id_=store))
+            held = await self._db.peek(partial(space.written, stores=[store]))
+            await self._db.run(partial(health.mark_full, id_=store, held=held[store]))
             await self._db.refresh_grid()
             self._refusing.remove(store)
         wanted, self._wanted = self._wanted, {}

@@ -1,0 +1,90 @@
+"""When a rule gives up on a store, and when it gives up keeping its files together."""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping
+from datetime import datetime, timedelta
+from itertools import combinations
+
+from kestrel.decisions.placement import Placer, Unit
+from kestrel.model.grid import Grid
+from kestrel.model.settings import RELOCATE_AFTER
+from kestrel.model.stores import Store
+
+REMEMBERED_FOR = timedelta(days=1)  # Only another try shows whether a disk has been enlarged.
+GROWN = 1.05
+
+
+def out_of_patience(grid: Grid, store: Store, failing_since: datetime | None, now: datetime, times: int = 1) -> bool:
+    """A downtime excuses all failures up to its end."""
+    if failing_since is None or (patience := grid[RELOCATE_AFTER]) is None:
+        return False
+    return max(failing_since, store.last_reopened(now) or failing_since) < now - times * patience
+
+
+def hopeless(grid: Grid, now: datetime) -> set[int]:
+    """The stores that have been sick for too long."""
+    return {id_ for id_, store in grid.stores.items() if out_of_patience(grid, store, store.sick_writing_since, now)}
+
+
+class Refuges:
+    """Tells when the rules that could not move deserve another try at once."""
+
+    def __init__(self) -> None:
+        self._known: set[tuple[int, int | None]] = set()
+
+    def have_grown(self, grid: Grid, now: datetime) -> bool:
+        """Whether a store has begun to take copies since the last call, or has been given another capacity."""
+        taking = (s for s in grid.stores.values() if s.takes_rules and not (s.is_unwell(now) or s.is_full(now)))
+        known, self._known = self._known, {(store.id, store.capacity) for store in taking}
+        return not self._known <= known
+
+
+def refused_lately(store: Store, now: datetime) -> bool:
+    """Whether it has said that it has no room, and its capacity has not been stated, raised or lifted since."""
+    if store.full_until is None or now > store.full_until + REMEMBERED_FOR:
+        return False
+    if store.limit is None or store.full_limit is None:
+        return store.limit == store.full_limit
+    return store.limit <= GROWN * store.full_limit
+
+
+def learned_capacity(store: Store, holds: int) -> int | None:
+    """Of a store that has refused lately: what it held then, unless it has since shown that it takes more."""
+    if store.full_with is None or holds > GROWN * store.full_with:
+        return None
+    return store.full_with if store.limit is None else min(store.full_with, store.limit)
+
+
+def fits_only_divided(placer: Placer, unit: Unit, usable: Collection[int], dead: Collection[int]) -> bool:
+    """Whether the `usable` stores cannot keep the rule's copies whole, but can file by file."""
+    rooms = {id_: 0 if id_ in dead else placer.room_for(unit, id_) for id_ in usable}
+    shares = {id_: min(unit.bytes, max(room, unit.present.get(id_, 0))) for id_, room in rooms.items()}
+    if placer.could_hold({id_ for id_, share in shares.items() if share == unit.bytes}):
+        return False
+    return _add_up(placer, shares, unit.bytes)
+
+
+def _add_up(placer: Placer, shares: Mapping[int, float], size: int) -> bool:
+    """Each clause needs room at its own stores, and clauses that vie for the same stores need it together."""
+    wishes = [
+        (clause, stores.keys() & shares.keys())
+        for clause, stores in zip(placer.terms.clauses, placer.eligible, strict=True)
+    ]
+    for clause, ids in wishes:
+        by_place: Counter[object] = Counter()
+        for id_ in ids:
+            by_place[clause.place_of(placer.stores[id_])] += int(shares[id_])
+        if sum(min(size, room) for room in by_place.values()) < size * clause.copies:
+            return False
+    for rivals in (*combinations(wishes, 2), wishes):
+        room = sum(shares[id_] for id_ in set[int]().union(*(ids for _, ids in rivals)))
+        if room < size * sum(clause.copies for clause, _ in rivals):
+            return False
+    return True
+
+
+def outgrows_capacities(placer: Placer, unit: Unit) -> bool:
+    """Whether no room that could appear would let the rule keep it whole."""
+    limits = {id_: math.inf if store.limit is None else store.limit for id_, store in placer.stores.items()}
+    return not placer.could_hold({id_ for id_, limit in limits.items() if limit >= unit.bytes})

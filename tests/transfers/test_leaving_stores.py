@@ -1,0 +1,280 @@
+"""A rule leaves a store that is full or dead, and only for a better one."""
+
+import asyncio
+import os
+import random
+from dataclasses import replace
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.grid import stores
+from kestrel.catalogue.policy import buffers, crowding, explanation, revision, rules
+from kestrel.catalogue.queues import health
+from kestrel.catalogue.views import overview
+from kestrel.daemons import evaluator, mover, reaper
+from kestrel.decisions import leaving
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Clause, Grouping, Terms
+from kestrel.model.tasks import NO_ROOM
+from kestrel.net.clock import clock
+from kestrel.standin.spec import TapeSpec
+from tests.support.rig import add_together, eventually
+from tests.support.rule_steps import locked_at, sql
+
+TAPE = {"tape": TapeSpec(archive_delay=3600)}
+MOVES = "SELECT count(*) FROM events WHERE kind = 'rule.replaced'"
+FAIL = "UPDATE tasks SET attempts = $1, blamed = store, error = $2, since = now() - $3::interval WHERE job = 'copy'"
+
+
+async def chosen(rig, top, other, where, **terms):
+    """A rule that has had to do without the `other` store."""
+    await rig.change(other, can_write=False)
+    rule = await rig.add_rule(top, where, **terms)
+    await rig.evaluate()
+    await rig.change(other, can_write=True)
+    return rule
+
+
+async def read(rig, uuid):
+    return (await rig.db.read(lambda tx: rules.get(tx, [uuid])))[uuid]
+
+
+async def leave(rig, uuid, *names):
+    id_ = (await read(rig, uuid)).id
+    await rig.db.run(lambda tx: revision.replace(tx, id_, [rig.store(name).id for name in names]))
+    await rig.evaluate()
+
+
+async def move_the_stranded(rig):
+    await evaluator.FullStores(rig.db).leave()
+    await rig.evaluate()
+
+
+async def edit(rig, name, change):
+    await sql(rig, f"UPDATE stores SET {change} WHERE name = $1", name)
+    await rig.db.refresh_grid()
+
+
+async def downtime(rig, name, *, on=True):
+    await rig.db.run(
+        lambda tx: stores.schedule_downtime(tx, name, None, None) if on else stores.cancel_downtimes(tx, name, None)
+    )
+    await rig.db.refresh_grid()
+
+
+@pytest.mark.parametrize(("top", "grouping"), [("set", Grouping.DATASET), ("set", Grouping.NONE), ("set-0", None)])
+async def test_a_rule_whose_copies_lie_in_a_dead_tapes_buffer_is_stuck_and_then_leaves(start, top, grouping):
+    rig = await start(T=TAPE, U={"tape": TapeSpec()})
+    await rig.fill("set", "A", 2)
+    await rig.add_rule("set", "A")
+    rule = await chosen(rig, top, "U", "T|U", grouping=grouping or Grouping.DATASET)
+    async with rig.running():
+        await rig.until("SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'copy')")
+        rig.fault("T", "down")
+        await rig.until("SELECT count(*) FROM rules WHERE announced = 'STUCK'")
+        await rig.db.refresh_grid()
+        assert (await rig.progress(rule)).error.startswith("T is down")
+        assert [(one.cause, one.store) for one in await rig.db.read(overview.stuck)] == [("failing", "T")]
+        stated = await read(rig, rule)
+        [group] = (await rig.db.read(lambda tx: explanation.of(tx, stated))).groups
+        assert (group.stuck, group.at_fault, group.who_can_act) == (True, "T", "the operators of T")
+        await rig.set("transfer.relocate_after", "1s")
+        await rig.until_state(rule)
+    assert await locked_at(rig, "set-0") == "AU"
+    await buffers.recount(rig.db)
+    assert await sql(rig, "SELECT * FROM buffered") == []
+
+
+@pytest.mark.parametrize("tapes", ["T", "T|U"])
+async def test_a_spare_store_of_one_clause_does_not_keep_another_from_dividing(start, tapes):
+    rig = await start(T=TAPE, U=TAPE)
+    await rig.fill("set", "A", 6)
+    for name in "BC":
+        await rig.change(name, capacity=400)
+    request = replace(rig.request("set", "B"), terms=Terms((Clause(1, tapes), Clause(1, "B|C"))))
+    [made] = await rig.db.run(lambda tx: add_together(tx, [request]))
+    await leave(rig, made.uuid, "B", "C")
+    assert (await read(rig, made.uuid)).terms.grouping is Grouping.NONE
+
+
+async def test_a_container_that_is_kept_together_is_divided_though_each_dataset_would_fit(start):
+    rig = await start()
+    await rig.create("top", DidKind.CONTAINER)
+    for name, store in [("one", "B"), ("two", "C")]:
+        await rig.fill(name, "A", 3)
+        await rig.attach("top", name)
+        await rig.change(store, capacity=400)
+    rule = await chosen(rig, "top", "C", "B|C", grouping=Grouping.ALL)
+    async with rig.running():
+        await rig.until_state(rule)
+
+
+async def test_a_rule_does_not_go_back_to_a_store_that_said_it_had_no_room_and_is_divided_in_the_end(start):
+    rig = await start(B={"capacity": 400}, C={"capacity": 400})
+    await rig.fill("set", "A", 6)
+    await rig.add_rule("set", "A")
+    rule = await chosen(rig, "set", "C", "B|C")
+    async with rig.running():
+        await rig.until("SELECT count(full_until) = 2 FROM stores")
+    await edit(rig, "B", f"full_until = full_until - interval '{health.FULL_FOR}', sick_writing_since = NULL")
+    await leave(rig, rule, "C")
+    assert await rig.value(MOVES) == 1
+    async with rig.running():
+        await sql(rig, "UPDATE tasks SET since = since - $1::interval", crowding.PATIENCE)
+        await rig.until_state(rule)
+    assert await rig.value(MOVES) == 1
+
+
+@pytest.mark.parametrize("change", ["full_until = now() - interval '25 hours'", "capacity = 1000", "full_with = 600"])
+async def test_a_store_that_had_no_room_gets_another_chance(start, change):
+    rig = await start()
+    await rig.fill("set", "A", 6)
+    rule = await chosen(rig, "set", "C", "B|C")
+    await edit(rig, "C", "full_until = now(), full_with = 400")
+    await leave(rig, rule, "B")
+    assert await locked_at(rig, "set-0") == "B"
+    await edit(rig, "C", change)
+    await leave(rig, rule, "B")
+    assert await locked_at(rig, "set-0") == "C"
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+@pytest.mark.parametrize("closed", ["downtime", "sick"])
+async def test_a_rule_leaves_a_full_store_only_for_one_that_can_be_written_now(start, closed, grouping):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    rule = await chosen(rig, "set", "C", "B|C", grouping=grouping)
+    await (downtime(rig, "C") if closed == "downtime" else edit(rig, "C", "sick_writing_since = now()"))
+    await leave(rig, rule, "B")
+    assert await locked_at(rig, "set-0") == "B"
+
+
+@pytest.mark.parametrize("top", ["set", "top"])
+async def test_a_rule_leaves_a_store_at_which_it_lacks_only_an_empty_file(start, top):
+    rig = await start()
+    await rig.create("top", DidKind.CONTAINER)
+    await rig.fill("set", "B", 2)
+    await rig.create("markers")
+    await rig.attach("top", "set", "markers")
+    rule = await chosen(rig, top, "C", "B|C", grouping=Grouping.ALL)
+    await rig.upload("done", "A", b"", "set" if top == "set" else "markers")
+    await rig.evaluate()
+    await leave(rig, rule, "B")
+    assert await locked_at(rig, "done") == "C"
+    assert await locked_at(rig, "set-0", leaving=True) == "B"
+
+
+async def test_nothing_leaves_a_sick_store_in_a_downtime_and_its_time_runs_from_the_end(start):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    rule = await chosen(rig, "set", "C", "B|C")
+    rig.fault("B", "down")
+    await edit(rig, "B", "sick_writing_since = now() - interval '1 day', sick_reading_since = now(), sickness = 'gone'")
+    await downtime(rig, "B")
+    await sql(rig, FAIL, 1000, "No.", timedelta(days=1))
+    async with rig.running():
+        await asyncio.sleep(3)
+        await downtime(rig, "B", on=False)
+        assert leaving.hopeless(rig.db.grid, clock.now()) == set()
+        assert await rig.db.read(crowding.stranded) == {}
+        assert await rig.value(MOVES) == 0
+        await rig.set("transfer.relocate_after", "1s")
+        await rig.until_state(rule)
+
+
+async def test_a_rule_that_could_not_leave_a_dead_store_does_so_as_soon_as_another_opens(start):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    await rig.set("transfer.relocate_after", "1s")
+    rule = await chosen(rig, "set", "C", "B|C")
+    await downtime(rig, "C")
+    rig.fault("B", "down")
+    await edit(rig, "B", "sick_writing_since = now() - interval '1 day', sick_reading_since = now(), sickness = 'gone'")
+    async with rig.running():
+        await asyncio.sleep(3)
+        assert await rig.value(MOVES) == 0
+        await downtime(rig, "C", on=False)
+        await rig.until_state(rule)
+
+
+async def test_a_rule_leaves_a_store_that_fails_its_few_files(start):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    await rig.set("transfer.relocate_after", "1s")
+    rule = await chosen(rig, "set", "C", "B|C")
+    rig.fault("B", "corrupt")
+    async with rig.running():
+        await rig.until_state(rule)
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'store.sick'") == 0
+
+
+async def test_files_that_fail_everywhere_are_not_soon_sent_back(start):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    await chosen(rig, "set", "C", "B|C")
+    for attempts, hours, store in [(9, 13, "B"), (999, 11, "B"), (999, 13, "C"), (999, 13, "C"), (9999, 121, "B")]:
+        at = rig.store(await locked_at(rig, "set-0")).id
+        await sql(rig, "DELETE FROM tasks WHERE job = 'copy' AND store <> $1", at)  # As a mover would.
+        await sql(rig, FAIL, attempts, "No.", timedelta(hours=hours))
+        await move_the_stranded(rig)
+        assert await locked_at(rig, "set-0") == store
+
+
+async def test_one_failure_at_a_cache_is_not_taken_for_a_lack_of_room(start):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    await rig.fill("old", "B", 4)
+    await rig.change("B", cache=True, capacity=400)
+    await chosen(rig, "set", "C", "B|C")
+    await sql(rig, FAIL, 1, "It hung up.", timedelta(0))
+    assert await rig.db.read(crowding.stranded) == {}
+    await sql(rig, FAIL, 3, f"B {NO_ROOM} 100 B more.", timedelta(0))
+    assert await rig.db.read(crowding.stranded)
+
+
+async def test_a_rule_moves_to_a_full_cache_only_if_that_can_evict_enough(start):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    await rig.fill("old", "C", 4)
+    await rig.change("C", cache=True, capacity=400)
+    pin = await rig.add_rule("old", "C")
+    rule = await chosen(rig, "set", "C", "B|C")
+    await leave(rig, rule, "B")
+    assert await locked_at(rig, "set-0") == "B"
+    await rig.remove_rule(pin)
+    await rig.evaluate()
+    await leave(rig, rule, "B")
+    assert await locked_at(rig, "set-0") == "C"
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("KESTREL_LEAVING_SEEDS", "2"))))
+async def test_a_rule_is_met_after_stores_have_filled_died_closed_and_returned(start, seed):
+    """In the end one store has room, none is closed, and the others stay as full or as dead as they are."""
+    chance, names = random.Random(seed), ["B", "C", "D"]
+    rig = await start(D={})
+    await rig.set("transfer.relocate_after", "1s")
+    await rig.fill("set", "A", 3)
+    await rig.add_rule("set", "A")
+    rule = await rig.add_rule("set", "B|C|D", grouping=chance.choice([Grouping.DATASET, Grouping.NONE]))
+
+    async def become(name, state):
+        rig.fault(name, {"dead": "down", "spoiling": "corrupt"}.get(state, "ok"))
+        await rig.change(name, capacity=chance.choice([100, 300]) if state == "full" else None)
+        await downtime(rig, name, on=state == "closed")
+
+    async with rig.running(evaluator, mover, reaper):
+        for step in range(10):
+            await become(chance.choice(names), chance.choice(["well", "full", "full", "dead", "spoiling", "closed"]))
+            await rig.upload(f"f{step}", "A", bytes(chance.choice([0, 100])), "set")
+            await asyncio.sleep(chance.random())
+        await become(refuge := chance.choice(names), "well")
+        for name in names:
+            await downtime(rig, name, on=False)
+
+        async def met():
+            return (await rig.progress(rule)).state == "OK"
+
+        await eventually(met, timeout=120)
+    for name in (f"f{step}" for step in range(10)):
+        assert set(rig.on_disk(name)) >= set(await locked_at(rig, name)) > {"A"}, refuge
