@@ -196,9 +196,11 @@ def test_a_claim_at_a_silent_store_is_no_success_and_is_listed_only_once_checked
 
 
 def test_an_upload_succeeds_only_once_its_store_has_settled(cluster, mei, new_file, dataset):
-    cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "5s")
+    cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "3s")
     try:
         mei.upload([item(path := new_file(), dataset, "MUMBAI_DISK")])
+        assert replicas(mei, path.name, all_states=True)["states"] == {"MUMBAI_DISK": "AVAILABLE"}
+        mei.upload([item(path := new_file(), dataset, "MUMBAI_DISK", register_after_upload=True)])
         assert replicas(mei, path.name, all_states=True)["states"] == {"MUMBAI_DISK": "AVAILABLE"}
     finally:
         cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "0s")

@@ -311,7 +311,7 @@ async def test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store(start):
     assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, 2**64 - 1)) == []
 
 
-def claim_by_rucio(rig, monkeypatch, file, check):
+async def claim_by_rucio(rig, monkeypatch, file, check):
     async def note(_, claim):
         return only(await rig.db.run(lambda tx: uploads.note_pending(tx, [claim])))
 
@@ -321,7 +321,7 @@ def claim_by_rucio(rig, monkeypatch, file, check):
     monkeypatch.setattr(rucio_uploads, "PENDING", Mock(one=note))
     monkeypatch.setattr(rucio_uploads, "FILES", Mock(one=look))
     call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read_at=time.monotonic())
-    return rucio_uploads._claim(call, rig.store("A"), file)
+    await rucio_uploads._await_safety(call, rig.store("A"), await rucio_uploads._checked(call, rig.store("A"), file))
 
 
 async def test_a_claim_by_rucios_client_that_the_store_leaves_open_is_pending_and_no_success(start, monkeypatch):
