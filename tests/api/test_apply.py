@@ -114,3 +114,19 @@ def test_the_service_describes_itself_to_anyone(root):
     assert anyone.ok("GET", "/ready") == anyone.ok("GET", "/ping")
     assert "d" not in anyone.ok("GET", "/.well-known/jwks.json")["keys"][0]
     assert anyone.ok("GET", "/openapi.json")["paths"]["/v1/apply"]["post"]["x-access"] == "admin"
+
+
+def test_only_the_changes_that_were_agreed_are_made(root):
+    grid = '[accounts.agreeing]\nscopes = ["agreeing"]\nadmin = true\nemail = "{}@example.org"'
+    root.ok("POST", "/v1/apply", {"grid": grid.format("old")})
+    shown = root.ok("POST", "/v1/apply", {"grid": grid.format("new"), "dry_run": True})
+    root.ok("DELETE", "/accounts/agreeing/attr/admin")
+    assert "has changed since" in root("POST", "/v1/apply", {"grid": grid.format("new"), "agreed": shown}).text
+    assert not root.ok("GET", "/accounts/agreeing")["admin"]
+    wider = grid.format("new") + "\n[accounts.agreeable]\npassword = 'a'\nquotas = { '*' = '1GB' }"
+    shown = root.ok("POST", "/v1/apply", {"grid": wider, "dry_run": True})
+    assert root.ok("POST", "/v1/apply", {"grid": wider, "agreed": shown}) == shown
+
+
+def test_a_token_life_of_nothing_is_refused(root):
+    assert root("PUT", "/v1/settings", {"api.token_life": "0s"}).status_code == 400

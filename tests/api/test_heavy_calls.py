@@ -201,3 +201,13 @@ def test_calls_whose_tokens_wait_to_be_checked_take_room_too(root, catalogue_url
         status = root.with_token("another")("GET", "/scopes", timeout=10).status_code
     wait_until(lambda: root("PUT", "/v1/settings", {"api.calls_at_once": "10000"}).ok)
     assert status == 429
+
+
+def test_a_write_that_only_waits_for_another_is_not_called_too_large(postgres_server, tmp_path):
+    prelude = (
+        "from kestrel.catalogue.db import connections, database\n"
+        "connections.SESSION['transaction_timeout'], database.DEADLINE = '2s', 2.5\n"
+        "database.LOCK_WAIT, database.PATIENCE = '1s', 3"
+    )
+    with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root, locked(url, "scopes"):
+        assert root("POST", "/accounts/root/scopes/new").status_code == 503

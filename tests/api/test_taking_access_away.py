@@ -402,3 +402,12 @@ def test_a_reset_is_not_overwritten_by_a_change_that_proved_the_old_password(roo
     change = partial(intruder, "PUT", "/v1/password", {"old_password": "secret", "password": "intruder's"})
     assert just_after(catalogue_url, lambda: TAKINGS["reset the password"][0](person), change).status_code == 401
     assert status_of(root.log_in(person.name, "new")) == 200
+
+
+def test_a_token_of_an_issuer_whose_clock_is_ahead_is_revoked_too(root, issuer):
+    person = Person(root, issuer)
+    user = root.with_token(bearer(issuer, person.name, iat=time.time() + 50))
+    assert status_of(user) == 200
+    root.ok("DELETE", f"/v1/tokens/{person.name}")
+    time.sleep(TAKES)
+    assert status_of(user) == 401

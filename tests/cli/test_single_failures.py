@@ -224,3 +224,10 @@ def test_a_download_of_a_file_that_is_still_settling_asks_for_a_repeat(cluster, 
     cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did, patience=0)
     result = cluster.cli("download", run.did, "--to", run.out, check=False)
     assert (result.returncode, "UNSYNCED has yet to confirm" in result.stderr) == (75, True)
+
+
+def test_a_subscription_is_added_once_after_a_lost_answer(cluster, monkeypatch):
+    monkeypatch.setattr(Client, "configured", lambda: Client(cluster.profile))
+    lost = lose_one_answer(monkeypatch, lambda method, path, _: method == "POST" and "subscriptions" in path)
+    result = CliRunner().invoke(cli, ["subscription", "add", "once", "one copy at SPARE", "--match", "scope=none"])
+    assert lost and result.exit_code == 0

@@ -190,7 +190,7 @@ def test_deletion_stays_paused_until_a_restore_that_was_cut_short_is_finished(cl
 
     monkeypatch.setattr(reprieves, "repeat", die)
     for _ in range(2):  # The second replaces a catalogue that has not heard of the undo.
-        with pytest.raises(ServiceUnavailable):
+        with pytest.raises(ServiceUnavailable, match=r"backup is in place.*kestrel recover"):
             restore_here(cluster, tmp_path / "backup")
     cluster.wait_until(lambda: "kestrel recover" in resume(cluster).stderr, every=1)
     cluster.cli("recover")

@@ -83,3 +83,11 @@ def test_an_issuer_or_a_proxy_that_is_no_longer_trusted_as_it_was_is_switched_of
     cluster.cli("settings", "set", change, "api.proxies=192.0.2.2")
     restore(cluster, tmp_path / "backup")
     assert not cluster.sql("SELECT FROM settings WHERE key IN ('oidc.issuer', 'api.proxies') AND value <> ''")
+
+
+def test_a_newer_datasets_place_in_an_older_container_is_listed(cluster, tmp_path):  # noqa: F811
+    cluster.client.post("/dids/demo/all", {"type": "CONTAINER"})
+    cluster.cli("backup", tmp_path / "backup")
+    upload(cluster.client, tmp_path, "demo:newer", "one")
+    cluster.client.attach("demo:all", "demo:newer")
+    assert restore(cluster, tmp_path / "backup")["attachment", "demo:all"] == "demo:newer"

@@ -74,3 +74,12 @@ def test_a_large_file_that_its_store_still_shows_is_not_written_off_unread(site,
     finally:
         site.cli("settings", "set", "verify.read_directly=1MB")
     assert "cannot be written off" in answer["error"]["ExceptionMessage"]
+
+
+def test_the_list_of_all_erasures_has_those_that_a_rule_will_begin(site, upload):
+    data = upload("HOME")
+    site.cli("rule", "add", data.did, "one copy at NEAR, delete after 180 days")
+    for account in ([], ["--account", "root"]):
+        listed = [one for one in site.json("erase", "--list", *account) if one["did"] == data.did]
+        assert [(one["cause"], one["stage"]) for one in listed] == [("delete after", "scheduled")]
+    assert "will still be ERASED" in site.cli("dataset", "lifetime", data.did, "forever").stdout

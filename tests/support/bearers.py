@@ -15,7 +15,7 @@ def bearer(issuer, subject, key=None, **claims):
         "sub": subject,
         "aud": "kestrel",
         "scope": "openid profile",
-        "iat": now,
+        "iat": now + 60,  # As far ahead as a clock may be, so that only those made before a revocation fall under it.
         "exp": now + 600,
     }
     private = load_pem_private_key((key or issuer.keys[-1]).private_pem.encode(), None)

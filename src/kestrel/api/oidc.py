@@ -47,8 +47,10 @@ class Issuer:
         login = await self._db.read(lambda tx: access.find_login(tx, identity, account))
         if login is None:
             raise CannotAuthenticate(f"The identity {identity!r} may not act as {account or 'any account'}.")
-        if login.refuses(issued_at := float(claims.get("iat", 0))):
-            raise CannotAuthenticate("The bearer token was revoked here. Get a new one from its issuer.")
+        if login.refuses(issued_at := float(claims.get("iat", 0)) - CLOCK_SKEW):  # The issuer's clock may be ahead.
+            raise CannotAuthenticate(
+                "The bearer token was revoked here. Get a new one from its issuer, a minute after that."
+            )
         return access.Session(login.caller, seconds_left, issued_at), key_good_until
 
     def _require_meant_for_us(self, claims: dict[str, Any]) -> None:

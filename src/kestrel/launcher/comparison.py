@@ -10,6 +10,7 @@ from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Restore
@@ -19,12 +20,21 @@ from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.postgres import with_database
+from kestrel.model.errors import ServiceUnavailable
 
 
 class Comparison(NamedTuple):
     notes: list[str]  # On what differs from the backup.
     lost: Counter[str]  # By kind.
     lost_list: str | None  # The file that names them.
+
+
+async def compare_after_swap(url: str, directory: Directory) -> Comparison:
+    try:
+        return await compare(url, directory)
+    except (ServiceUnavailable, *CONNECTION_ERRORS) as error:
+        done = "The backup is in place, and deletion is paused, but the catalogue went away before it was compared"
+        raise ServiceUnavailable(f"{done}: {error} Finish the restore with: kestrel recover") from error
 
 
 async def compare(url: str, directory: Directory) -> Comparison:

@@ -24,7 +24,7 @@ from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
 from kestrel.launcher import backup
 from kestrel.launcher.archive import upkeep
-from kestrel.launcher.comparison import Comparison, compare
+from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.credentials import new_password, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
@@ -54,7 +54,7 @@ async def restore(
     plan: Plan, directory: Directory, folder: Path, given: Circumstances | None = None
 ) -> tuple[str | None, Comparison]:
     retired, notes = await swap_in(plan, directory, folder, given or Circumstances())
-    comparison = await compare(plan.database_url(directory), directory)
+    comparison = await compare_after_swap(plan.database_url(directory), directory)
     comparison.notes[:0] = notes
     return retired, comparison
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import timedelta
 from typing import Any, Generic, TypeVar
 
 from kestrel.model.errors import InvalidObject
@@ -31,6 +32,12 @@ class Setting(Generic[T]):
 SETTINGS: dict[str, Setting[Any]] = {}
 
 
+def _parse_token_life(text: str) -> timedelta:
+    if not (life := parse_duration(text)):
+        raise InvalidObject("With a life of nothing nobody could sign in again, not even to undo this.")
+    return life
+
+
 def _define(key: str, default: str, parse: Callable[[str], T], meaning: str) -> Setting[T]:
     SETTINGS[key] = setting = Setting(key, default, parse, meaning)
     return setting
@@ -47,7 +54,7 @@ def check_setting(key: str, text: str) -> None:
 
 TOKEN_ISSUER = _define("tokens.issuer", "", str, "The API's public URL, where stores fetch the keys of our tokens.")
 
-API_TOKEN_LIFE = _define("api.token_life", "12h", parse_duration, "How long a sign-in lasts.")
+API_TOKEN_LIFE = _define("api.token_life", "12h", _parse_token_life, "How long a sign-in lasts.")
 API_URL_LIFE = _define("api.url_life", "6h", parse_duration, "How long a signed download URL works.")
 API_RATE = _define("api.rate", "5000", parse_positive, "Calls a second that an account may make to one API process.")
 API_CALLS_AT_ONCE = _define(

@@ -37,7 +37,8 @@ PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM 
 UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
-CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError)
+CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
+LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for another is not taken for too much work.
 
 
 class _Reading(Tx):
@@ -157,7 +158,9 @@ class Database:
         deadline = LONG_DEADLINE if long else DEADLINE
         try:
             async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
-                await self._begin(connection, UNPINNED.format("") if long else "BEGIN")
+                await self._begin(
+                    connection, UNPINNED.format("") if long else f"BEGIN; SET LOCAL lock_timeout = '{LOCK_WAIT}'"
+                )
                 tx = Tx(connection, self.grid, actor)
                 try:
                     result = await work(tx)

@@ -215,6 +215,20 @@ async def by_rules(tx: Tx, did: int) -> list[Erasure]:
     """Those that a "delete after" will begin, of the DID or of the datasets with which it goes."""
     own, datasets = await orders.threats(tx, did)
     erasing = [*own, *[rule for dataset in datasets for rule in (await orders.threats(tx, dataset.id)).rules]]
+    return await _foretold(tx, erasing)
+
+
+async def page_by_rules(
+    tx: Tx, account: int | None, after: tuple[int, int], size: int
+) -> tuple[list[Erasure], tuple[int, int] | None]:
+    """All that a "delete after" will begin, and the key of the next page if there may be one."""
+    rows = await tx.rows(SQL.erasing_rules, account, *after, size)
+    standing = await orders.in_force(tx, await subjects.load(tx, {row["did"] for row in rows}))
+    erasing = [row["uuid"] for row in rows if row["uuid"] in standing.get(row["did"], ())]
+    return await _foretold(tx, erasing), (rows[-1]["account"], rows[-1]["did"]) if rows else None
+
+
+async def _foretold(tx: Tx, erasing: Sequence[UUID]) -> list[Erasure]:
     return [
         Erasure(name, kind, account, Cause.DELETE_AFTER, "scheduled", due, [], [])
         for name, kind, account, due in await tx.rows(SQL.by_rules, erasing)

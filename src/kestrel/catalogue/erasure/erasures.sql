@@ -49,6 +49,11 @@ SELECT did FROM erasures WHERE account = $1 AND did > $2 ORDER BY account, did L
 -- name: of_all
 SELECT did FROM erasures WHERE $1::int IS NULL AND did > $2 ORDER BY did LIMIT $3;
 
+-- name: erasing_rules
+SELECT uuid, account, did FROM rules
+WHERE erases AND NOT ended AND (account, did) > (greatest($1::int, $2::int), $3) AND account <= coalesce($1, 2147483647)
+ORDER BY account, did FETCH FIRST $4 ROWS WITH TIES;
+
 -- name: by_rules
 SELECT d.scope || ':' || d.name, d.kind::text, a.name, r.expires_at
 FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account

@@ -64,6 +64,9 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         yield Lost("closing", name, owner)
     async for name, owner, size, _ in _differing(db, replaced, SQL.unarrived, (0, 0), SQL.other_arrived):
         yield Lost("file", name, owner, size)
+    # `kestrel recover` makes a newer dataset again, and does not put it back under an older container's rules.
+    async for name, owner, member, _ in _differing(replaced, db, SQL.links, (0, 0), SQL.other_without_member):
+        yield Lost("attachment", name, owner, member)
     for given, taken, page, start, probe in _PAGED:
         async for name, owner, detail, _ in _differing(replaced, db, page, start, probe):
             yield Lost(given, name, owner, detail)

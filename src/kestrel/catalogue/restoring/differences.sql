@@ -63,6 +63,11 @@ SELECT l.parent, l.child, p.scope, p.name, m.scope, m.name
 FROM links l JOIN names p ON p.id = l.parent JOIN names m ON m.id = l.child
 WHERE (l.parent, l.child) > ($1, $2) ORDER BY l.parent, l.child LIMIT $3;
 
+-- name: other_without_member
+SELECT p.scope || ':' || p.name, (SELECT name FROM accounts WHERE id = p.owner), w.member_scope || ':' || w.member_name, false
+FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, member_scope, member_name) JOIN names p USING (scope, name)
+WHERE NOT EXISTS (SELECT FROM dids m WHERE (m.scope, m.name) = (w.member_scope, w.member_name) AND m.state <> 'abandoned');
+
 -- name: other_members
 SELECT p.scope || ':' || p.name, (SELECT name FROM accounts WHERE id = p.owner), m.scope || ':' || m.name, true
 FROM unnest($1::text[], $2::text[], $3::text[], $4::text[]) w (scope, name, member_scope, member_name)

@@ -33,7 +33,7 @@ def apply(file: Path, dry_run: bool, yes: bool) -> None:
     elif dry_run:
         output.show({"applied": False, "changes": changes}, "\nNothing was changed.")
     else:
-        if sys.stdin.isatty() and not yes:
+        if asked := sys.stdin.isatty() and not yes:
             click.confirm(f"Make {output.plural(len(changes), 'change')}?", abort=True, err=True)
-        made = connect().call("POST", "/v1/apply", {"grid": grid}, timeout=300)
+        made = connect().call("POST", "/v1/apply", {"grid": grid, "agreed": changes if asked else None}, timeout=300)
         output.show({"applied": True, "changes": made}, f"\nMade {output.plural(len(made), 'change')}.")

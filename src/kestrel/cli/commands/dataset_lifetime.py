@@ -16,4 +16,6 @@ def lifetime(did: Did, duration: str) -> None:
     seconds = None if duration == "forever" else parse_duration(duration).total_seconds()
     connect().post(route("dids", *did, "meta", "lifetime"), {"value": seconds})
     text = "has no lifetime" if seconds is None else f"will be ERASED in {duration}, last copies included"
+    if seconds is None and connect().get("/v1/erasures", did=str(did)):
+        text += f", and will still be ERASED. See: kestrel erase --list {did}"
     output.show({"did": str(did), "lifetime": seconds}, f"{did} {text}.")

@@ -12,7 +12,7 @@ from kestrel.decisions.backups import Cut
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.folder import Series, series_in
 from kestrel.launcher.archive.source import follow_on, primary
-from kestrel.launcher.comparison import Comparison, compare
+from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.locks import locked
@@ -70,7 +70,7 @@ async def restore(
         say("Loading it beside the running catalogue ...")
         given = Circumstances(trusted, bool(unseen), later, partial(follow_on, read) if admin_url else None)
         replaced, more = await swap_in(plan, directory, work / "dump", given)
-    comparison = await compare(plan.database_url(directory), directory)
+    comparison = await compare_after_swap(plan.database_url(directory), directory)
     comparison.notes[:0] = notes + more
     return Restored(moment, replaced, comparison)
 

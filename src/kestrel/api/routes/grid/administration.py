@@ -8,20 +8,23 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import apply
 from kestrel.catalogue.audit import check
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
+from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import parse_grid_file
 from kestrel.model.settings import SETTINGS
 from kestrel.runner.context import Context
 
 
-class Applying(Input):
-    grid: str  # The file's text.
-    dry_run: bool = False
-
-
 class Difference(msgspec.Struct):
     kind: str
     detail: str
+
+
+class Applying(Input):
+    grid: str  # The file's text.
+    dry_run: bool = False
+    agreed: list[Difference] | None = None  # If given, it is refused unless all its changes are among these.
 
 
 class SettingInfo(msgspec.Struct):
@@ -34,8 +37,18 @@ class SettingInfo(msgspec.Struct):
 @route("POST", "/v1/apply", Who.ADMIN)
 async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
     grid = await asyncio.to_thread(parse_grid_file, body.grid.encode())
-    found = await call.write(lambda tx: apply.apply(tx, grid, dry_run=body.dry_run), long=True)
-    return [Difference(*difference) for difference in found]
+    agreed = {(one.kind, one.detail) for one in body.agreed or ()}
+
+    async def work(tx: Tx) -> list[Difference]:
+        found = [Difference(*difference) for difference in await apply.apply(tx, grid, dry_run=body.dry_run)]
+        if body.agreed is not None and (other := [one for one in found if (one.kind, one.detail) not in agreed]):
+            change = f"{other[0].kind} {other[0].detail}"
+            raise UnsupportedOperation(
+                f"The cluster has changed since the difference was shown: {change}. Nothing was changed."
+            )
+        return found
+
+    return await call.write(work, long=True)
 
 
 @route("GET", "/v1/settings", Who.USER)

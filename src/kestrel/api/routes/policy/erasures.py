@@ -73,6 +73,14 @@ async def list_erasures(call: Call, query: ErasureFilter) -> AsyncIterator[list[
         found, after = await call.read(partial(page, after=after or 0))
         yield found
 
+    async def page_by_rules(tx: Tx, key: tuple[int, int]) -> tuple[list[Erasure], tuple[int, int] | None]:
+        return await erasures.page_by_rules(tx, await _account(tx, query.account), key, PAGE)
+
+    key = None if name else (0, 0)
+    while key:
+        found, key = await call.read(partial(page_by_rules, key=key))
+        yield found
+
 
 async def _account(tx: Tx, name: str | None) -> int | None:
     return None if name is None else (await accounts.named(tx, name)).id

@@ -11,6 +11,7 @@ from kestrel.api.inputs import refuse_options
 from kestrel.api.rucio_forms import rucio_date, rucio_id
 from kestrel.api.rule_views import RuleInfo, describe
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import rule_listings, subscriptions
@@ -81,7 +82,7 @@ async def add_subscription(call: Call, account: str, name: str, body: Order) -> 
     async def work(tx: Tx) -> int:
         return await subscriptions.add(tx, (await accounts.named(tx, account)).id, name, **fields)
 
-    return text(201, rucio_id(await call.write(work)))
+    return text(201, rucio_id(await call.write(tries.once(call.numbered_try, int, work))))
 
 
 @route("PUT", "/subscriptions/{account}/{name}", Who.ADMIN, status=201)
