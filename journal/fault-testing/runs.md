@@ -13,6 +13,13 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 92002 | `df4bb84` | 335 s, K = 1, narrow | 204 | 34,736 | 12,431 | The same events. Writes stopped for 124 s and 75 s, at a load of about 160; nearly all failed tries had timed out. No breach of P1 to P7 |
 | 28102 | With both fixes | 200 s, K = 0.4, mostly the wide faults | 109 | 50,141 | 1,697 | No breach before the restore. `kestrel recover` failed for 8 files that were being copied at the restored moment, and the run ended there |
 | 28104 | `613d2e8` | 180 s, K = 0.4 | 104 | 71,128 | 0 | No breach before the restore. The same for 6 files, and resuming deletion then took their last copies (`restore-deletes-upload-in-copy`) |
+| 92002 | `3ad0b04` | As before, on the mended code, at a load of about 60 | 204 | 172,990 | 3 | No breach of P1 to P7, but **the run failed**: one `finish` was never answered while other writes were |
+
+That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
+Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. Neither the check nor Kestrel was changed.
+
+The check of write-offs at first excused a store that sent wrong bytes, and so passed one such write-off under 28102. That was
+[a bug](../bugs/one-bad-read-permits-write-off.md), and the excuse is gone.
 
 The checker was wrong four times. Each change was made after reading the calls, and has planted cases on both sides, but for the second.
 - A call that was given up counted as passed over while half of all tries were timing out. Now the client's other writes must have been prompt.

@@ -60,7 +60,7 @@ def _written_off(call):
 
 
 def write_offs_take_only_lost_files(h):
-    """A store that sends wrong bytes makes a file look lost beyond doubt. One that has lost its mount does not."""
+    """A store that has lost its mount, or sends wrong bytes for a while, is no excuse."""
     sound = {(file_of(c.path), c.on_disk.bytes, c.on_disk.adler32) for c in h.copies.values() if c.on_disk}
     tries, listings = defaultdict(list), defaultdict(list)
     for call in h.calls["write off"]:
@@ -70,10 +70,8 @@ def write_offs_take_only_lost_files(h):
     for name, calls in tries.items():
         last = calls[-1]
         if last.about["intact"]:
-            unsure = (call for call in calls if not call.status or _written_off(call))
-            if not any(h.spells(last.about["store"], ("corrupt",), call.sent, call.answered) for call in unsure):
-                ended = _written_off(last) or (name, *last.about["facts"]) not in sound
-                yield "P4 a file with good bytes is not written off", ended and f"{last}"
+            ended = _written_off(last) or (name, *last.about["facts"]) not in sound
+            yield "P4 a file with good bytes is not written off", ended and f"{last}"
         elif _written_off(last):
             for call in (call for call in listings[name] if last.answered <= call.sent):
                 listed = f"{SCOPE}:{name}" in {row["did"] for row in call.answer or []}
