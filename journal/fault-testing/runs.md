@@ -14,6 +14,7 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 28102 | With both fixes | 200 s, K = 0.4, mostly the wide faults | 109 | 50,141 | 1,697 | No breach before the restore. `kestrel recover` failed for 8 files that were being copied at the restored moment, and the run ended there |
 | 28104 | `613d2e8` | 180 s, K = 0.4 | 104 | 71,128 | 0 | No breach before the restore. The same for 6 files, and resuming deletion then took their last copies (`restore-deletes-upload-in-copy`) |
 | 92002 | `3ad0b04` | As before, on the mended code, at a load of about 60 | 204 | 172,990 | 3 | No breach of P1 to P7, but **the run failed**: one `finish` was never answered while other writes were |
+| 28105 | `d9decd2` | 70 s, K = 0.4, only bare and corrupting stores, no restore | 15 | 32,171 | 0 | No breach, with no excuse for write-offs |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. Neither the check nor Kestrel was changed.
