@@ -115,7 +115,9 @@ def test_dates_that_were_cancelled_or_put_off_stay_so(cluster, tmp_path):
 
     assert [cluster.client.rule(id_).erases for id_ in (cancelled, standing)] == [False, True]
     assert cluster.client.rule(extended).expires_at is None
-    assert cluster.json("erase", "--list") == []
+    assert [(one["did"], one["cause"]) for one in cluster.json("erase", "--list")] == [
+        ("demo:standing-set", "delete after")
+    ]
 
 
 def test_what_is_acknowledged_while_a_restore_runs_is_not_taken_back(cluster, tmp_path, monkeypatch):
