@@ -174,6 +174,12 @@ MUTATIONS = {
     "scratch-without-witness": Mutation(
         DOOMING, "if vouched and grid", "if grid", f"{OF_DOOMING}a_scratch_copy_is_doomed_only_with_a_witness"
     ),
+    "only-absent-copies-forgotten": Mutation(
+        "daemons/mover/copier.py",
+        "Ending.ABSENT if node is None",
+        "Ending.ABSENT if True",
+        "transfers/test_failed_copies.py::test_partial_copies_do_not_pile_up_while_they_cannot_be_deleted",
+    ),
     "witness-on-tape": skipping(
         "daemons/reaper.py",
         "not (await self._locality(file, witness)).on_tape",

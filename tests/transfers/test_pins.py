@@ -7,9 +7,12 @@ import pytest
 from kestrel.catalogue.lifecycle import uploads
 from kestrel.daemons import mover, verifier
 from kestrel.daemons.mover import recalls
+from kestrel.decisions.scheduling import stalls
 from kestrel.standin.spec import TapeSpec
+from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Tape
+from tests.support.standins import speaking
 from tests.transfers.test_recalls import archive
 from tests.transfers.test_tape_rescue import lose_to_deletion, until_available
 
@@ -134,3 +137,52 @@ async def test_pins_are_renewed_for_longer_while_their_copies_wait(start, holds,
         await rig.until(f"SELECT ({OPEN}) = 0")
     assert holds[:2] == [6, 24]
     assert len(rig.events("B", outcome=None)) == 9
+
+
+@pytest.mark.parametrize("fault", ["queued", "busy"])
+async def test_a_destination_that_takes_no_copies_keeps_neither_the_buffer_nor_the_turn_of_others(
+    start, monkeypatch, fault
+):
+    monkeypatch.setattr(stalls, "PATIENCE", 1)
+    rig = await start(T={"tape": TapeSpec(buffer=300, mount_delay=0.01)}, B=speaking("dcache"))
+    await rig.set("transfer.recalls", "40")
+    async with rig.running():
+        await archive(rig, "large", 40)
+        await archive(rig, "small", 4)
+        rig.fault("B", fault)
+        rule = await rig.add_rule("large", "B")
+        await rig.until("SELECT count(*) FROM replicas WHERE state = 'copying'")
+        async with asyncio.timeout(25):
+            await rig.place("small", "C")
+        rig.fault("B", "ok")
+        await rig.until_state(rule)
+        await rig.until(f"SELECT ({OPEN}) = 0")
+
+
+async def test_a_destination_that_spoils_its_copies_leaves_its_accounts_other_recalls_their_turn(start, monkeypatch):
+    monkeypatch.setattr(stalls, "PATIENCE", 2)
+    rig = await start(T={"tape": TapeSpec(mount_delay=0.01)})
+    await rig.set("transfer.recalls", "40")
+    async with rig.running():
+        await archive(rig, "large", 200)
+        await archive(rig, "small", 4)
+        rig.fault("B", "corrupt")
+        await rig.add_rule("large", "B")
+        await rig.until_true(lambda: rig.events("B"))
+        async with asyncio.timeout(20):
+            await rig.place("small", "C")
+
+
+async def test_a_destination_whose_queue_is_always_long_is_waited_for_in_the_end(start, holds, monkeypatch):
+    monkeypatch.setattr(stalls, "PATIENCE", 1)
+    rig, copy = await start(T={"tape": TapeSpec(mount_delay=0.01)}), Driver.copy
+
+    async def queued(*arguments):
+        await asyncio.sleep(3)
+        await copy(*arguments)
+
+    async with rig.running():
+        await archive(rig, "set", 20)
+        monkeypatch.setattr(Driver, "copy", queued)
+        await rig.place("set", "B")
+    assert len(holds) <= 5

@@ -72,7 +72,7 @@ async def test_a_cache_evicts_nothing_while_deletion_is_paused(start):
         await rig.until("SELECT count(*) FROM replicas WHERE cached_at IS NOT NULL")
     for paused, evicted in (("true", 0), ("false", 1)):
         await rig.set("deletion.paused", paused)
-        await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, 100))
+        await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, [100]))
         assert await rig.value("SELECT count(*) FROM events WHERE kind = 'replica.evicted'") == evicted
 
 
@@ -95,7 +95,7 @@ async def test_a_cache_passes_over_replicas_whose_witness_is_away(start, monkeyp
         await cache(rig, "old", "C", 3)
         await cache(rig, "newer", "A", 3)
     if case == "away after the eviction":
-        await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, 300))
+        await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, [300]))
     await rig.change("C", can_read=False)
     await rig.fill("wanted", "A", 3)
     async with rig.running():

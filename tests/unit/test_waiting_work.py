@@ -101,3 +101,16 @@ def test_all_the_tasks_of_a_flow_that_has_lost_its_source_are_reviewed_before_it
     world.change(SOURCE, can_read=False)
     world.change(WELL, can_write=True)
     assert sorted(reviewed_in(20)) == sorted(world.tasks)
+
+
+def test_copies_in_a_queue_give_back_a_loan_that_is_called_in_for_another_mover():
+    world = Queueing({SOURCE: {"max_outbound": 3}, WELL + 1: {}})
+    world.scheduler.links.share_among(2)
+    world.queue(world.files([1000] * 30), (SOURCE,), WELL + 1)
+    world.run_for(1)
+    world.scheduler.lend({SOURCE: 3})
+    world.run_for(10)
+    assert len(world.queued) == 3
+    world.scheduler.lend({SOURCE: 0})
+    world.run_for(2)
+    assert world.queued == {world.started[0][1]}

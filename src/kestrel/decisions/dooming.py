@@ -13,6 +13,7 @@ from kestrel.model.tasks import LONGEST_RETRY, Kept, Later
 
 WITNESS_VALIDITY = timedelta(seconds=30)
 LEAVING_RETRY = 20.0
+AS_SOURCE = "An unfinished copy needs it as its source."
 FOR_UNDO = "An undo may want it."
 
 
@@ -97,7 +98,7 @@ def _decide(
         if wants.pending:
             return Later("Pending work may lock it.", delay=0.5)
         if any(is_needed_source(file, replica, expression, grid) for expression in wants.sources):
-            return Later("An unfinished copy needs it as its source.")
+            return Later(AS_SOURCE)
         if any(would_meet(file, replica, clauses, grid) for clauses in wants.unplaced):
             return Kept("A stuck rule will want it.", delay=60)
         if replica.store in wants.leaving:

@@ -115,12 +115,15 @@ def would_meet(file: File, replica: Replica, clauses: Sequence[Clause], grid: Gr
 
 
 def is_needed_source(file: File, replica: Replica, source_expression: str | None, grid: Grid) -> bool:
-    """Whether an unfinished copy may come from this replica, and from no other that is as good."""
+    """Whether an unfinished copy may come from this replica, and from no other that is as good.
+
+    For a cache, tape is as good. Or two that are full could each wait for the other to make room.
+    """
     allowed = grid.index.matching(source_expression or "*")
-    on_tape = grid.stores[replica.store].tape
+    or_tape = grid.stores[replica.store].tape or grid.stores[replica.store].cache
     others = [grid.stores[other.store] for other in file.available if other.store != replica.store]
     return replica.store in allowed and not any(
-        store.id in allowed and store.readable(file.seen_at) and not store.sick_reading_since and store.tape <= on_tape
+        store.id in allowed and store.readable(file.seen_at) and not store.sick_reading_since and store.tape <= or_tape
         for store in others
     )
 

@@ -10,7 +10,8 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions.sparing import spare
+from kestrel.decisions.dooming import AS_SOURCE
+from kestrel.decisions.sparing import spare, waiting_rules
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import DELETION_PAUSED
@@ -21,17 +22,23 @@ SQL = statements_beside(__file__)
 
 EVICTED_AT_ONCE = 500
 PUT_BACK_AFTER = timedelta(minutes=10)
+WAITED_FOR = timedelta(seconds=10)  # A witness that is busy or fails, before other replicas are given up instead.
 OVERDRAFT = 0.01  # Of a store's capacity.
 USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not written for each read.
 
 
 async def hold_room(tx: Tx, stores: Iterable[int]) -> dict[int, int]:
     """The free bytes of those stores that have a capacity. No other copy to them begins until this transaction ends."""
-    capacities = {id_: size for id_ in stores if (size := tx.grid.stores[id_].limit) is not None}
-    if not capacities:
+    if not (limited := [id_ for id_ in stores if tx.grid.stores[id_].limit is not None]):
         return {}
-    await tx.lock(Gate.SPACE, capacities)
-    return {id_: capacities[id_] - used for id_, used in await tx.rows(SQL.used, list(capacities))}
+    await tx.lock(Gate.SPACE, limited)
+    return await free_at(tx, limited)
+
+
+async def free_at(tx: Tx, stores: list[int]) -> dict[int, int]:
+    """The free bytes of those that have a capacity."""
+    limits = {id_: size for id_ in stores if (one := tx.grid.stores.get(id_)) and (size := one.limit) is not None}
+    return {id_: limits[id_] - used for id_, used in await tx.rows(SQL.used, list(limits))}
 
 
 def fits(file: File, store: Store, room: int) -> bool:
@@ -52,33 +59,52 @@ async def outlook(tx: Tx, store: int) -> tuple[int, int]:
     return (tx.grid.stores[store].limit or 0) - used, going
 
 
-async def make_room(tx: Tx, store: int, wanted: int) -> bool:
-    """Gives up a cache's least recently used replicas until `wanted` bytes are free or about to be.
+async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool = False) -> bool:
+    """Gives up a cache's least recently used replicas, until files of these sizes fit or are about to.
 
     Returns whether room is on its way. What is being deleted counts as free, so slow deletes do not empty the cache.
-    Replicas that could not be deleted now, for lack of a witness, are passed over.
+    A deletion that waits for something else does not. If the cache itself has `refused` them, its books are ignored.
     """
-    capacity = tx.grid.stores[store].limit
-    if capacity is None or not await tx.try_lock(Gate.EVICTION, store):
+    cache = tx.grid.stores[store]
+    if (cache.limit is None and not refused) or not await tx.try_lock(Gate.EVICTION, store):
         return True
-    free, going = await outlook(tx, store)
-    short = wanted - free - going
-    if short <= 0:
+    closed = _unreadable(tx) - {store}
+    [(going, failing)] = await tx.rows(SQL.evicting, store, list(closed), AS_SOURCE, refused, WAITED_FOR)
+    room = going + (0 if refused else (await free_at(tx, [store]))[store])
+    if sum(sizes) <= room:
         return True
-    if tx.grid[DELETION_PAUSED]:
+    if tx.grid[DELETION_PAUSED] or not cache.can_delete:
         return False
+    if max(sizes) > room and not refused:  # Nothing is given up for a file that would not fit even then.
+        reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room)
+        if not (sizes := [size for size in sizes if size <= reach]):
+            return False
+    return sum(sizes) <= room or await _evict(tx, store, sum(sizes) - room, closed.union(failing)) or bool(going)
+
+
+async def _evict(tx: Tx, store: int, short: int, closed: set[int]) -> bool:
+    """Replicas that lack a witness now are passed over, and those that would then have to be recalled go last."""
     oldest = await tx.column(SQL.least_used, store, EVICTED_AT_ONCE)
-    seen, closed = await files.look(tx, oldest), _unreadable(tx)
-    chosen, passed_over = [], []
+    seen = await files.look(tx, oldest)
+    unwanted, sources, passed_over = list[File](), list[File](), list[File]()
     for file in (seen[id_] for id_ in oldest if id_ in seen):
-        if (others := set(file.holders) - {store}) and others <= closed:
+        others = set(file.holders) - {store}
+        if others and others <= closed:
             passed_over.append(file)
-        elif short > 0:
+        elif others and waiting_rules(file) and all(tx.grid.stores[id_].tape for id_ in others - closed):
+            in_use = any(replica.state is ReplicaState.COPYING for replica in file.replicas)
+            (passed_over if in_use else sources).append(file)
+        else:
+            unwanted.append(file)
+    # If they fill the page, they go to the back, so that the next call sees those behind them.
+    blocked = sum(file.bytes for file in unwanted) < short and len(oldest) == EVICTED_AT_ONCE
+    blocking = passed_over + sources if blocked else []
+    put_back = {f.id for f in blocking for r in f.available if r.store == store and _unused_for(PUT_BACK_AFTER, f, r)}
+    chosen = []
+    for file in unwanted if put_back or (blocked and unwanted) else unwanted + sources:
+        if short > 0:
             chosen.append(file.id)
             short -= file.bytes
-    # If they fill the page, they go to the back, so that the next call sees those behind them.
-    blocking = passed_over if short > 0 and len(oldest) == EVICTED_AT_ONCE else []
-    put_back = {f.id for f in blocking for r in f.available if r.store == store and _unused_for(PUT_BACK_AFTER, f, r)}
     async with files.hold(tx, put_back.union(chosen)) as held:
         for file in held.values():
             for replica in file.at(store, ReplicaState.AVAILABLE):
@@ -86,7 +112,7 @@ async def make_room(tx: Tx, store: int, wanted: int) -> bool:
                     file.change(replica, cached_at=file.seen_at)
                 elif replica.cached_at and file.change(replica, cached_at=None) in spare(file):
                     tx.events.append(Event("replica.evicted", file.id, store=store))
-    return bool(chosen or put_back or going)
+    return bool(chosen or put_back)
 
 
 def _unreadable(tx: Tx) -> set[int]:

@@ -14,12 +14,16 @@ from kestrel.catalogue.queues import backlog, leases, tasks
 from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.decisions import transitions
 from kestrel.decisions.consequences import needs
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import STUCK_AFTER, Job, Later, Queue, Urgency
 from kestrel.model.transfers import WHOLE, Portion, Ticket
 
 SQL = statements_beside(__file__)
+
+LOOK_AGAIN = 5.0  # Seconds.
 
 Requeued = dict[Queue, dict[int, int]]
 
@@ -43,6 +47,8 @@ class NoRoom(NamedTuple):
 class Ending(Enum):
     VERIFIED = auto()  # Its size and checksum are right.
     FAILED = auto()
+    HOLLOW = auto()  # It failed, and left a file with no bytes.
+    ABSENT = auto()  # It failed, and left nothing.
     UNUSED = auto()  # No store was ever told of its path.
 
 
@@ -98,6 +104,13 @@ def _end(tx: Tx, file: File | None, result: Result) -> bool:
             file.change(source, read_at=file.seen_at)
     elif result.ending is Ending.FAILED:
         _give_up(tx, file, replica)
+    elif result.ending is Ending.HOLLOW:
+        file.change(_give_up(tx, file, replica), read_at=None)  # So it takes no room while it waits for a witness.
+    elif result.ending is Ending.ABSENT:
+        file.forget(replica)
+        loose_paths.watch_copy(tx, file, replica)
+        if not trust_in(tx.grid.stores[replica.store]).knows_absence:
+            loose_paths.watch_forgotten(tx, file, replica, tx.grid[PATIENCE])
     else:
         file.forget(replica)
     return True
@@ -120,6 +133,9 @@ def _begin(
     store = tx.grid.stores[ticket.store]
     if not store.writable(file.seen_at):  # The mover chose this copy by a grid that may be half a second old.
         return Later(f"{store.name} is not open for writing now.", delay=1)
+    if ticket.blamed != store.id and (rest := transitions.rest_between_copies(file, store.id, tx.grid.down)):
+        reason = f"What its failed copies left at {store.name} cannot be deleted yet."
+        return Later(reason, delay=min(rest.total_seconds(), LOOK_AGAIN))
     if ticket.store in room:
         if not space.fits(file, store, room[ticket.store]):
             return NoRoom(file.bytes)
@@ -173,9 +189,9 @@ def _give_up_unwanted(tx: Tx, file: File, store: int) -> None:
             _give_up(tx, file, replica)
 
 
-def _give_up(tx: Tx, file: File, attempt: Replica) -> None:
-    transitions.discard(file, attempt)
+def _give_up(tx: Tx, file: File, attempt: Replica) -> Replica:
     loose_paths.watch_copy(tx, file, attempt)
+    return transitions.discard(file, attempt)
 
 
 async def settle(tx: Tx, results: Collection[tuple[Remainder, Portion]]) -> None:

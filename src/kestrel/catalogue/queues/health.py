@@ -51,7 +51,7 @@ async def reset(tx: Tx, id_: int, direction: Direction) -> None:
 
 
 async def mark_full(tx: Tx, id_: int, held: int) -> None:
-    """Rules then leave it or pass it over, where they can. Its capacity is left alone, or a cache would evict."""
+    """Rules then leave it or pass it over, where they can."""
     if store := tx.grid.stores.get(id_):
         await tx.execute(MARK_FULL, id_, FULL_FOR, held, store.limit)
 

@@ -42,7 +42,7 @@ class Mover:
         self._outcomes = Outcomes(context)
         self._room = Room(context)
         self._copier = Copier(context, scheduler, self._writer, self._outcomes, self._room)
-        self._recalls = Recalls(context, scheduler.backlog)
+        self._recalls = Recalls(context, scheduler, self._room)
         self._reviews = Reviews(context, scheduler.backlog)
         self._leases = StoreLeases(context, scheduler, self._intake, self._outcomes)
 

@@ -14,7 +14,7 @@ from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import STUCK_AFTER, Later
+from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
 from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
@@ -24,6 +24,7 @@ from kestrel.storage.third_party import token_ahead
 from kestrel.verification.checks import MISSING, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
+LOOK_FOR = 2.0  # Seconds that a store is given to say what a failed copy has left.
 
 
 class Copier:
@@ -62,8 +63,11 @@ class Copier:
         while transfer := await self._writer.begin(copy):
             self._scheduler.answered(copy)
             if isinstance(transfer, NoRoom):
-                self._scheduler.found_no_room(copy, time.monotonic() + room.WAIT)
-                raise self._room.ask(copy.task.ticket, copy.file, transfer.bytes)
+                later = self._room.ask(copy.task.ticket, copy.file, transfer.bytes)
+                self._scheduler.turned_away(
+                    copy, time.monotonic(), room.WAIT, briefly=not isinstance(later, Obstructed)
+                )
+                raise later
             file, replica, orphaned = transfer
             if not orphaned:
                 return await self._copy(copy, file, replica)
@@ -116,14 +120,30 @@ class Copier:
         self._blame(copy, mishap)
         self._scheduler.release(copy)
         # An unchecked one stays open, and the next try checks it as an orphan.
-        if not copy.unchecked and not await self._writer.record(copy, replica, Ending.FAILED):
+        if not copy.unchecked and not await self._writer.record(copy, replica, await self._left(file, replica, mishap)):
             await strays.hand_to_reaper(self._context, file, replica)
         if mishap.suspect:
             await self._suspect((copy.file, copy.lane.source))
         if mishap.side is Side.BUSY:
+            if copy.task.keeps_pins:
+                self._scheduler.turned_away(copy, time.monotonic(), BUSY_REST, briefly=True)
             return Later(mishap.text, delay=BUSY_REST)
         blamed = copy.lane.store if mishap.side is Side.DESTINATION else copy.lane.source
         return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
+
+    async def _left(self, file: File, replica: Replica, mishap: Mishap) -> Ending:
+        """Only what may hold bytes keeps its room, since the witness for its deletion may be the source that fails."""
+        store = self._context.db.grid.stores.get(replica.store)
+        if mishap.unsent:
+            return Ending.ABSENT
+        if mishap.side is None or store is None or store.down:  # One that we stopped may still be written.
+            return Ending.FAILED
+        try:
+            async with asyncio.timeout(LOOK_FOR), self._context.driver.mounts.shown(store):
+                node = await self._context.driver.describe(store, file.path(replica))
+        except (StorageError, TimeoutError):
+            return Ending.FAILED
+        return Ending.ABSENT if node is None else Ending.HOLLOW if node.bytes == 0 else Ending.FAILED
 
     def _blame(self, copy: Copy, mishap: Mishap) -> None:
         if mishap.side not in (None, Side.FILE):
@@ -141,14 +161,14 @@ class Copier:
             await driver.copy(origin, file.path(source), destination, path, partial(self._progress, copy), token)
         except StorageError as error:
             if error.kind is Failure.BUSY:
-                return Mishap(str(error), Side.BUSY)
+                return Mishap(str(error), Side.BUSY, unsent=error.store == destination.id)
             if error.store == origin.id:
                 side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
                 return Mishap(str(error), side, suspect=True)
             if error.store == destination.id and error.kind in SILENT:
                 return Mishap(str(error), Side.DESTINATION)
-            if error.kind is Failure.FULL:
-                self._room.refused(copy.task.ticket)
+            if error.kind is Failure.FULL and self._room.refused(copy.task.ticket, file.id, file.bytes):
+                return Mishap(f"{destination.name} is making room. {error}", Side.BUSY)
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
         try:

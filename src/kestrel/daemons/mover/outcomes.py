@@ -33,6 +33,7 @@ class Mishap(NamedTuple):
     text: str
     side: Side | None  # None if we stopped the copy ourselves.
     suspect: bool = False  # The source's replica should be read.
+    unsent: bool = False  # The destination never began it.
 
 
 class Outcomes:

@@ -2,21 +2,26 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections import Counter, defaultdict
 
+from kestrel.catalogue.copies import space
 from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.stage_requests import Staging
 from kestrel.daemons.mover.reviews import files_left
+from kestrel.daemons.mover.room import Room
 from kestrel.decisions import pacing
 from kestrel.decisions.fairness import FairQueue, cost_of, path_of
 from kestrel.decisions.routing import Obstacle
 from kestrel.decisions.scheduling.flows import Backlog, Flow, OpenTask
+from kestrel.decisions.scheduling.scheduler import TICK, Scheduler
+from kestrel.decisions.scheduling.stalls import Stall, Stalls
 from kestrel.decisions.store_habits import habits_of
-from kestrel.model.files import ReplicaState
+from kestrel.model.files import File, ReplicaState
 from kestrel.model.settings import RECALLS_AT_ONCE
-from kestrel.model.tasks import Later
+from kestrel.model.tasks import Later, Obstructed
 from kestrel.model.transfers import Ticket
 from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
@@ -34,6 +39,7 @@ LONGEST_BLINDNESS = 3600.0  # Seconds for which polls may fail before that is to
 LONGEST_OUTAGE, OUTAGE_LOOK = 900.0, 0.5
 PINNED_IN_OUTAGE = 10.0  # Seconds of its destination's outage for which a request keeps the files that arrive.
 WITHDRAWN = Later("Its recall was withdrawn.", delay=0)
+UNUSED = Later("Its recall waits until its destination takes copies again.", delay=0)
 
 
 def least_pause(age: float) -> float:
@@ -48,11 +54,12 @@ def _grown(hold: int, times: int) -> int:
 class Recalls:
     """Admits requests fairly, while each tape store has room for more."""
 
-    def __init__(self, context: Context, backlog: Backlog) -> None:
-        self._context, self._backlog, self._breakers = context, backlog, context.breakers
+    def __init__(self, context: Context, scheduler: Scheduler, room: Room) -> None:
+        self._context, self._backlog, self._breakers = context, scheduler.backlog, context.breakers
+        self._scheduler, self._room, self._stalls = scheduler, room, Stalls()
         self._look = looker(context)
         self._queues: dict[int, FairQueue[Flow]] = defaultdict(FairQueue)
-        self._running: dict[asyncio.Task[None], tuple[int, int, Flow, int]] = {}  # Tape store, account, flow and files.
+        self._running: dict[asyncio.Task[None], tuple[_Request, int, int]] = {}  # With the account, and the files.
         self.stagings = Stagings(context)
         self.wake = asyncio.Event()
 
@@ -62,43 +69,76 @@ class Recalls:
             self.wake.set()
 
     async def admit(self) -> None:
-        most = self._context.db.grid[RECALLS_AT_ONCE]
+        most, now = self._context.db.grid[RECALLS_AT_ONCE], time.monotonic()
+        self._watch_destinations(now)
         for store, queue in self._queues.items():
             if not queue:
                 continue
             counts, passed_over = self._open_at(store), []
             while queue and counts.total() < most:
                 flow = queue.head()
+                stall = self._stalls.at.get(flow.key.store)
                 if not (flow.waiting and flow.standing and _recalls_from(flow, store)):
                     queue.pop()
-                elif not pacing.fits(counts[flow.standing.account], counts.total(), most):
+                elif (stall and now < stall.next_trial) or not pacing.fits(
+                    counts[flow.standing.account], counts.total(), most
+                ):
                     passed_over.append(path_of(flow.standing, flow))
                     queue.pop()
                 else:
-                    tickets = self._backlog.take(flow, min(REQUEST_FILES, most // 8))
+                    tickets = self._backlog.take(flow, 1 if stall else min(REQUEST_FILES, most // 8))
                     queue.charge(sum(cost_of(ticket.bytes, ticket.size) for ticket in tickets))
                     counts[flow.standing.account] += sum(ticket.size for ticket in tickets)
                     self._start(store, flow.standing.account, flow, tickets)
             for path in passed_over:
                 queue.add(path)
 
+    def _watch_destinations(self, now: float) -> None:
+        """Invariant: a destination at which no copy gets on keeps only one file pinned, whatever is wrong with it."""
+        stalls, fruitless_since = self._stalls, self._scheduler.fruitless_since
+        for store in [store for store, stall in stalls.at.items() if fruitless_since(store) != stall.since]:
+            stalls.end(store, now)
+        for request, _, _ in self._running.values():
+            store = request.flow.key.store
+            if (staged := request.staged_since) is None or (tried := fruitless_since(store)) is None:
+                continue
+            if request.trial and store in stalls.at:
+                stalls.at[store].waited = now - staged
+            elif store in stalls.at:
+                request.give_back()
+            elif now - max(staged, tried) > stalls.patience(store, now) and not self._is_checking(store):
+                log.warning("No copy gets on at store %d, so what was recalled for it is released.", store)
+                stalls.at[store] = Stall(tried)
+                request.give_back()
+
+    def _is_checking(self, store: int) -> bool:
+        return any(copy.unchecked and copy.lane.store == store for copy in self._scheduler.copies.values())
+
     def _open_at(self, store: int) -> Counter[int]:
-        """Files, by account. Requests that sit out an outage are left out, or they would keep all others waiting."""
+        """Files, by account. Requests that sit out an outage or a stall are left out, or all others would wait."""
         counts = Counter[int]()
-        for tape, account, flow, size in self._running.values():
-            if tape == store and flow.route.obstacle is not Obstacle.CLOSED:
+        for request, account, size in self._running.values():
+            flow = request.flow
+            idle = flow.route.obstacle is Obstacle.CLOSED or flow.key.store in self._stalls.at
+            if request.store == store and not idle:
                 counts[account] += size
         return counts
 
     def _start(self, store: int, account: int, flow: Flow, tickets: list[Ticket]) -> None:
         def ended(task: asyncio.Task[None]) -> None:
             del self._running[task]
+            if request.trial:
+                self._stalls.end_trial(flow.key.store, time.monotonic())
             self.wake.set()
 
         shunned = tuple(sorted({*flow.key.shunned, *self._unproven(flow, store)}))
         flow = self._backlog.refile(flow, tickets, shunned, time.monotonic())
-        task = asyncio.create_task(self._recall(store, flow, tickets))
-        self._running[task] = store, account, flow, sum(ticket.size for ticket in tickets)
+        request = _Request(self._context, self.stagings, self._backlog, flow, store)
+        if flow.key.store in self._stalls.at:
+            request.trial = True
+            self._stalls.begin_trial(flow.key.store)
+        task = asyncio.create_task(self._recall(request, flow, tickets))
+        self._running[task] = request, account, sum(ticket.size for ticket in tickets)
         task.add_done_callback(ended)
 
     def _unproven(self, flow: Flow, store: int) -> list[int]:
@@ -112,29 +152,56 @@ class Recalls:
             return []
         return [one.id for one in sick if one.tape or not (one.down or health.crawls(one))]
 
-    async def _recall(self, store: int, flow: Flow, tickets: list[Ticket]) -> None:
-        request = _Request(self._context, self.stagings, self._backlog, flow, store)
+    async def _recall(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
         later = await outcome_of(self._prepare(request, flow, tickets))
         if tickets:  # They could not be opened.
             await asyncio.sleep(1)
         if later := later or await outcome_of(request.follow()):
-            self._breakers.doubt(store)
+            self._breakers.doubt(request.store)
         request.abandon(later or WITHDRAWN)
         await outcome_of(request.end())
         self._backlog.hand_back(flow, tickets)
 
     async def _prepare(self, request: "_Request", flow: Flow, tickets: list[Ticket]) -> None:
-        """Files that are no longer wanted, or that have reached a disk meanwhile, are not recalled."""
+        """Files that are no longer wanted, have reached a disk meanwhile, or would find no room are not recalled."""
         left = await self._context.db.run(lambda tx: files_left(tx, self._backlog, [(flow, t) for t in tickets]))
         ids = [id_ for ids in left.values() for id_ in ids]
         found = dict(zip(ids, await asyncio.gather(*map(self._look, ids)), strict=True))
+        refused = await self._refusals(
+            request, [(t, file) for t in tickets for id_ in left[t.id] if (file := found[id_])]
+        )
         while tickets:
             ticket = tickets.pop()
             if opened := self._backlog.open(flow, ticket, left[ticket.id]):
                 for id_ in left[ticket.id]:
                     file = found[id_]
                     there = file.at(request.store, ReplicaState.AVAILABLE) if file and file.bytes else []
-                    request.add(opened, id_, file.path(there[0]) if file and there else None)
+                    if there and id_ in refused:
+                        self._backlog.finish(opened, id_, refused[id_])
+                    else:
+                        request.add(opened, id_, file.path(there[0]) if file and there else None)
+
+    async def _refusals(self, request: "_Request", wanted: list[tuple[Ticket, File]]) -> dict[int, Later]:
+        """Why some of these files are not recalled now. A cache begins to make room for those that are."""
+        refused: dict[int, Later] = {}
+        if request.trial:
+            wanted = random.sample(wanted, len(wanted))  # So that one bad file does not fail every trial.
+        store, free = self._context.db.grid.stores.get(request.flow.key.store), None
+        if store and store.limit is not None:
+            free = (await self._context.db.read(lambda tx: space.free_at(tx, [store.id]))).get(store.id)
+        taken = 0
+        for ticket, file in wanted:
+            if request.trial and taken:
+                refused[file.id] = UNUSED
+                continue
+            if store and free is not None and not file.at(store.id, ReplicaState.COPYING):  # That has its room.
+                if space.fits(file, store, free):
+                    free -= file.bytes
+                elif isinstance(later := self._room.ask(ticket, file.id, file.bytes), Obstructed):
+                    refused[file.id] = later
+                    continue
+            taken += 1
+        return refused
 
     def close(self) -> None:
         self.stagings.close()
@@ -150,7 +217,11 @@ class _Request:
     """One stage request. Each file is copied as soon as it is on disk and then released, as the buffer may be small."""
 
     def __init__(self, context: Context, stagings: Stagings, backlog: Backlog, flow: Flow, store: int) -> None:
-        self._context, self._backlog, self._flow, self.store = context, backlog, flow, store
+        self._context, self._backlog, self.flow, self.store = context, backlog, flow, store
+        self.trial = False
+        self.staged_since: float | None = None  # Since when it has had files on disk without a break.
+        self._tasks: set[OpenTask] = set()
+        self._given_back = False
         self._stagings = stagings
         self._staging: Staging | None = None
         self._hold = FIRST_HOLD
@@ -166,6 +237,8 @@ class _Request:
     def add(self, opened: OpenTask, file: int, path: str | None) -> None:
         """Without a path there is nothing to wait for."""
         opened.on_finish, opened.recalled_at = self._finished, self.store
+        opened.keeps_pins = not self.trial  # A trial ends, so that its rule shows why.
+        self._tasks.add(opened)
         self._hold = max(self._hold, _grown(FIRST_HOLD, opened.ticket.attempts - 1))  # Pins may have run out.
         if path:
             self._awaited[path].append((opened, file))
@@ -177,6 +250,13 @@ class _Request:
             self._arrived_after.pop(file, None)
             self._used.append(path)
             self._changed.set()
+            if not self._staged:
+                self.staged_since = None
+
+    def give_back(self) -> None:
+        self._given_back, self.staged_since = True, None
+        self._backlog.drop(self.flow, self._tasks, UNUSED)
+        self._changed.set()
 
     async def follow(self) -> None:
         """For as long as it takes. A failed call is only made again, so the files keep their place in the queue."""
@@ -185,9 +265,9 @@ class _Request:
         slow = habits_of(self._context.db.grid.stores[self.store]).slow_tape_api
         await self._stage(self._hold)
         began, pause = time.monotonic(), FIRST_POLL
-        while self._staged or (self._awaited and await self._still_wanted()):
+        while not self._given_back and (self._staged or (self._awaited and await self._still_wanted())):
             self._changed.clear()
-            self._backlog.note_use(self._flow)
+            self._backlog.note_use(self.flow)
             released = await self._release()
             await self._renew_if_due()
             arrived = bool(self._awaited) and await self._poll()
@@ -195,13 +275,17 @@ class _Request:
             least = least_pause(time.monotonic() - began) if slow else FIRST_POLL
             await asyncio.sleep(least)
             await wait_for(self._changed, max(0, pause - least))
+        if self._staged:
+            await asyncio.sleep(2 * TICK)  # Their copies are stopped first, or they would blame the tape store.
+            self._used += self._staged.values()
+            self._staged.clear()
 
     async def _still_wanted(self) -> bool:
         """It sits out a short outage of either end.
 
         In a longer one of the destination it goes on, so that files are released as they arrive and block no buffer.
         """
-        flow = self._flow
+        flow = self.flow
         while flow.alive and flow.route.obstacle is Obstacle.CLOSED:
             self._closed_since = self._closed_since or time.monotonic()
             down, lasted = self._backlog.grid.down, time.monotonic() - self._closed_since
@@ -268,6 +352,7 @@ class _Request:
                     )
                 else:
                     self._staged[file], self._arrived_after[file] = path, self._polled_at
+                    self.staged_since = self.staged_since or time.monotonic()
                     self._backlog.make_ready(opened, file)
         if began - self._polled_at < self._hold:  # Else a file may have come and gone, and only a renewal brings it.
             self._polled_at = began

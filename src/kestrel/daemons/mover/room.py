@@ -1,6 +1,7 @@
 """What is done about copies that do not fit: a cache gives up old replicas, and any other store is reported as full."""
 
 import asyncio
+import time
 from functools import partial
 
 from kestrel.catalogue.copies import space
@@ -19,6 +20,8 @@ class Room:
     def __init__(self, context: Context) -> None:
         self._db = context.db
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
+        self._unwritten: dict[int, dict[int, int]] = {}  # Likewise, those that the cache itself refused.
+        self._tight_until: dict[int, float] = {}  # Caches whose disks are full before their books are.
         self._hopeless: set[int] = set()  # Caches with nothing more to evict.
         self._refusing: set[int] = set()  # Stores that are to be marked as full.
         self.wake = asyncio.Event()
@@ -35,12 +38,24 @@ class Room:
             reason += " It evicts nothing while deletion is paused."
         return Obstructed(reason, delay=min(LONGEST_WAIT, 1 + ticket.attempts / 3), blamed=store.id)
 
-    def refused(self, ticket: Ticket) -> None:
-        """The store itself says that it has no room. Once may be a matter of one of its servers."""
-        store = self._db.grid.stores[ticket.store]
-        persistent = ticket.attempts + 1 >= STUCK_AFTER or store.sick_writing_since
-        if persistent and not store.is_full(clock.now() + health.FULL_FOR / 2):
+    def refused(self, ticket: Ticket, file: int, size: int) -> bool:
+        """The store itself says that it has no room. Returns whether some is being made.
+
+        Once may be a matter of one of its servers.
+        """
+        store, now = self._db.grid.stores[ticket.store], time.monotonic()
+        known = store.sick_writing_since or now < self._tight_until.get(store.id, 0)
+        if ticket.attempts + 1 < STUCK_AFTER and not known:
+            return False
+        if store.cache:
+            self._tight_until[store.id] = now + health.FULL_FOR.total_seconds()
+            self._unwritten.setdefault(store.id, {})[file] = size
+            self.wake.set()
+            if store.id not in self._hopeless:
+                return True
+        if not store.is_full(clock.now() + health.FULL_FOR / 2):
             self._refusing.add(store.id)
+        return False
 
     async def make(self) -> None:
         for store in list(self._refusing):
@@ -48,7 +63,8 @@ class Room:
             await self._db.run(partial(health.mark_full, id_=store, held=held[store]))
             await self._db.refresh_grid()
             self._refusing.remove(store)
-        wanted, self._wanted = self._wanted, {}
-        for store, sizes in wanted.items():
-            hopeful = await self._db.run(partial(space.make_room, store=store, wanted=sum(sizes.values())))
-            (self._hopeless.discard if hopeful else self._hopeless.add)(store)
+        asked, self._wanted, self._unwritten = ((self._wanted, False), (self._unwritten, True)), {}, {}
+        for wanted, refused in asked:
+            for store, sizes in wanted.items():
+                make = partial(space.make_room, store=store, sizes=list(sizes.values()), refused=refused)
+                (self._hopeless.discard if await self._db.run(make) else self._hopeless.add)(store)

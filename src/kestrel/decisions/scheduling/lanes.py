@@ -78,6 +78,11 @@ class Port(Barrier):
     ramp: Ramp = field(default_factory=Ramp)
     throughput: Throughput = field(default_factory=Throughput)
     reports: int = 0  # Since the last tick.
+    fruitless_since: float | None = None  # At a destination: the first try since any copy got on there.
+
+    def tried(self, now: float) -> None:
+        if self.fruitless_since is None:
+            self.fruitless_since = now
 
 
 @dataclass(eq=False, slots=True)
@@ -115,6 +120,7 @@ class Copy:
     running: bool = False
     idle: bool = False  # It runs and has moved no byte for long, as in its destination's queue.
     withdrawn: bool = False  # It got no slot, and nothing was sent to its path.
+    comes_back: bool = False  # It was turned away for a moment, and its file stays in its tape store's buffer.
     heard_at: float = -math.inf  # Its last progress.
     done: int = 0  # Bytes.
     owed: int = 0  # Bytes that count in its lane's meter.

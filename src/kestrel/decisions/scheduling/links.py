@@ -20,6 +20,7 @@ MOST_IDLE_LANES = 20_000
 LEAD = 0.25  # Seconds by which a copy is admitted ahead of its slot. The catalogue's batches are a little closer.
 PARTS = 8  # Of a slot. A lane that hangs is left with at most so many unused paths for each.
 SMOOTHING = 0.2
+LASTING = 2.0  # Seconds. A copy that is quicker has got on only once it has passed its check.
 LOAN_MEMORY = 0.9  # A loan shrinks slowly, so that the next burst finds it there.
 
 
@@ -150,6 +151,8 @@ class Links:
             port.reports += 1
             port.throughput.advanced(whole, gain)
         copy.owed, copy.done, copy.heard_at, lane.heard_at = copy.owed - gain, done, now, now
+        if whole or now - copy.since > LASTING:
+            lane.inlet.fruitless_since = None
         if whole:
             pace = (now - copy.since) / cost_of(done)
             lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)

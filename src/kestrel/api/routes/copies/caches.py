@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
@@ -47,11 +47,11 @@ async def making_room(call: Call) -> AsyncIterator[None]:
 
 async def _make_room(call: Call, refusals: Collection[CacheFull]) -> bool:
     """Returns whether room is on its way."""
-    wanted = Counter[int]()
+    wanted: dict[int, list[int]] = defaultdict(list)
     for refusal in refusals:
-        wanted[refusal.store.id] += refusal.size
+        wanted[refusal.store.id].append(refusal.size)
     run = call.context.db.run
-    return any([await run(partial(space.make_room, store=store, wanted=size)) for store, size in wanted.items()])
+    return any([await run(partial(space.make_room, store=store, sizes=sizes)) for store, sizes in wanted.items()])
 
 
 def _answer(refusal: CacheFull, hopeful: bool) -> KestrelError:

@@ -1,0 +1,41 @@
+"""When a destination is taken not to be using what is recalled for it.
+
+Its requests then give back their pins and their part of `transfer.recalls`, and one file at a time is recalled as a
+trial, until some copy gets on there.
+"""
+
+import math
+from dataclasses import dataclass
+
+PATIENCE = 30.0  # Seconds.
+GROWTH, REMEMBERED = 4, 6 * 3600.0  # Of a longer patience.
+SHORTEST_PAUSE, LONGEST_PAUSE = 2.0, 45.0  # Between trials. A breaker that none has tested for a minute resets.
+
+
+@dataclass(slots=True)
+class Stall:
+    since: float  # The first fruitless try.
+    next_trial: float = 0.0
+    waited: float = 0.0  # Seconds that the last trial's file has been on disk.
+
+
+class Stalls:
+    def __init__(self) -> None:
+        self.at: dict[int, Stall] = {}  # By destination.
+        self._learnt: dict[int, tuple[float, float]] = {}  # A longer patience, and until when it holds.
+
+    def patience(self, store: int, now: float) -> float:
+        seconds, until = self._learnt.get(store, (0.0, 0.0))
+        return max(PATIENCE, seconds if now < until else 0)
+
+    def end(self, store: int, now: float) -> None:
+        """A store whose queue is always long must be waited for, or only trials would ever reach it."""
+        waited = self.at.pop(store).waited
+        self._learnt[store] = min(2 * waited, GROWTH * self.patience(store, now)), now + REMEMBERED
+
+    def begin_trial(self, store: int) -> None:
+        self.at[store].next_trial, self.at[store].waited = math.inf, 0.0
+
+    def end_trial(self, store: int, now: float) -> None:
+        if stall := self.at.get(store):
+            stall.next_trial = now + min(LONGEST_PAUSE, max(SHORTEST_PAUSE, (now - stall.since) / 4))

@@ -1,0 +1,151 @@
+"""A cache makes room as long as anything in it can go, and gives up nothing in vain."""
+
+import asyncio
+from datetime import timedelta
+from unittest.mock import AsyncMock
+
+import pytest
+
+from kestrel.catalogue.copies import space
+from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.standin.spec import TapeSpec
+from kestrel.storage.busy import Busy
+from kestrel.storage.errors import Failure, StorageError
+from tests.support.rule_steps import sql
+from tests.transfers.test_recalls import archive, stagings  # noqa: F401
+from tests.transfers.test_space import cache
+
+TAPE = {"tape": TapeSpec(archive_delay=0, mount_delay=0.01)}
+EVICTED = "SELECT count(*) FROM events WHERE kind = 'replica.evicted'"
+
+
+async def keep(rig, dataset, store):
+    await rig.until_state(rule := await rig.add_rule(dataset, store))
+    await rig.remove_rule(rule)
+    await rig.until_idle()
+
+
+def datasets_at(rig, store):
+    return {path.name.partition("-")[0] for path in rig.files_at(store)}
+
+
+def make_room(rig, *sizes, **options):
+    return rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, sizes, **options))
+
+
+async def test_two_full_caches_can_swap_what_is_also_on_tape(start):
+    rig = await start(T=TAPE)
+    async with rig.running():
+        for dataset, store in (("x", "B"), ("y", "C")):
+            await rig.change(store, cache=True, capacity=200)
+            await archive(rig, dataset, 2)
+            await keep(rig, dataset, store)
+    rules = [await rig.add_rule("x", "C"), await rig.add_rule("y", "B")]
+    await rig.evaluate()
+    async with rig.running():
+        for rule in rules:
+            await rig.until_state(rule)
+
+
+@pytest.mark.parametrize("source", [None, "B"])
+async def test_a_cache_keeps_the_source_of_a_waiting_copy_and_gives_up_others(start, source):
+    rig = await start(T=TAPE)
+    await rig.change("B", cache=True, capacity=400)
+    async with rig.running():
+        if source:
+            await cache(rig, "old", "A", 2)
+        else:
+            await archive(rig, "old", 2)
+            await keep(rig, "old", "B")
+        await cache(rig, "newer", "A", 2)
+    rig.fault("C", "down")
+    await sql(rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'C'")
+    await rig.add_rule("old", "C", source_expression=source)
+    await rig.fill("wanted", "A", 2)
+    async with rig.running():
+        await rig.place("wanted", "A", "B")
+    assert datasets_at(rig, "B") == {"old", "wanted"}
+
+
+@pytest.mark.parametrize("fault", ["busy", "dead-disks"])
+async def test_a_witness_that_answers_and_fails_neither_stops_a_cache_nor_empties_it(start, monkeypatch, fault):
+    monkeypatch.setattr(space, "WAITED_FOR", timedelta(seconds=2))
+    monkeypatch.setattr(Busy, "sit_out", AsyncMock(side_effect=StorageError("429", store=None, kind=Failure.BUSY)))
+    rig = await start()
+    await rig.change("B", cache=True, capacity=600)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "C", 4)
+        await cache(rig, "newer", "A", 2)
+    await rig.fill("wanted", "A", 1)
+    rig.fault("C", fault)
+    async with rig.running():
+        await rig.place("wanted", "A", "B")
+    assert await rig.value(EVICTED) == 2
+
+
+@pytest.mark.parametrize("capacity", [500, None])
+async def test_a_cache_whose_disk_is_full_before_its_books_evicts(start, capacity):
+    rig = await start(B={"capacity": 350})
+    await rig.change("B", cache=True, capacity=capacity)
+    await rig.fill("wanted", "A", 1)
+    async with rig.running():
+        await cache(rig, "old", "A", 3)
+        await rig.place("wanted", "A", "B")
+    assert 1 <= await rig.value(EVICTED) <= 2
+
+
+async def test_a_cache_gives_up_nothing_in_vain(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=500)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 2)
+        await rig.fill("locked", "A", 3)
+        await rig.place("locked", "A", "B")
+    assert not await make_room(rig, 201)
+    await rig.change("B", can_delete=False)
+    assert not await make_room(rig, 100)
+    assert await rig.value(EVICTED) == 0
+    await rig.change("B", can_delete=True)
+    assert await make_room(rig, 201, 100)
+    assert await rig.value(EVICTED) == 1
+
+
+async def test_a_deletion_that_is_not_yet_due_is_no_room(start):
+    """The leftover of a failed upload was never counted as used."""
+    rig = await start()
+    await rig.change("B", cache=True, capacity=200)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 2)
+    later = (
+        "INSERT INTO tasks (job, store, urgency, files, bytes, due) VALUES ('reap', $1, 1, '{0}', 100, now() + '30min')"
+    )
+    await sql(rig, later, rig.store("B").id)
+    assert await make_room(rig, 100)
+    assert await rig.value(EVICTED) == 1
+
+
+async def test_files_are_recalled_once_for_a_full_cache(start, stagings):  # noqa: F811
+    rig = await start(T=TAPE)
+    await rig.change("B", cache=True, capacity=2000)
+    async with rig.running():
+        await cache(rig, "old", "A", 20)
+        await archive(rig, "set", 20)
+    async with rig.running(evaluator, mover, verifier):  # No reaper yet, so the files arrive before the room.
+        rule = await rig.add_rule("set", "B")
+        await rig.until_true(lambda: stagings)
+        await asyncio.sleep(2)
+        async with rig.running(reaper):
+            await rig.until_state(rule)
+    assert sum(map(len, stagings)) == 20
+
+
+async def test_nothing_is_recalled_for_a_store_that_has_no_room(start, stagings):  # noqa: F811
+    rig = await start(T=TAPE)
+    await rig.change("B", capacity=200)
+    async with rig.running():
+        await archive(rig, "set", 5)
+        rule = await rig.add_rule("set", "B")
+        assert "B is full" in await rig.until("SELECT min(error) FROM tasks WHERE job = 'copy' AND attempts >= 4")
+        assert sum(map(len, stagings)) == 2
+        await rig.change("B", capacity=500)
+        await rig.until_state(rule)

@@ -1,0 +1,77 @@
+"""What failed copies leave must not fill their destination, though the only witness is the source that fails."""
+
+import asyncio
+from datetime import timedelta
+
+import pytest
+
+from kestrel.catalogue.copies import space
+from kestrel.daemons import evaluator, mover, reaper
+from kestrel.decisions import transitions
+from kestrel.model.files import ReplicaState
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
+
+
+def failing_after(rig, monkeypatch, written):
+    """Each copy from A leaves these bytes, and fails. Returns the paths that were tried."""
+    copy, tried = Driver.copy, []
+
+    async def cut_short(driver, source, source_path, destination, path, *rest):
+        if source.name != "A":
+            return await copy(driver, source, source_path, destination, path, *rest)
+        tried.append(path)
+        if written is not None:
+            rig.sites[destination.name].plant(path, written)
+        raise StorageError("status code 500", store=source.id, kind=Failure.OTHER)
+
+    monkeypatch.setattr(Driver, "copy", cut_short)
+    return tried
+
+
+async def free_at_b(rig):
+    [free] = (await rig.db.read(lambda tx: space.free_at(tx, [rig.store("B").id]))).values()
+    return free
+
+
+@pytest.mark.parametrize("fault", ["busy", "dead-disks"])
+async def test_a_source_that_sends_nothing_takes_no_room_from_others(start, fault):
+    rig = await start()
+    await rig.change("B", capacity=300)
+    await rig.fill("stuck", "A", 1)
+    await rig.fill("other", "C", 2)
+    rig.fault("A", fault)
+    async with rig.running(evaluator, mover, reaper), asyncio.timeout(30):
+        await rig.add_rule("stuck", "B")
+        await rig.until("SELECT count(*) >= 3 FROM loose_paths")
+        await rig.place("other", "B")
+
+
+async def test_empty_files_that_failed_copies_leave_take_no_room_and_are_deleted_later(start, monkeypatch):
+    monkeypatch.setattr(transitions, "STRAGGLING", timedelta(seconds=1))
+    rig = await start()
+    await rig.change("B", capacity=300)
+    await rig.fill("stuck", "A", 1)
+    tried = failing_after(rig, monkeypatch, b"")
+    async with rig.running(evaluator, mover):
+        rule = await rig.add_rule("stuck", "B")
+        await rig.until("SELECT count(*) >= 2 FROM loose_paths")
+        assert await free_at_b(rig) >= 200
+        await rig.remove_rule(rule)
+    async with rig.running():
+        await rig.until_true(lambda: tried and not rig.files_at("B"))
+
+
+async def test_partial_copies_do_not_pile_up_while_they_cannot_be_deleted(start, monkeypatch):
+    monkeypatch.setattr("kestrel.runner.worker.LONGEST_BACKOFF", 0.2)
+    rig = await start()
+    await rig.fill("stuck", "A", 1)
+    with monkeypatch.context() as patch:
+        tried = failing_after(rig, patch, b"half")
+        async with rig.running(evaluator, mover):
+            rule = await rig.add_rule("stuck", "B")
+            await rig.until_true(lambda: len(tried) >= 3)
+            await asyncio.sleep(6)
+    assert len(tried) == len((await rig.file("stuck-0")).at(rig.store("B").id, ReplicaState.LEFTOVER)) <= 5
+    async with rig.running():
+        await rig.until_state(rule)
