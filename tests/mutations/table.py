@@ -180,6 +180,12 @@ MUTATIONS = {
         "Ending.ABSENT if True",
         "transfers/test_failed_copies.py::test_partial_copies_do_not_pile_up_while_they_cannot_be_deleted",
     ),
+    "adopted-copy-is-unread": Mutation(
+        "daemons/mover/copier.py",
+        "Ending.ADOPTED",
+        "Ending.VERIFIED",
+        "transfers/test_unchecked_copies.py::test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_word",
+    ),
     "witness-on-tape": skipping(
         "daemons/reaper.py",
         "not (await self._locality(file, witness)).on_tape",

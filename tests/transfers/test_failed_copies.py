@@ -1,4 +1,4 @@
-"""What failed copies leave must not fill their destination, though the only witness is the source that fails."""
+"""Whom failed copies are held against, and that what they leave does not fill their destination."""
 
 import asyncio
 from datetime import timedelta
@@ -11,6 +11,7 @@ from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from tests.support.standins import speaking
 
 
 def failing_after(rig, monkeypatch, written):
@@ -75,3 +76,30 @@ async def test_partial_copies_do_not_pile_up_while_they_cannot_be_deleted(start,
     assert len(tried) == len((await rig.file("stuck-0")).at(rig.store("B").id, ReplicaState.LEFTOVER)) <= 5
     async with rig.running():
         await rig.until_state(rule)
+
+
+async def test_a_destination_that_finds_its_own_copies_spoilt_is_blamed_for_them(start):
+    rig = await start(B=speaking("dcache"))
+    await rig.fill("set", "A", 20)
+    rig.fault("B", "corrupt")
+    async with rig.running(evaluator, mover):
+        await rig.add_rule("set", "B")
+        assert await rig.until("SELECT min(blamed) FROM tasks WHERE job = 'copy'") == rig.store("B").id
+        await rig.until("SELECT sick_writing_since FROM stores WHERE name = 'B'")
+
+
+async def test_a_copy_that_waits_in_a_queue_turns_to_another_source_when_its_own_hangs(start):
+    rig = await start(B=speaking("dcache"))
+    await rig.fill("set", "A", 1)
+    async with rig.running():
+        await rig.place("set", "A", "C")
+        await rig.change("C", can_read=False)
+        await asyncio.sleep(1)
+        rig.fault("B", "queued")
+        rule = await rig.add_rule("set", "B")
+        await rig.until("SELECT count(*) FROM replicas WHERE state = 'copying'")
+        rig.fault("A", "hang")
+        rig.fault("B", "ok")
+        await rig.change("C", can_read=True)
+        async with asyncio.timeout(25):
+            await rig.until_state(rule)

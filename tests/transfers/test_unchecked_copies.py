@@ -1,11 +1,15 @@
 """A copy that its destination has finished is not made again just because its check went unanswered."""
 
 import asyncio
+import os
 
 import pytest
 
+from kestrel.catalogue.copies import files
 from kestrel.daemons import evaluator, mover
+from kestrel.decisions import transitions
 from kestrel.decisions.scheduling import scheduler
+from kestrel.model.files import ReplicaState
 from kestrel.runner import worker
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
@@ -100,3 +104,28 @@ async def test_a_copy_that_can_never_be_checked_is_made_again(start, monkeypatch
     async with rig.running(evaluator, mover):
         await rig.place("f", "B")
     assert len(rig.events("B")) == 2
+
+
+async def test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_word(start):
+    """It has rotted behind its checksum, and is too large to be read as a matter of course."""
+    rig = await start()
+    await rig.set("verify.read_directly", "1B")
+    file = await rig.upload("f", "A")
+    old = await rig.add_rule("f", "A")
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await rig.remove_rule(old)
+    await rig.evaluate()
+
+    async def begin(tx):
+        async with files.hold(tx, [file.id]) as held:
+            return transitions.begin(held[file.id], rig.store("B").id, ReplicaState.COPYING)
+
+    path = rig.sites["B"].plant(file.path(orphan := await rig.db.run(begin)), b"physics")
+    await rig.context.driver.stat(rig.store("B"), file.path(orphan))
+    written = path.stat()
+    path.write_bytes(b"psychic")
+    os.utime(path, ns=(written.st_atime_ns, written.st_mtime_ns))
+    async with rig.running():
+        await rig.until_true(lambda: not rig.files_at("A"))
+    assert b"physics" in [one.read_bytes() for one in rig.files_at("B")]

@@ -46,6 +46,7 @@ class NoRoom(NamedTuple):
 
 class Ending(Enum):
     VERIFIED = auto()  # Its size and checksum are right.
+    ADOPTED = auto()  # Likewise, but it was written at some earlier time, and its checksum may be as old.
     FAILED = auto()
     HOLLOW = auto()  # It failed, and left a file with no bytes.
     ABSENT = auto()  # It failed, and left nothing.
@@ -96,8 +97,10 @@ async def _tape_folders(tx: Tx, held: files.Held, steps: list[Request | Result])
 def _end(tx: Tx, file: File | None, result: Result) -> bool:
     if not (file and (replica := file.still(result.replica))):
         return False
-    if result.ending is Ending.VERIFIED:
-        transitions.admit(file, replica, tx.grid.stores[replica.store])
+    if result.ending in (Ending.VERIFIED, Ending.ADOPTED):
+        admitted = transitions.admit(file, replica, tx.grid.stores[replica.store])
+        if result.ending is Ending.ADOPTED and admitted.state is ReplicaState.AVAILABLE:
+            file.change(admitted, read_at=None)  # So it is read before it bears witness.
         tx.events.append(Event("replica.copied", file.id, None, replica.store, result.detail))
         # At a tape store, only the buffer was read.
         if (source := result.source and file.still(result.source)) and not tx.grid.stores[source.store].tape:

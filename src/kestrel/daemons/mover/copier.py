@@ -24,6 +24,7 @@ from kestrel.storage.third_party import token_ahead
 from kestrel.verification.checks import MISSING, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
+SPOILT = "checksum mismatch"  # The words of a destination that has had all the bytes, and checks them itself.
 LOOK_FOR = 2.0  # Seconds that a store is given to say what a failed copy has left.
 
 
@@ -83,7 +84,7 @@ class Copier:
             if copy.task.ticket.attempts >= STUCK_AFTER:  # It may lie on a dead server, which a new path avoids.
                 await self._writer.record(copy, replica, Ending.FAILED)
             raise
-        await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.VERIFIED, "adopted")
+        await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.ADOPTED, "adopted")
 
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
         has_slot = self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic())
@@ -183,9 +184,9 @@ class Copier:
         text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")
         if complaint and complaint.store == destination.id:
             return Mishap(text, Side.DESTINATION)
-        return await self._find_side(file, source, text, claimed_success=not complaint)
+        return await self._find_side(file, source, text, arrived=not complaint or SPOILT in text.lower())
 
-    async def _find_side(self, file: File, source: Replica, text: str, *, claimed_success: bool) -> Mishap:
+    async def _find_side(self, file: File, source: Replica, text: str, *, arrived: bool) -> Mishap:
         """Asks the source directly. If it serves us the right bytes, a wrong copy is the destination's fault."""
         grid = self._context.db.grid
         read = file.bytes <= grid[READ_DIRECTLY]
@@ -196,9 +197,9 @@ class Copier:
         if fault:
             text = f"The source at {grid.stores[source.store].name} is wrong: {fault}."
             return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)
-        if read and claimed_success:
+        if read and arrived:
             return Mishap(text, Side.DESTINATION)
-        return Mishap(text, Side.EITHER, suspect=claimed_success)
+        return Mishap(text, Side.EITHER, suspect=arrived)
 
     def _progress(self, copy: Copy, done: int) -> None:
         self._scheduler.progressed(copy, done, now := time.monotonic())
