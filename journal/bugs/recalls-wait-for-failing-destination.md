@@ -14,4 +14,5 @@ requests are ended and their copies stopped. One file at a time is recalled unti
 patience then grows to twice what the trial waited, by at most four times, for 6 hours. A destination that trickles keeps its pins.
 
 **Test:** `tests/transfers/test_pins.py`, `test_a_destination_that_takes_no_copies_keeps_neither_the_buffer_nor_the_turn_of_others`. It
-failed without the fix for a queue. The find's script gave 17 s, for a queue and for 429s.
+failed without the fix.
+The find's script gave 17 s, for a queue and for 429s.
