@@ -110,6 +110,25 @@ async def test_a_cache_gives_up_nothing_in_vain(start):
     assert await rig.value(EVICTED) == 1
 
 
+async def test_a_file_that_cannot_fit_does_not_make_the_cache_look_full_to_others(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=500)
+    await rig.fill("large", "A", 1, size=300)
+    await rig.fill("small", "A", 1)
+    async with rig.running():
+        await cache(rig, "old", "A", 2)
+        await rig.fill("locked", "A", 3)
+        await rig.place("locked", "A", "B")
+        await rig.until_state(await rig.add_rule("large", "B"), "STUCK")
+    async with rig.running(evaluator, mover):
+        await rig.until("SELECT count(*) FROM tasks WHERE job = 'copy' AND attempts > 4")
+        small = await rig.add_rule("small", "B")
+        await rig.until(EVICTED)
+        await asyncio.sleep(1)
+        assert (await rig.progress(small)).state == "REPLICATING"
+    assert await rig.value(EVICTED) == 1
+
+
 async def test_a_deletion_that_is_not_yet_due_is_no_room(start):
     """The leftover of a failed upload was never counted as used."""
     rig = await start()

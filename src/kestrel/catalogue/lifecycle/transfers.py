@@ -17,6 +17,7 @@ from kestrel.decisions.consequences import needs
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.grid import Grid
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import STUCK_AFTER, Job, Later, Queue, Urgency
 from kestrel.model.transfers import WHOLE, Portion, Ticket
@@ -136,9 +137,8 @@ def _begin(
     store = tx.grid.stores[ticket.store]
     if not store.writable(file.seen_at):  # The mover chose this copy by a grid that may be half a second old.
         return Later(f"{store.name} is not open for writing now.", delay=1)
-    if ticket.blamed != store.id and (rest := transitions.rest_between_copies(file, store.id, tx.grid.down)):
-        reason = f"What its failed copies left at {store.name} cannot be deleted yet."
-        return Later(reason, delay=min(rest.total_seconds(), LOOK_AGAIN))
+    if later := resting(tx.grid, file, ticket):
+        return later
     if ticket.store in room:
         if not space.fits(file, store, room[ticket.store]):
             return NoRoom(file.bytes)
@@ -148,6 +148,14 @@ def _begin(
             file.change(source, cached_at=file.seen_at)
     folder = folders.get((ticket.rule, file.id)) if store.tape else None
     return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, folder=folder), orphaned=False)
+
+
+def resting(grid: Grid, file: File, ticket: Ticket) -> Later | None:
+    """A destination that is itself at fault is left to its breaker."""
+    if ticket.blamed == ticket.store or not (rest := transitions.rest_between_copies(file, ticket.store, grid.down)):
+        return None
+    reason = f"What its failed copies left at {grid.stores[ticket.store].name} cannot be deleted yet."
+    return Later(reason, delay=min(rest.total_seconds(), LOOK_AGAIN))
 
 
 def _queue_of(file: File, ticket: Ticket) -> Queue | None:

@@ -94,7 +94,7 @@ class Recalls:
                 queue.add(path)
 
     def _watch_destinations(self, now: float) -> None:
-        """Invariant: a destination at which no copy gets on keeps only one file pinned, whatever is wrong with it."""
+        """Invariant: a destination at which no copy gets on keeps only its trials pinned, whatever is wrong with it."""
         stalls, fruitless_since = self._stalls, self._scheduler.fruitless_since
         for store in [store for store, stall in stalls.at.items() if fruitless_since(store) != stall.since]:
             stalls.end(store, now)
@@ -103,7 +103,7 @@ class Recalls:
             if (staged := request.staged_since) is None or (tried := fruitless_since(store)) is None:
                 continue
             if request.trial and store in stalls.at:
-                stalls.at[store].waited = now - staged
+                stalls.at[store].waited = max(stalls.at[store].waited, now - staged)
             elif store in stalls.at:
                 request.give_back()
             elif now - max(staged, tried) > stalls.patience(store, now) and not self._is_checking(store):
@@ -136,7 +136,7 @@ class Recalls:
         request = _Request(self._context, self.stagings, self._backlog, flow, store)
         if flow.key.store in self._stalls.at:
             request.trial = True
-            self._stalls.begin_trial(flow.key.store)
+            self._stalls.begin_trial(flow.key.store, time.monotonic())
         task = asyncio.create_task(self._recall(request, flow, tickets))
         self._running[task] = request, account, sum(ticket.size for ticket in tickets)
         task.add_done_callback(ended)
@@ -183,24 +183,23 @@ class Recalls:
 
     async def _refusals(self, request: "_Request", wanted: list[tuple[Ticket, File]]) -> dict[int, Later]:
         """Why some of these files are not recalled now. A cache begins to make room for those that are."""
-        refused: dict[int, Later] = {}
+        grid, id_, refused = self._context.db.grid, request.flow.key.store, dict[int, Later]()
+        if not (store := grid.stores.get(id_)):
+            return refused
+        free = {} if store.limit is None else await self._context.db.read(lambda tx: space.free_at(tx, [id_]))
         if request.trial:
-            wanted = random.sample(wanted, len(wanted))  # So that one bad file does not fail every trial.
-        store, free = self._context.db.grid.stores.get(request.flow.key.store), None
-        if store and store.limit is not None:
-            free = (await self._context.db.read(lambda tx: space.free_at(tx, [store.id]))).get(store.id)
-        taken = 0
-        for ticket, file in wanted:
-            if request.trial and taken:
+            random.shuffle(wanted)  # So that one bad file does not fail every trial.
+        for position, (ticket, file) in enumerate(wanted):
+            if request.trial and position > len(refused):
                 refused[file.id] = UNUSED
-                continue
-            if store and free is not None and not file.at(store.id, ReplicaState.COPYING):  # That has its room.
-                if space.fits(file, store, free):
-                    free -= file.bytes
-                elif isinstance(later := self._room.ask(ticket, file.id, file.bytes), Obstructed):
-                    refused[file.id] = later
-                    continue
-            taken += 1
+            elif file.at(id_, ReplicaState.COPYING):  # It has its path and its room.
+                pass
+            elif resting := transfers.resting(grid, file, ticket):
+                refused[file.id] = resting
+            elif id_ in free and space.fits(file, store, free[id_]):
+                free[id_] -= file.bytes
+            elif id_ in free and isinstance(later := self._room.ask(ticket, file.id, file.bytes), Obstructed):
+                refused[file.id] = later
         return refused
 
     def close(self) -> None:

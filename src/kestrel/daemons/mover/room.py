@@ -1,6 +1,7 @@
 """What is done about copies that do not fit: a cache gives up old replicas, and any other store is reported as full."""
 
 import asyncio
+import math
 import time
 from functools import partial
 
@@ -22,7 +23,7 @@ class Room:
         self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
         self._unwritten: dict[int, dict[int, int]] = {}  # Likewise, those that the cache itself refused.
         self._tight_until: dict[int, float] = {}  # Caches whose disks are full before their books are.
-        self._hopeless: set[int] = set()  # Caches with nothing more to evict.
+        self._hopeless: dict[int, int] = {}  # By cache: the least size for which it could make no room.
         self._refusing: set[int] = set()  # Stores that are to be marked as full.
         self.wake = asyncio.Event()
 
@@ -31,7 +32,7 @@ class Room:
         if store.cache and size <= (store.limit or 0):
             self._wanted.setdefault(store.id, {})[file] = size
             self.wake.set()
-            if store.id not in self._hopeless:
+            if size < self._hopeless.get(store.id, math.inf):
                 return Later(f"{store.name} is making room.", delay=WAIT, blamed=store.id)
         reason = f"{store.name} {NO_ROOM} {format_size(size)} more."
         if store.cache and self._db.grid[DELETION_PAUSED]:
@@ -51,7 +52,7 @@ class Room:
             self._tight_until[store.id] = now + health.FULL_FOR.total_seconds()
             self._unwritten.setdefault(store.id, {})[file] = size
             self.wake.set()
-            if store.id not in self._hopeless:
+            if size < self._hopeless.get(store.id, math.inf):
                 return True
         if not store.is_full(clock.now() + health.FULL_FOR / 2):
             self._refusing.add(store.id)
@@ -67,4 +68,7 @@ class Room:
         for wanted, refused in asked:
             for store, sizes in wanted.items():
                 make = partial(space.make_room, store=store, sizes=list(sizes.values()), refused=refused)
-                (self._hopeless.discard if await self._db.run(make) else self._hopeless.add)(store)
+                if not await self._db.run(make):
+                    self._hopeless[store] = min(sizes.values())
+                elif max(sizes.values()) >= self._hopeless.get(store, math.inf):
+                    del self._hopeless[store]

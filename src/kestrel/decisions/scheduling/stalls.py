@@ -4,11 +4,11 @@ Its requests then give back their pins and their part of `transfer.recalls`, and
 trial, until some copy gets on there.
 """
 
-import math
 from dataclasses import dataclass
 
 PATIENCE = 30.0  # Seconds.
 GROWTH, REMEMBERED = 4, 6 * 3600.0  # Of a longer patience.
+LONGEST_TRIAL = 600.0  # Then another begins beside it, since its tape may be what is slow.
 SHORTEST_PAUSE, LONGEST_PAUSE = 2.0, 45.0  # Between trials. A breaker that none has tested for a minute resets.
 
 
@@ -33,8 +33,8 @@ class Stalls:
         waited = self.at.pop(store).waited
         self._learnt[store] = min(2 * waited, GROWTH * self.patience(store, now)), now + REMEMBERED
 
-    def begin_trial(self, store: int) -> None:
-        self.at[store].next_trial, self.at[store].waited = math.inf, 0.0
+    def begin_trial(self, store: int, now: float) -> None:
+        self.at[store].next_trial, self.at[store].waited = now + LONGEST_TRIAL, 0.0
 
     def end_trial(self, store: int, now: float) -> None:
         if stall := self.at.get(store):
