@@ -125,7 +125,7 @@ async def test_a_short_outage_of_either_end_cancels_no_recall(start, calls, monk
         return {}
 
     async def noted(request):
-        looks.append(request._flow.route.obstacle)
+        looks.append(request.flow.route.obstacle)
         return await still_wanted(request)
 
     monkeypatch.setattr(Tape, "poll", none_yet)
