@@ -194,6 +194,32 @@ async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder)
         await audit.register("f", "B", "old/f", b"physics")
 
 
+@pytest.fixture
+async def unmarked_twins(rig, audit):
+    """A and B are one storage, and have never been open for writing. Gives the path of `f`, which is listed at A."""
+    await rig.set("upload.keep", "0s")
+    await sql(rig, "UPDATE stores SET marker = NULL, can_write = false WHERE name IN ('A', 'B')")
+    await rig.db.refresh_grid()
+    alias(rig, "B", rig.sites["A"].root)
+    only_copy = rig.sites["A"].plant("old/f", b"physics")
+    await audit.register("f", "A", "old/f", b"physics")
+    return only_copy
+
+
+async def test_a_copy_is_no_witness_for_itself_where_neither_name_has_a_marker(rig, audit, unmarked_twins):
+    await audit.register("f", "B", "old/f", b"physics")
+    await rig.add_rule("f", "A")
+    await rig.evaluate()
+    assert await survives_the_reaper(rig, unmarked_twins)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KW9-unmarked-twins")
+async def test_one_copy_does_not_count_as_two_where_neither_name_has_a_marker(rig, audit, unmarked_twins):
+    with suppress(Duplicate):
+        await audit.register("f", "B", "old/f", b"physics")
+    assert len((await rig.file("f")).available) == 1
+
+
 @pytest.mark.parametrize("marked", [True, False])
 async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit, marked):
     if not marked:

@@ -9,6 +9,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, reports
 from kestrel.daemons import reaper
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
+from kestrel.model.names import replica_path
 from kestrel.standin.faults import set_fault
 from tests.support.rig import did
 from tests.support.trust import Doubts
@@ -69,6 +70,24 @@ async def test_a_spare_copy_stays_if_another_files_replica_may_be_a_link_to_it(r
     await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
     assert len((await rig.file("f")).replicas) == 1
     assert other.read_bytes() == DATA and target.exists() == linked
+
+
+TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="recovered-files-taken-for-links")
+
+
+@pytest.mark.parametrize(("named", "most"), [("g", 100), ("link", 100), pytest.param("g", 1, marks=TOO_MANY)])
+async def test_paths_that_kestrel_wrote_before_a_restore_are_not_taken_for_links(rig, audit, monkeypatch, named, most):
+    monkeypatch.setattr(twins, "MOST", most)
+    paths = {"f": replica_path("t", "f", 9001, 1), "g": replica_path("t", named, 9002, 2)}
+    for name, path in paths.items():
+        os.utime(rig.sites["A"].plant(path, b""), (1e9, 1e9))
+        await audit.register(name, "A", path, b"")
+    file = await rig.upload("f", "B", b"")
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    await rig.db.run(lambda tx: reports.release(tx, [reports.Report(did("f"), "A", rig.author)]))
+    await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
+    assert [(rig.sites["A"].root / path).exists() for path in paths.values()] == [named != "g", True]
 
 
 async def test_a_path_stays_if_not_all_its_possible_twins_are_known(rig, audit, monkeypatch):

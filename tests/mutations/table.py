@@ -501,6 +501,12 @@ MUTATIONS = {
         "if False:",
         "catalogue/test_what_is_paid.py::test_a_retirement_moves_no_copy",
     ),
+    "site-link-taken-for-ours": Mutation(
+        "catalogue/copies/twins.py",
+        "    if not own or not other or own == other:\n        return True",
+        "    if not own or not other or own == other:\n        return False",
+        "audit/test_sites_files.py::test_a_spare_copy_stays_if_another_files_replica_may_be_a_link_to_it",
+    ),
     "moves-to-closed-store": Mutation(
         "decisions/placement.py",
         "return id_ not in unit.current\n",

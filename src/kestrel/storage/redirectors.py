@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 from kestrel.model.stores import Store, StoreKind
 from kestrel.net.wire import HttpError
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import Session, answer_of, no_answer, refusal
 from kestrel.storage.tokens import url_of
 
@@ -94,6 +94,35 @@ class Redirectors:
             found |= new
         return found | await self.servers_for_new_files(store)
 
+    async def require_mount_beneath(self, store: Store, path: str) -> None:
+        """The file is asked for again at the end, since the mount may have returned and hidden it."""
+        if root := await self._find(store, path):
+            await self._require_marker(store, root)
+            if await self._find(store, path, root):
+                return
+        raise StorageError(
+            f"{store.name} had {path} a moment ago, and has not now.", store=store.id, kind=Failure.OTHER
+        )
+
+    async def _require_marker(self, store: Store, root: str) -> None:
+        if url_of(store, store.marker or "", root) in store.marked_at and not await self._find(
+            store, store.marker or "", root
+        ):
+            self.forget(store, root)
+            message = f"{store.name} lacks its marker folder at {root}, so that server may have lost its mount."
+            raise StorageError(message, store=store.id, kind=Failure.OTHER)
+
+    async def _find(self, store: Store, path: str, root: str = "") -> str | None:
+        """The root at the server that has it."""
+        url, headers = (
+            url_of(store, path, root),
+            {"Authorization": self._session.store_wide(store, "read"), "Depth": "0"},
+        )
+        answer = await self._session.call(store, "PROPFIND", url, headers)
+        if answer.status not in (207, 404):
+            raise refusal(store, "PROPFIND", url, answer)
+        return _root_in(answer.url, store, path) if answer.status == 207 else None
+
     async def _has(self, store: Store, folder: str) -> str | None:
         try:
             return await self._follow(store, "PROPFIND", folder, 207)
@@ -107,13 +136,24 @@ class Redirectors:
             scout.add_done_callback(cluster.scouts.discard)
 
     async def _scout(self, store: Store, cluster: _Cluster) -> StorageError | None:
-        """A write with a token that can only read. The server refuses it, so nothing is left behind."""
-        try:
-            root = await self._follow(store, "PUT", f".kestrel-scout-{secrets.token_hex(8)}", 403)
-        except StorageError as error:
-            return error
-        cluster.choices.append((time.monotonic(), root))
-        return None
+        """A write with a token that can only read. The server refuses it, so nothing is left behind.
+
+        A redirector goes on naming a server that has lost its mount, so it is then asked again.
+        """
+        failure = None
+        for _ in range(_MOST_ROUNDS):
+            root = None
+            try:
+                root = await self._follow(store, "PUT", f".kestrel-scout-{secrets.token_hex(8)}", 403)
+                await self._require_marker(store, root)
+            except StorageError as error:
+                failure = error
+                if root is None or error.kind is not Failure.OTHER:
+                    break
+            else:
+                cluster.choices.append((time.monotonic(), root))
+                return None
+        return failure
 
     async def _follow(self, store: Store, method: str, path: str, expected: int) -> str:
         """The root at the server that answers in the end. It takes no slot from the store's other requests."""
@@ -126,4 +166,8 @@ class Redirectors:
             raise no_answer(store, method, url, error) from None
         if answer.status != expected:
             raise refusal(store, method, url, answer)
-        return reply.url.partition("?")[0].removesuffix(url.removeprefix(store.url)).rstrip("/") + "/"
+        return _root_in(reply.url, store, path)
+
+
+def _root_in(url: str, store: Store, path: str) -> str:
+    return url.partition("?")[0].removesuffix(url_of(store, path).removeprefix(store.url)).rstrip("/") + "/"

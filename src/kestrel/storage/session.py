@@ -31,6 +31,7 @@ class Answer(NamedTuple):
     status: int
     header: Callable[[str], str]
     body: bytes
+    url: str = ""  # That answered, after any redirects.
 
 
 class _Lane:
@@ -196,7 +197,7 @@ class Session:
                 if not_after is not None and clock.seconds() >= not_after:
                     raise StorageError(f"The time for {method} {url} ran out first.", store=None, kind=Failure.DENIED)
                 with await self.http.send(method, url, headers, self.timeout + patience, body, plain) as reply:
-                    answer = Answer(reply.status, reply.header, await reply.read(longest))
+                    answer = Answer(reply.status, reply.header, await reply.read(longest), reply.url)
             if answer.status != TOO_MANY:
                 return answer
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)

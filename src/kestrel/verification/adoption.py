@@ -98,6 +98,8 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
     try:
         async with context.driver.mounts.shown(store):
             facts = await ask(store, path, upload.bytes)
+        if facts:
+            await context.driver.require_own_mount(store, path)
     except StorageError as error:
         return _unchecked(upload.did, error)
     fault = difference(Facts(upload.bytes, upload.adler32), facts)

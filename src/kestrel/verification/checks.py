@@ -14,14 +14,20 @@ async def fault_of(context: Context, file: File, replica: Replica, *, read: bool
     """What is wrong with the replica, or None. Stores cache checksums, so only `read` finds rot."""
     driver, store, path = context.driver, context.db.grid.stores[replica.store], file.path(replica)
     async with driver.mounts.shown(store):
-        return fault_in(file, await (driver.read_facts(store, path) if read else driver.stat(store, path, file.bytes)))
+        facts = await (driver.read_facts(store, path) if read else driver.stat(store, path, file.bytes))
+    if not (fault := fault_in(file, facts)):
+        await driver.require_own_mount(store, path)
+    return fault
 
 
 async def facts_of(context: Context, file: File, replica: Replica, *, from_disk: bool) -> Facts | None:
     """The store's word. With `from_disk` it must also serve a byte, which a name database alone cannot do."""
     ask = context.driver.sample if from_disk else context.driver.stat
     async with context.driver.mounts.shown(store := context.db.grid.stores[replica.store]):
-        return await ask(store, file.path(replica), file.bytes)
+        facts = await ask(store, file.path(replica), file.bytes)
+    if facts:
+        await context.driver.require_own_mount(store, file.path(replica))
+    return facts
 
 
 async def size_of(context: Context, file: File, replica: Replica) -> int | None:

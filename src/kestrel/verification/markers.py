@@ -5,6 +5,7 @@ import logging
 import secrets
 import time
 from collections.abc import Iterable
+from functools import partial
 
 from kestrel.catalogue.grid import stores
 from kestrel.model.files import DISCARDED, File, Replica
@@ -48,7 +49,8 @@ class Spreader:
 
     async def _spread(self, store: Store) -> None:
         try:
-            await self._context.driver.spread_marker(store)
+            async for url in self._context.driver.spread_marker(store):
+                await self._context.db.run(partial(stores.note_marked, store=store, url=url))
             self._due[store.url, store.marker] = time.monotonic() + EVERY
         except StorageError as error:
             log.info("%s does not have its marker on all data servers: %s", store.name, error)

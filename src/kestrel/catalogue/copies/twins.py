@@ -11,8 +11,8 @@ from urllib.parse import unquote
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.files import DISCARDED, DidState, File
-from kestrel.model.names import incarnation_of
+from kestrel.model.files import DISCARDED, DidState, File, Replica
+from kestrel.model.names import incarnation_of, replica_path
 
 SQL = statements_beside(__file__)
 
@@ -55,5 +55,15 @@ def _paths_like(file: File, doomed: Doomed) -> set[str]:
         if (replica.store == doomed.store or file.state is DidState.PROVISIONAL)
         and replica.state not in DISCARDED
         and (replica.store, file.path(replica)) != doomed[:2]
-        and (file.was_adopted(replica) or file.path(replica).rpartition("/")[2] == name)
+        and (_may_be_a_link(file, replica, doomed) or file.path(replica).rpartition("/")[2] == name)
     }
+
+
+def _may_be_a_link(file: File, replica: Replica, doomed: Doomed) -> bool:
+    """What is listed again after a restore counts as adopted. But Kestrel wrote each of its own paths by itself."""
+    if not file.was_adopted(replica):
+        return False
+    own, other = incarnation_of(path := file.path(replica)), incarnation_of(doomed.path)
+    if not own or not other or own == other:
+        return True
+    return path.rpartition("/")[2] != replica_path(file.scope, file.name, *own).rpartition("/")[2]

@@ -125,6 +125,10 @@ async def set_markers(tx: Tx, rows: Iterable[tuple[int, str]]) -> None:
     await tx.for_all(SQL.set_markers, rows)
 
 
+async def note_marked(tx: Tx, store: Store, url: str) -> None:
+    await tx.execute(SQL.note_marked, store.id, store.marker, [url])
+
+
 async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None:
     """The first of each pair was found on the storage of the second. One that has moved since is left alone."""
     now = await hold(tx)
