@@ -11,3 +11,5 @@
 **Cost.** Two columns. A disk that is enlarged, with no capacity or report, gets no moving rule for up to a day. A dataset that does not fit even when divided tries the other store once a day.
 
 **Test.** `tests/transfers/test_leaving_stores.py`, `test_a_rule_does_not_go_back_to_a_store_that_said_it_had_no_room_and_is_divided_in_the_end` and `test_a_store_that_had_no_room_gets_another_chance`. Seen to fail without the fix.
+
+**Tried and failed.** Reading what the store held only at the refusal. The copies that filled it were still in flight, so the figure was too low, and was then dropped as outdated. The script that showed the bug caught that. The mover now raises the figure while the store counts as full.

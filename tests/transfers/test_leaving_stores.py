@@ -126,6 +126,17 @@ async def test_a_rule_does_not_go_back_to_a_store_that_said_it_had_no_room_and_i
     assert await rig.value(MOVES) == 1
 
 
+async def test_what_a_store_holds_includes_the_copies_that_were_in_flight_when_it_refused(start):
+    rig = await start(B={"capacity": 200})
+    await rig.fill("set", "A", 3)
+    await rig.add_rule("set", "B")
+    async with rig.running():
+        await rig.until("SELECT count(full_until) FROM stores")
+        await rig.until("SELECT full_with = 200 FROM stores WHERE name = 'B'")
+        await edit(rig, "B", "full_with = 0")  # As if those had been recorded only afterwards.
+        await rig.until("SELECT full_with = 200 FROM stores WHERE name = 'B'")
+
+
 @pytest.mark.parametrize("change", ["full_until = now() - interval '25 hours'", "capacity = 1000", "full_with = 600"])
 async def test_a_store_that_had_no_room_gets_another_chance(start, change):
     rig = await start()

@@ -106,3 +106,14 @@ def test_a_scratch_copy_is_doomed_only_with_a_witness(age, bad, goes):
 def test_a_witness_whose_store_has_closed_since_its_check_is_none(closing):
     assert granted(file_at(STORES), [intent(2, [1])])
     assert not granted(file_at(STORES), [intent(2, [1])], grid(**closing))
+
+
+@pytest.mark.parametrize(
+    ("draining", "dead", "source", "goes"),
+    [(True, True, None, True), (True, False, None, False), (False, True, None, False), (True, True, "S1", False)],
+)
+def test_a_drain_does_not_keep_a_source_beside_tape_for_a_dead_store(draining, dead, source, goes):
+    fields = {1: {"draining": draining}, 2: {"tape": True}, 3: {"sick_writing_since": NOW if dead else None}}
+    stores = Grid(Store(id_, f"S{id_}", f"https://s{id_}/", **fields[id_]) for id_ in fields)
+    file = file_at([1, 2], [Lock(1, 2, 1), Lock(2, 3, 1)])
+    assert bool(granted(file, [intent(1, {2})], stores, Wants(sources=frozenset([source])))) == goes

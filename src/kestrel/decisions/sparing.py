@@ -118,14 +118,21 @@ def is_needed_source(file: File, replica: Replica, source_expression: str | None
     """Whether an unfinished copy may come from this replica, and from no other that is as good.
 
     For a cache, tape is as good. Or two that are full could each wait for the other to make room.
+    So it is for a draining store, if no such copy can be made now.
     """
-    allowed = grid.index.matching(source_expression or "*")
-    or_tape = grid.stores[replica.store].tape or grid.stores[replica.store].cache
+    allowed, here = grid.index.matching(source_expression or "*"), grid.stores[replica.store]
+    or_tape = here.tape or here.cache or (here.draining and not _can_be_copied(file, grid))
     others = [grid.stores[other.store] for other in file.available if other.store != replica.store]
     return replica.store in allowed and not any(
         store.id in allowed and store.readable(file.seen_at) and not store.sick_reading_since and store.tape <= or_tape
         for store in others
     )
+
+
+def _can_be_copied(file: File, grid: Grid) -> bool:
+    """Whether some store at which it is still wanted takes copies."""
+    wanting = {lock.store for lock in file.locks if lock.store in grid.stores and not lock.leaving} - {*file.holders}
+    return any(grid.stores[id_].writable(file.seen_at) and not grid.stores[id_].sick_writing_since for id_ in wanting)
 
 
 def needs_witness(file: File) -> bool:

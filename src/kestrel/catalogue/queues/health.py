@@ -14,6 +14,7 @@ SET_BREAKERS = """
         sickness = CASE WHEN $2 OR $3 THEN coalesce($4, sickness) END
     WHERE id = $1 AND (sick_reading_since IS NOT NULL, sick_writing_since IS NOT NULL) = ($5, $6) RETURNING name"""
 MARK_FULL = "UPDATE stores SET full_until = now() + $2::interval, full_with = $3, full_limit = $4 WHERE id = $1"
+HOLDS_MORE = "UPDATE stores SET full_with = $2 WHERE id = $1 AND full_with < $2"
 FULL_FOR = timedelta(minutes=10)
 CRAWLING = "it has slowed to under a tenth of its usual rate, and is slow to answer a ping."
 
@@ -54,6 +55,10 @@ async def mark_full(tx: Tx, id_: int, held: int) -> None:
     """Rules then leave it or pass it over, where they can."""
     if store := tx.grid.stores.get(id_):
         await tx.execute(MARK_FULL, id_, FULL_FOR, held, store.limit)
+
+
+async def raise_full_mark(tx: Tx, id_: int, held: int) -> None:
+    await tx.execute(HOLDS_MORE, id_, held)
 
 
 async def _set(tx: Tx, store: Store, new: Direction, sickness: str | None) -> None:

@@ -15,6 +15,7 @@ from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 
 WAIT, LONGEST_WAIT = 0.5, 30.0
+NOTICEABLY = 1.01  # Each change to a store has every process load them all again.
 
 
 class Room:
@@ -25,6 +26,7 @@ class Room:
         self._tight_until: dict[int, float] = {}  # Caches whose disks are full before their books are.
         self._hopeless: dict[int, int] = {}  # By cache: the least size for which it could make no room.
         self._refusing: set[int] = set()  # Stores that are to be marked as full.
+        self._marked: set[int] = set()
         self.wake = asyncio.Event()
 
     def ask(self, ticket: Ticket, file: int, size: int) -> Later:
@@ -64,6 +66,8 @@ class Room:
             await self._db.run(partial(health.mark_full, id_=store, held=held[store]))
             await self._db.refresh_grid()
             self._refusing.remove(store)
+            self._marked.add(store)
+        await self._follow_marked()
         asked, self._wanted, self._unwritten = ((self._wanted, False), (self._unwritten, True)), {}, {}
         for wanted, refused in asked:
             for store, sizes in wanted.items():
@@ -72,3 +76,12 @@ class Room:
                     self._hopeless[store] = min(sizes.values())
                 elif max(sizes.values()) >= self._hopeless.get(store, math.inf):
                     del self._hopeless[store]
+
+    async def _follow_marked(self) -> None:
+        """The copies that filled a store may be recorded only after it has refused others."""
+        stores = self._db.grid.stores
+        self._marked = {id_ for id_ in self._marked if id_ in stores and stores[id_].is_full(clock.now())}
+        holdings = await self._db.peek(partial(space.written, stores=self._marked)) if self._marked else {}
+        for id_, held in holdings.items():
+            if held > NOTICEABLY * (stores[id_].full_with or 0):
+                await self._db.run(partial(health.raise_full_mark, id_=id_, held=held))
