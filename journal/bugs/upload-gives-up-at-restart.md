@@ -11,7 +11,7 @@ attempt is refused, and the client took that refusal as final, half a second aft
 **Fix:** The client waits 15 s for a store that does not answer, with growing pauses, whether it finds that out itself or is told
 so. That outlasts a restart and the breaker's longest probation. The test of restarts now requires each upload to succeed.
 
-**Cost:** An upload of a few files to a dead store takes 15 s to fail.
+**Cost:** An upload to a dead store takes 15 s to fail.
 
 **Test:** `cli/test_single_failures.py`, `test_an_upload_outlasts_a_store_that_is_down_for_some_seconds`, which failed without the
 fix.

@@ -126,10 +126,11 @@ def test_a_storage_token_opens_only_its_own_path_and_operation(anyone, stranger)
 
 def test_no_name_leads_out_of_a_stores_root(cluster, anyone):
     mei = anyone.log_in("mei", "mei-secret")
-    for name in ("/../../../escape", "a/../../escape"):
-        start_upload(mei, name, "A")
-    found = list(cluster.dir.rglob("*escape*"))
-    assert len(found) == 2 and all(path.is_relative_to(cluster.store_root("A") / "mei") for path in found)
+    with cluster.paused("verifier"):  # It would copy them.
+        for name in ("/../../../escape", "a/../../escape"):
+            start_upload(mei, name, "A")
+        found = list(cluster.dir.rglob("*escape*"))
+    assert len(found) == 2 and all(path.is_relative_to(cluster.directory.store_root("A") / "mei") for path in found)
 
 
 def test_no_secret_reached_a_log(cluster):

@@ -264,3 +264,12 @@ def test_a_file_with_an_unfit_name_is_reported_and_stops_nothing(rucio):
     rucio.add_file("mu+mu.root")
     assert f"file {rucio.name}:mu+mu.root" in rucio.run()
     assert [file.did for file in rucio.cluster.client.files(f"{rucio.name}:run")] == [f"{rucio.name}:first"]
+
+
+def test_a_repeat_reports_a_rule_that_was_shortened_or_unlocked_here(rucio):
+    lasting, locked = rucio.add_rule(), rucio.add_rule(locked=True, copies=1)
+    assert rucio.run() == {}
+    rucio.cluster.cli("rule", "update", lasting["id"], "--lifetime", "30d")
+    rucio.cluster.cli("rule", "update", locked["id"], "--unlocked")
+    assert rucio.run().keys() == {f"rule {rule['id']}" for rule in (lasting, locked)}
+    assert ours(rucio, lasting)["expires_at"] and not ours(rucio, locked)["locked"]

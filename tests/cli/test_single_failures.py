@@ -199,15 +199,16 @@ def test_cancelling_a_downtime_exits_75_only_if_a_repeat_cannot_cancel_another(c
         assert cluster.json("store", "downtime", "SPARE")["start"].startswith("2999")
 
 
-def test_an_upload_outlasts_a_store_that_is_down_for_some_seconds(cluster, run):
-    file = next(path for path in run.folder.rglob("*") if path.is_file())
+@pytest.mark.parametrize("count", [1, 12])
+def test_an_upload_outlasts_a_store_that_is_down_for_some_seconds(cluster, run, count):
+    files = [path for path in run.folder.rglob("*") if path.is_file()][:count]
     cluster.fault("SPARE", "down")
     cluster.sql("UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'SPARE'")
     back = threading.Timer(3, cluster.fault, ["SPARE", "ok"])
     back.start()
-    done = cluster.client.upload([file], to="SPARE", dataset=run.did)
+    done = cluster.client.upload(files, to="SPARE", dataset=run.did)
     back.join()
-    assert (len(done.sent), done.failed) == (1, {})
+    assert (len(done.sent), done.failed) == (count, {})
 
 
 def test_a_refused_detachment_is_refused_after_a_lost_answer_too(cluster, run, monkeypatch):

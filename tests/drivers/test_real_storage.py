@@ -3,12 +3,15 @@
 import os
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from kestrel.launcher.certificates import Authority
+from kestrel.model.stores import StoreKind
 from tests.support.cluster import wait_until
+from tests.support.standins import Issuer
 from tests.support.xrootd import running_xrootd
 
 pytestmark = pytest.mark.slow
@@ -96,3 +99,18 @@ def test_a_link_to_a_partition_that_is_away_is_told_from_a_lost_file(cluster, tm
         wait_until(lambda: "replica.bad" in events("hidden") or cluster.sql(PUT_OFF))
         wait_until(lambda: "replica.deleted" in events("spare") or cluster.sql(NOT_FOUND))
         assert "replica.bad" not in events("hidden") and "replica.deleted" not in events("spare")
+
+
+@pytest.mark.parametrize("export", ["", " r/o"], ids=["writable", "read-only"])
+async def test_a_link_is_seen_under_any_name_and_a_refusal_to_say_leaves_it_open(tmp_path, export):
+    with Issuer(tmp_path) as issuer, running_xrootd(tmp_path / "x", issuer.url, issuer.identity, export=export) as site:
+        store, driver = replace(site.store, kind=StoreKind.XROOTD), issuer.driver()
+        (site.root / "a b").mkdir()
+        for name in (names := ["a b/run 7", "a b/café", "a b/y=1+2", "a b/50%"]):
+            (site.root / name).symlink_to(tmp_path / "away")
+        try:
+            assert [await driver.dangles(store, name) for name in names] == [True] * len(names)
+            assert await driver.dangles(store, "a b/gone") == bool(export)
+        finally:
+            await driver.close()
+        assert os.listdir(site.root) == ["a b"]

@@ -3,7 +3,7 @@ import shutil
 import psycopg
 import pytest
 
-from kestrel.launcher.data_folder import control, end_of_wal, holds_wal
+from kestrel.launcher.data_folder import control, end_of_wal, holds_segment, holds_wal
 from kestrel.launcher.ha.replaying import holds_two
 from tests.support.database import running_server
 
@@ -76,3 +76,17 @@ def test_a_damaged_folder_does_not_say_whose_it_is(crashed, tmp_path, file, size
 def test_an_unfinished_clone_holds_nothing(tmp_path):
     (tmp_path / "base").mkdir()
     assert not holds_wal(tmp_path, 0)
+
+
+def test_segments_that_were_made_ahead_and_hold_only_zeros_change_nothing(crashed, tmp_path):
+    """Unless it is named a segment, pg_waldump takes their size from whichever the folder lists first."""
+    _, start, end = crashed
+    data = shutil.copytree(crashed[0], tmp_path / "data")
+    known = end_of_wal(data)
+    for step in range(5, 250):
+        (data / "pg_wal" / f"00000001{start // SEGMENT + step:016X}").write_bytes(bytes(PAGE))
+        listed = [file for file in (data / "pg_wal").iterdir() if len(file.name) == 24]
+        if not holds_segment(listed[0]):
+            break
+        listed[0].rename(tmp_path / "moved").rename(listed[0])  # For file systems that list the oldest first.
+    assert holds_wal(data, end) and end_of_wal(data) == known

@@ -103,7 +103,12 @@ def assert_whole(cluster, contents):
         listed = {str(file.did): file.bytes for file in cluster.client.files(f"demo:{name}")}
         assert listed == {did: len(content) for did, content in contents.items() if did.startswith(f"demo:{name}-")}
     erasures = {one["did"]: one["stage"] for one in cluster.json("erase", "--list")}
-    assert erasures == {"demo:erased": "window", "demo:waiting": "waiting", "demo:scheduled": "scheduled"}
+    assert erasures == {
+        "demo:erased": "window",
+        "demo:waiting": "waiting",
+        "demo:scheduled": "scheduled",
+        "demo:dated": "scheduled",
+    }
     held = {one["did"] for one in cluster.json("held", "files")}
     assert held == {"demo:held-1", "demo:held-2", "demo:erased-1", "demo:erased-2"}
     rules = cluster.json("rule", "list", "--all")

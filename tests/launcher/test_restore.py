@@ -126,7 +126,7 @@ def test_a_restore_brings_back_no_erasure_that_was_called_off(start_cluster, tmp
     restored = cluster.json("restore", tmp_path / "backup", "--yes")
 
     erasures = {one["did"] for one in cluster.json("erase", "--list")}
-    assert erasures == {"demo:erased-set", "demo:scheduled-set", "demo:waiting-set"}
+    assert erasures == {f"demo:{name}-set" for name in standing}
     assert [cluster.client.rule(id_).erases for id_ in (extended, dated)] == [False, True]
     assert cluster.client.wait(kept_rule, timeout=60).state == "OK"
     *spared, prolonged = restored["notes"]

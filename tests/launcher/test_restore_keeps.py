@@ -91,3 +91,25 @@ def test_a_newer_datasets_place_in_an_older_container_is_listed(cluster, tmp_pat
     upload(cluster.client, tmp_path, "demo:newer", "one")
     cluster.client.attach("demo:all", "demo:newer")
     assert restore(cluster, tmp_path / "backup")["attachment", "demo:all"] == "demo:newer"
+
+
+def test_what_was_removed_since_and_comes_back_is_listed(cluster, tmp_path):  # noqa: F811
+    upload(cluster.client, tmp_path, "demo:run", "one")
+    rule = cluster.client.add_rule("demo:run", where="TAPE").id
+    cluster.cli("subscription", "add", "raw", "one copy on tape", "--match", "scope=ada")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.client.remove_rule(rule)
+    cluster.cli("subscription", "remove", "raw")
+    cluster.cli("store", "remove", "B")
+    lost = restore(cluster, tmp_path / "backup")
+    assert lost.keys() == {("rule removal", "demo:run"), ("subscription removal", "raw"), ("store removal", "B")}
+    assert lost["rule removal", "demo:run"] == rule
+
+
+def test_a_newer_dataset_is_recovered_as_monotonic_as_it_was(cluster, tmp_path):  # noqa: F811
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("dataset", "create", "demo:raw", "--monotonic")
+    upload(cluster.client, tmp_path, "demo:raw", "one")
+    restore(cluster, tmp_path / "backup")
+    cluster.cli("recover")
+    assert cluster.client.get("/dids/demo/raw")["monotonic"]

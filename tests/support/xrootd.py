@@ -95,11 +95,11 @@ def _running(program, folder, port=None):
 
 
 @contextmanager
-def running_xrootd(folder, issuer_url, identity, name="XROOTD"):
+def running_xrootd(folder, issuer_url, identity, name="XROOTD", export=""):
     """Yields a Site. `identity` is from `Authority.issue`, by the authority that the issuer and the peers use."""
     [port] = free_ports(1)
     url = f"https://127.0.0.1:{port}/data/"
-    _configure(folder, port, url, issuer_url, identity)
+    _configure(folder, port, url, issuer_url, identity, export and f"all.export /data{export}\n")
     with _running("xrootd", folder, port):
         yield Site(Store(next(store_ids), name, url), folder / "root/data", folder)
 

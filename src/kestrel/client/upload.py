@@ -140,7 +140,7 @@ class Upload:
             self._silences += 1
             self._silent_since = self._silent_since or time.monotonic()
             away = f"{self._store} is not answering: {failure}."
-            if self._silences >= SILENCES:
+            if self._silences >= SILENCES and time.monotonic() > self._silent_since + OUTAGE:
                 raise ServiceUnavailable(
                     f"{away} Repeat the command later to send the rest, or choose another store."
                 ) from None

@@ -86,7 +86,9 @@ def holds_segment(file: Path) -> bool:
 
 
 def _read_wal(data: Path, timeline: int, start: int, end: int) -> subprocess.CompletedProcess[str]:
-    return _run("pg_waldump", "--stats", f"-p{data / 'pg_wal'}", f"-t{timeline}", f"-s{_lsn(start)}", f"-e{_lsn(end)}")
+    """The segments are named, or it would begin with any file, and give up at one that was only made ahead."""
+    names = [segment_name(((timeline, 0),), position // SEGMENT) for position in (start, end - 1)]
+    return _run("pg_waldump", "--stats", f"-p{data / 'pg_wal'}", f"-s{_lsn(start)}", f"-e{_lsn(end)}", *names)
 
 
 def _lsn(position: int) -> str:

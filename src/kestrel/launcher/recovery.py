@@ -16,7 +16,7 @@ from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
-from kestrel.catalogue.restoring import newer, refilling, reprieves, witnesses
+from kestrel.catalogue.restoring import differences, newer, refilling, reprieves, witnesses
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.store_kinds import trust_in
@@ -84,6 +84,7 @@ class _Recovery:
         await old.each(partial(self._replicas, old))
         if any(await old.each(partial(self._memberships, old, False))):
             await old.each(partial(self._memberships, old, True))
+        await old.each(lambda _, catalogue: differences.keep_monotonic(self._db, catalogue))
         self.result.notes += reprieves.in_words(self._spared) + [
             f"The erasure of {dataset} was asked for since, so these files were not put back in it: {count:,}."
             for dataset, count in self._left_out.items()

@@ -4,13 +4,13 @@ from collections.abc import Mapping
 
 from kestrel.catalogue.db.transaction import Tx
 
-VALUES = "SELECT thing, value FROM imported_values"
+PAGE = "SELECT thing, value FROM imported_values WHERE thing > $1 ORDER BY thing LIMIT 1000"
 NOTE = """INSERT INTO imported_values SELECT * FROM unnest($1::text[], $2::text[])
     ON CONFLICT (thing) DO UPDATE SET value = excluded.value"""
 
 
-async def values(tx: Tx) -> dict[str, str]:
-    return {row["thing"]: row["value"] for row in await tx.rows(VALUES)}
+async def page(tx: Tx, after: str) -> list[tuple[str, str]]:
+    return [(row["thing"], row["value"]) for row in await tx.rows(PAGE, after)]
 
 
 async def note(tx: Tx, taken: Mapping[str, str]) -> None:

@@ -32,12 +32,17 @@ async def protect(db: Database, replaced: Replaced) -> list[str]:
     """Keeps what has been closed to deletion or made monotonic. Returns what it has changed, in words."""
     undeletable = await replaced.read(lambda tx: tx.column(SQL.undeletable))
     notes = [f"{name} stays closed to deletion." for name in await db.run(partial(_forbid_deletion, names=undeletable))]
+    count = await keep_monotonic(db, replaced)
+    return notes + [f"Collections that stay monotonic: {count:,}."] * bool(count)
+
+
+async def keep_monotonic(db: Database, replaced: Replaced) -> int:
     count = 0
     after: tuple[object, ...] = (0, 0)
     while rows := await replaced.read(partial(_page, statement=SQL.monotonic, after=after)):
         count += len(await db.run(partial(Tx.for_all, statement=SQL.make_monotonic, rows=[row[2:] for row in rows])))
         after = rows[-1][:2]
-    return notes + [f"Collections that stay monotonic: {count:,}."] * bool(count)
+    return count
 
 
 async def _forbid_deletion(tx: Tx, names: list[str]) -> list[str]:
@@ -60,6 +65,10 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         changed = {key: value for key, value in stated[thing].items() if restored[thing][key] != value}
         if changed and changed != {"kind": None}:  # A restore states the kinds of stand-ins.
             yield Lost(*thing, json.dumps(changed, ensure_ascii=False))
+    for kind, name, owner in sorted(restored.keys() - stated.keys()):
+        yield Lost(kind.replace("change", "removal"), name, owner)
+    async for name, owner, rule, _ in _differing(db, replaced, SQL.older_rules, (0, 0), SQL.other_without_rule):
+        yield Lost("rule removal", name, owner, rule)
     async for name, owner, *_ in _differing(replaced, db, SQL.closed, (0, 0), SQL.other_open):
         yield Lost("closing", name, owner)
     async for name, owner, size, _ in _differing(db, replaced, SQL.unarrived, (0, 0), SQL.other_arrived):

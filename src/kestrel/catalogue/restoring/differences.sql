@@ -32,6 +32,17 @@ SELECT d.scope || ':' || d.name, (SELECT name FROM accounts WHERE id = d.owner),
 FROM unnest($1::text[], $2::text[]) w (scope, name) JOIN names d USING (scope, name)
 WHERE d.state = 'registered' OR EXISTS (SELECT FROM replicas r WHERE r.file = d.id AND r.state = 'archiving');
 
+-- name: older_rules
+-- Those of the backup that will not end by themselves at once.
+SELECT r.id, 0, r.uuid, d.scope || ':' || d.name, a.name FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
+WHERE (r.id, 0) > ($1, $2) AND NOT r.ended AND (r.expires_at IS NULL OR r.locked OR r.expires_at > now())
+    AND r.created_at < (SELECT value::timestamptz FROM settings WHERE key = 'deletion.restored_at')
+ORDER BY r.id LIMIT $3;
+
+-- name: other_without_rule
+SELECT target, owner, replace(uuid::text, '-', ''), true FROM unnest($1::uuid[], $2::text[], $3::text[]) w (uuid, target, owner)
+WHERE NOT EXISTS (SELECT FROM rules r WHERE r.uuid = w.uuid AND NOT r.ended);
+
 -- name: undeletable
 SELECT name FROM stores WHERE NOT can_delete;
 

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 from kestrel.client.importing.ledger import Ledger
 from kestrel.client.importing.source import Rucio
+from kestrel.client.importing.taken import Taken
 from kestrel.client.transport import Transport, route
 from kestrel.model.errors import Duplicate, UnsupportedOperation
 from kestrel.model.grid_file import as_text
@@ -29,7 +30,7 @@ class GridImport:
         self._adding_account = threading.Lock()
         self._roots: dict[str, list[str]] = {}  # By store: what may stand before a replica's path in its URL.
         self._protocols: dict[str, list[dict[str, Any]]] = {}
-        self._taken: dict[str, str] = kestrel.get("/v1/import/values")
+        self.taken = Taken(kestrel)
 
     def run(self) -> list[str]:
         """Returns the scopes."""
@@ -90,14 +91,13 @@ class GridImport:
     def _follow(self, thing: str, theirs: str, ours: str | None, take: Callable[[], object]) -> None:
         """Takes Rucio's value only if ours is still what an import last took."""
         with self._ledger.trying(thing):
-            if ours not in (theirs, self._taken.get(thing)):
+            if ours not in (theirs, self.taken.get(thing)):
                 raise UnsupportedOperation(
                     f"It is {theirs} in Rucio, and {ours or 'not set'} in Kestrel. Change either."
                 )
             if ours != theirs:
                 take()
-            if self._taken.get(thing) != theirs:
-                self._kestrel.post("/v1/import/values", {"thing": thing, "value": theirs})
+            self.taken.note({thing: theirs})
 
     def require_account(self, name: str) -> None:
         """Rucio lists only active accounts, and the others may still own something."""

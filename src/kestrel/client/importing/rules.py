@@ -37,6 +37,12 @@ class RuleImport:
                     )
                 if f"rule {rule['id']}" not in self._ledger.problems:
                     self._ledger.count("rules")
+            self._note([rule for rule in rules if f"rule {rule['id']}" not in self._ledger.problems])
+
+    def _note(self, rules: list[dict[str, Any]]) -> None:
+        """A rule that has never had an end or a lock needs no record."""
+        taken, terms = self._grid.taken, {f"rule {rule['id']}": _terms(rule) for rule in rules}
+        taken.note({thing: value for thing, value in terms.items() if value or thing in taken})
 
     def _report(self, rule: dict[str, Any], problem: str) -> None:
         self._ledger.problems.setdefault(f"rule {rule['id']}", problem)
@@ -73,7 +79,9 @@ class RuleImport:
             change["lifetime"] = wanted["lifetime"]
         if rule["locked"] and not ours.locked:
             change["locked"] = True
-        if change:
+        if change and _terms(rule) == self._grid.taken.get(f"rule {rule['id']}", ""):
+            self._report(rule, "It was shortened or unlocked in Kestrel, and not in Rucio. Change either.")
+        elif change:
             self._kestrel.put(route("v1", "rules", rule["id"]), change)
         if rule["account"] != ours.account:  # Either side may have handed it over.
             self._report(rule, f"It is {rule['account']}'s in Rucio, and {ours.account}'s in Kestrel.")
@@ -84,6 +92,10 @@ class RuleImport:
 def _end(rule: dict[str, Any]) -> datetime | None:
     """Rucio keeps a rule that it is moving past its date, until the new one is OK."""
     return parsedate_to_datetime(rule["expires_at"]) if rule["expires_at"] and not rule.get("child_rule_id") else None
+
+
+def _terms(rule: dict[str, Any]) -> str:
+    return f"{_end(rule) or ''}{' locked' * rule['locked']}"
 
 
 def _request(rule: dict[str, Any]) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from dataclasses import replace
+from functools import partial
 from typing import Annotated, Literal
 from uuid import UUID
 
@@ -161,14 +162,17 @@ class Members(Input):
 
 
 @route("GET", "/v1/import/values", Who.ADMIN)
-async def list_imported_values(call: Call) -> dict[str, str]:
-    """Each attribute and limit as an import last found it in Rucio."""
-    return await call.read(imported.values)
+async def list_imported_values(call: Call) -> AsyncIterator[list[Taken]]:
+    """Attributes, limits, and rules' ends and locks, as an import last found them in Rucio."""
+    after = ""
+    while rows := await call.read(partial(imported.page, after=after)):
+        yield [Taken(*row) for row in rows]
+        after = rows[-1][0]
 
 
 @route("POST", "/v1/import/values", Who.ADMIN)
-async def note_imported_value(call: Call, body: Taken) -> None:
-    await call.write(lambda tx: imported.note(tx, {body.thing: body.value}))
+async def note_imported_values(call: Call, body: Annotated[list[Taken], msgspec.Meta(max_length=MOST_HELD)]) -> None:
+    await call.write(lambda tx: imported.note(tx, {one.thing: one.value for one in body}))
 
 
 @route("POST", "/v1/import/detached", Who.ADMIN)
