@@ -57,7 +57,7 @@ Counters and tasks come from comparing a file before and after, which went throu
 ## 5. Rules that are stuck for quota
 10,000 of them cost half a core, since each was read every two seconds. Now one statement sums them by account, and they are read
 only when their account's room or total has changed. Each is still planned again when it first sticks and then at doubling intervals,
-which takes two cores for 20 s each time. An account whose room keeps growing by too little would cause that again and again.
+which takes two cores for 20 s each time. An account whose room keeps growing by too little caused that again and again, so [such rules now rest](bugs/KH14-stuck-rules-planned-again.md).
 
 ## 6. A file at hundreds of stores
 When the same 100 files went to 299 stores, a profile gave 27% of a mover to `files.hold`, and a third to the scheduler. [Earlier tries](scheduling.md#a-flood-on-the-same-files)

@@ -13,6 +13,9 @@
 | The endings model | **It was wrong. Mended** | Each of its four new rules is a sentence of [erasure.md](../docs/erasure.md): attaching withdraws an order, a displaced lifetime returns, an inherited rule is not ended, and "delete after" lapses. But it brought back a lifetime that was over when its file was attached, which the manual forbids. One seed of 48, number 14, showed that, with the product in the right; it is now always run. Seeds 24 and 41 erased nothing. The first eight seeds pass with any of the last three rules taken out, so those rest on `test_standing_orders.py` |
 | The refusal in `test_an_undo_that_cannot_bring_a_rule_back_fails` is planted by SQL | Kept (read) | The old cause, a weight that is no number, no longer stops an undo, and has its own test now. The assertions on the exit code and the message are the same |
 | `"7."` in `test_subscriptions.py` is found as a number | Kept (read) | The manual says that a number equals any spelling of it. `7.` was a number when asked for and not when stored, so the old expectation was the bug. Whole lists are still compared |
+| `test_an_unmet_rule_that_came_back_lets_a_spare_copy_go`: the rule leaves B, and no longer A | Rightly changed, and **a case brought back** | The old test had an undo cost a moving rule its copy at a draining store. Without an erasure the rule keeps that copy until its new one is there, so the old expectation was wrong. But the case was then gone. A new test beside it runs it with and without the undo, and demands the same copies |
+| The reservation test in `test_after_restore.py` holds its work up through `set_aside` | Kept (read) | The column that it used is gone. The assertions are the same, and the one on the reservation fails if the work is not held up |
+| `tests/support/bearers.py` dates tokens a minute ahead | Kept, and **a case brought back** (read) | A revocation now reaches a minute further. A token that must be refused is hardest to refuse with that date, so those tests are stricter. But no test signed in any more with a token dated now, and `test_signing_in.py` does again. That a new token is refused for a minute after a revocation is the fix's cost |
 
 ## Earlier easings
 

@@ -31,7 +31,7 @@ unused key is refused only when it is close to a known one, and is otherwise poi
 ## Rules that came back
 A match with one refused rule tried all its rules again, and so remade one that had been removed. It now keeps the digests of
 the templates that it has made. Positions would not do, since the templates may be edited while it waits. Matches that were
-already waiting at the upgrade have no such record, and can remake a removed rule once.
+already waiting at the upgrade get theirs [from the history](bugs/KW8-waiting-match-remakes-rule.md).
 
 ## Another run
 At a load of 60 to 80, a run before [the manual's](../docs/performance/subscriptions.md) took 2.5 and 11 times as long for ten times the size.

@@ -12,3 +12,5 @@ stop it. A spool on the same machines is only a larger `catalogue.kept_wal`. [Ke
 
 **What holds:** Nothing that was acknowledged is lost, since the next base has it. The failure is in the status from its first seconds. A
 moment in the gap is [refused](moment-in-gap-gives-earlier-one.md).
+
+**Test:** `tests/known/test_catalogue_nodes.py`, as an expected failure.

@@ -24,3 +24,4 @@ script is clean.
 can hide a missing commit. An old etcd disk while a second member is down, which KL6 also names, is two faults among three, and
 stays assumed away. No fix exists that keeps one dead node harmless: a machine with a whole old disk, and one that has been cut off since
 that disk's time, hold exactly what they would if the third had died then. In that case they must serve.
+`tests/known/test_catalogue_nodes.py` shows it, as an expected failure: the catalogue serves without an acknowledged table.

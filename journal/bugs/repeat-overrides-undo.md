@@ -7,7 +7,7 @@
 **Cause:** A later try of a call that had committed was carried out afresh.
 
 **Fix:** A call's row in `tries` says what has committed. For every route that answers with no body, a repeat succeeds without
-doing the work. `held erase` keeps the last id that it reached, and only lists up to there. The client keeps a call's id across a
+doing the work. `held erase` keeps the answer of each page, and only gives that again. The client keeps a call's id across a
 new login. A change to a rule and the undo of an erasure keep their answers there, and a repeat only gives that again.
 Rucio's client sends no id, so nothing tells its repeat from a new call.
 
@@ -15,3 +15,4 @@ Rucio's client sends no id, so nothing tells its repeat from a new call.
 
 **Test:** `tests/scenarios/test_late_tries.py`, the tests that begin `test_a_repeat_`. They failed without the fix. The
 find's script now exits with 0.
+What is left is an expected failure in `tests/rucio/test_lost_answers.py`, with Rucio's own client.

@@ -19,7 +19,8 @@ at a store that kills a verifier, reaper or mover. Such a process has thousands 
 deaths would hold up sound work.
 
 **Test:** `tests/catalogue/test_set_aside.py`. Its first test fails for a new loop that is not run so.
-The test of a process's death was seen to fail with its part taken out.
+The test of a process's death was seen to fail with its part taken out. `tests/known/test_deadly_task.py` shows what is
+not covered, as an expected failure: a planted task ends five reapers in a row.
 
 **Tried and failed:** Judging deaths in a fenced transaction: while no standby answered, every daemon queued for its row. And a look at the
 catalogue for each slow try, which opens connections just when it is overloaded.

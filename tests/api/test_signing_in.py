@@ -157,6 +157,7 @@ def test_the_stock_client_signs_in_with_a_bearer_token_also_after_a_change_of_ke
         assert rucio.whoami()["account"] == person
     issuer.rotate()
     assert works(root.with_token(bearer(issuer, person)))
+    assert works(root.with_token(bearer(issuer, person, iat=time.time())))
 
 
 def test_a_bad_bearer_token_is_refused(root, issuer, person):

@@ -1,6 +1,7 @@
 """Work that is far heavier than its number of files, or that fails, does not stand in others' way."""
 
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -111,3 +112,26 @@ async def test_stuck_rules_are_not_read_again_while_nothing_about_their_account_
     assert len(hopeful) == 1
     monkeypatch.delattr(rules, "from_row")
     assert await rig.db.read(partial(shortfalls.hopeful, earlier=outlooks)) == ([], outlooks)
+
+
+@pytest.mark.parametrize("enough", [False, True])
+async def test_a_stuck_rule_rests_while_its_room_grows_by_too_little(rig, monkeypatch, enough):
+    await rig.upload("large", "A", bytes(1000))
+    await rig.create("set")
+    await rig.set_quota("B", 1)
+    await rig.add_rule("set", "B")
+    await rig.attach("set", "large")
+    await rig.evaluate()
+    outlooks, clock = shortfalls.Outlooks({}, {}), SimpleNamespace(monotonic=lambda: 0)
+    monkeypatch.setattr(shortfalls, "time", clock, raising=False)
+
+    async def tries_with(quota):
+        nonlocal outlooks
+        await rig.set_quota("B", quota)
+        hopeful, outlooks = await rig.db.read(partial(shortfalls.hopeful, earlier=outlooks))
+        return len(hopeful)
+
+    assert [await tries_with(quota) for quota in range(2, 12)] == [1] * 4 + [0] * 6
+    if not enough:
+        clock.monotonic = lambda: 11  # It is owed a try, though nothing changes any more.
+    assert [await tries_with(1000 if enough else 11) for _ in range(2)] == [1, 0]

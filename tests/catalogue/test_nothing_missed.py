@@ -5,14 +5,16 @@ from functools import partial
 
 import pytest
 
+from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.views import history
 from kestrel.model.files import DidKind
+from kestrel.model.subscriptions import Template
 from tests.catalogue.test_races import uncommitted
 from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.rig import did
-from tests.support.rule_steps import expire, sql
+from tests.support.rule_steps import expire, locked_at, sql
 
 
 async def test_the_first_subscription_sees_a_dataset_that_was_being_made(rig):
@@ -65,11 +67,40 @@ async def test_a_file_keeps_the_history_of_the_rules_that_were_above_it(rig, how
     assert await sql(rig, "SELECT FROM former_parents") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erased-file-loses-rule-history")
-async def test_a_file_does_not_have_the_history_of_a_rule_that_ended_before_it_joined(rig):
+@pytest.mark.parametrize("late", ["file", "dataset"])
+@pytest.mark.parametrize("leaves", [False, True])
+async def test_a_file_does_not_have_the_history_of_a_rule_that_ended_before_it_joined(rig, late, leaves):
     await rig.upload("f", "A")
     await rig.create("set")
-    await rig.remove_rule(await rig.add_rule("set", "C"))
-    await rig.attach("set", "f")
+    await rig.create("top", DidKind.CONTAINER)
+    first, last = [("top", "set"), ("set", "f")][:: 1 if late == "file" else -1]
+    await rig.attach(*first)
+    await rig.remove_rule(await rig.add_rule("top", "C"))
+    overlapping = await rig.add_rule("top", "A")
+    await rig.attach(*last)
+    await rig.remove_rule(overlapping)
+    if leaves:
+        await rig.detach(*last)
     pages = [page async for page in history.pages(rig.db, did("f"), with_files=False)]
-    assert not [event for page in pages for event in page if event.rule]
+    assert {event.rule for page in pages for event in page if event.rule} == {overlapping.hex}
+
+
+@pytest.mark.parametrize("asked_anew", [False, True])
+async def test_a_match_that_waited_at_the_upgrade_does_not_remake_a_removed_rule(rig, asked_anew):
+    await rig.set_quota("C", 1)
+    await subscribe(rig, rules=[Template("one copy at B"), Template("one copy at C")])
+    await rig.create("raw1")
+    await rig.upload("f", "A", dataset="raw1")
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await sql(rig, "UPDATE matches SET made = '{}'")
+    await sql(rig, "ALTER TABLE matches DROP stated")
+    await sql(rig, "UPDATE migrations SET applied_at = now()")
+    [script] = [one.read_text() for one in MIGRATIONS if one.stem == "0220_matches_from_before"]
+    await rig.db.run(lambda tx: tx.connection.execute(script))
+    await rig.set_quota("C", 7)
+    await sql(rig, "UPDATE matches SET due = now()")
+    if asked_anew:
+        await sql(rig, "INSERT INTO unmatched (did, anew) SELECT did, true FROM matches")
+    await ruled(rig)
+    await rig.evaluate()
+    assert await locked_at(rig, "f") == ("BC" if asked_anew else "C")

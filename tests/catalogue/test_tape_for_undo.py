@@ -206,6 +206,25 @@ async def test_rules_that_place_each_file_alone_come_back_to_their_own_copies(ri
     assert not await sql(rig, "SELECT FROM rules WHERE came_back IS NOT NULL")
 
 
+@pytest.mark.parametrize("undone", [False, True])
+async def test_a_rule_that_is_leaving_a_draining_store_keeps_the_same_copies_after_an_undo(rig, undone):
+    await rig.create("set")
+    for store in "AB":
+        await rig.upload("f", store, DATA, "set")
+    await rig.add_rule("set", "B")
+    unmet = await rig.add_rule("set", "A")
+    await settle(rig)
+    await rig.db.run(revising(unmet, where="T"))
+    await settle(rig)
+    if undone:
+        await erase(rig, "set")
+        await undo(rig, "set")
+    await change_store(rig, "A", draining=True)
+    await settle(rig)
+    await until_looked_at(rig)
+    assert set(rig.on_disk("f")) == {"A", "B"}
+
+
 @pytest.mark.parametrize("why", ["it never moved", "it left another store", "the store is draining"])
 async def test_an_unmet_rule_that_came_back_lets_a_spare_copy_go(rig, why):
     await rig.create("set")

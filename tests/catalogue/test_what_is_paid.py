@@ -1,6 +1,7 @@
 """A plan, the evaluator and the check at the commit mean the same by "paid", and held bytes count in all three."""
 
 import asyncio
+import random
 from dataclasses import replace
 from functools import partial
 from importlib.resources import files
@@ -123,6 +124,17 @@ async def test_a_tight_fit_is_found_though_all_the_data_lies_at_one_store(rig):
     await add_as(rig, mei := await new_account(rig, "mei", {"A": 69, "B": 59}), "top", "A|B")
     await rig.evaluate()
     assert await usage(rig, mei) == {"A": 60, "B": 40}
+
+
+@pytest.mark.xfail(strict=True, raises=InsufficientAccountLimit, reason="kp3-fitting-rule-refused")
+async def test_an_exact_fit_of_many_datasets_is_found(rig):
+    sizes = random.Random(1).sample(range(10**6, 4 * 10**6), 30)
+    await rig.create("top", DidKind.CONTAINER)
+    for size in sizes:
+        await rig.create(f"set{size}")
+        await rig.upload(f"file{size}", "C", bytes(size), f"set{size}")
+        await rig.attach("top", f"set{size}")
+    await add_as(rig, await new_account(rig, "mei", {"A": sum(sizes[:15]), "B": sum(sizes[15:])}), "top", "A|B")
 
 
 async def test_a_rule_whose_files_go_alone_keeps_no_store_in_use_by_its_plan(rig):

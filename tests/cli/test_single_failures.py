@@ -1,5 +1,6 @@
 """Each file of an upload or download ends as done, failed or unanswered, and a lost answer changes no figure."""
 
+import json
 import os
 import threading
 from pathlib import Path
@@ -20,6 +21,7 @@ GRID = """
 [stores.RESTING]
 [stores.DOOMED]
 [stores.SPARE]
+[stores.UNUSED]
 [stores.UNSYNCED]
 settling = "1h"
 [accounts.root]
@@ -232,3 +234,40 @@ def test_a_subscription_is_added_once_after_a_lost_answer(cluster, monkeypatch):
     lost = lose_one_answer(monkeypatch, lambda method, path, _: method == "POST" and "subscriptions" in path)
     result = CliRunner().invoke(cli, ["subscription", "add", "once", "one copy at SPARE", "--match", "scope=none"])
     assert lost and result.exit_code == 0
+
+
+def with_a_lost_answer(cluster, monkeypatch, route, *command):
+    monkeypatch.setattr(Client, "configured", lambda: Client(cluster.profile))
+    with monkeypatch.context() as patch:
+        lost = lose_one_answer(patch, lambda method, path, _: method != "GET" and route in path)
+        result = CliRunner().invoke(cli, [*command, "--json"])
+    assert lost and result.exit_code == 0, result.output
+    return json.loads(result.stdout)
+
+
+def test_held_files_are_counted_after_a_lost_answer(cluster, run, monkeypatch):
+    cluster.cli("upload", run.folder, "--to", "HOME", "--dataset", run.did, "--no-rule")
+    pattern = f"demo:{run.tag}*"
+    cluster.wait_until(lambda: len(cluster.client.get("/v1/held/files", account="root", pattern=pattern)) == 12)
+    for flag in ("--yes", "--undo"):
+        assert with_a_lost_answer(cluster, monkeypatch, "/held/", "held", "erase", pattern, flag)["files"] == 12
+
+
+def test_a_bad_replica_is_declared_once_after_a_lost_answer(cluster, run, monkeypatch):
+    cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    command = "replica", "bad", f"demo:{run.tag}-a", "--at", "HOME", "--reason", "It is cut short."
+    assert with_a_lost_answer(cluster, monkeypatch, "/replicas/bad", *command)["accepted"] == 1
+
+
+def test_a_store_is_said_to_be_removed_after_a_lost_answer(cluster, monkeypatch):
+    assert with_a_lost_answer(cluster, monkeypatch, "/rses/", "store", "remove", "UNUSED")["removed"]
+
+
+def test_a_retirement_has_its_figures_after_a_lost_answer(cluster, run, monkeypatch):
+    grid = '[accounts.ada]\npassword = "first"\nscopes = ["ada"]\nquotas = { "*" = "1GB" }'
+    cluster.client.post("/v1/apply", {"grid": grid})
+    with cluster.client_as("ada", "first") as ada:
+        ada.upload(run.folder, to="HOME", dataset="ada:set")
+    command = "account", "retire", "ada", "--heir", "root"
+    expected = cluster.json(*command, "--dry-run")
+    assert expected["files"] == 12 and with_a_lost_answer(cluster, monkeypatch, "/retire", *command) == expected

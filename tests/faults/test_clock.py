@@ -70,3 +70,19 @@ def test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead(start_
             cluster.start()
     cluster.wait_until(lambda: not list(cluster.client.rules("demo:brief")))
     assert list(cluster.client.rules("demo:ruled"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KH16-clock-put-back-delays-lifetimes")
+def test_a_lifetime_given_under_a_fast_clock_is_no_longer_for_it(start_cluster, monkeypatch, tmp_path):
+    with monkeypatch.context() as patch:
+        for name, value in clocks.preloaded(tmp_path, "host").items():
+            patch.setenv(name, value)
+        cluster = start_cluster()
+    set_clock = clocks.file_clock(tmp_path / "host.clock")
+    cluster.client.create_dataset("demo:brief")
+    set_clock(7200)
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM workers WHERE seen_at < now() - interval '1 minute'"))
+    cluster.client.add_rule("demo:brief", where="GENEVA_DISK", lifetime="1h")
+    set_clock(0)
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM workers WHERE seen_at > now() + interval '1 minute'"))
+    cluster.wait_until(lambda: cluster.sql("SELECT FROM rules WHERE expires_at < now() + interval '61 minutes'"), 10)

@@ -160,7 +160,7 @@ def test_a_repeat_of_an_erasure_of_held_files_lists_them_and_does_not_override_a
 
     assert listed(0) == ["demo:held.a", "demo:held.b"]
     cluster.cli("erase", "--undo", "demo:held.a")
-    assert listed(1) == ["demo:held.b"]
+    assert listed(1) == ["demo:held.a", "demo:held.b"]
     assert list(cluster.client.get("/v1/erasures", did="demo:held.a")) == []
 
 

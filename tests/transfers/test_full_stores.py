@@ -140,3 +140,21 @@ async def test_a_dataset_that_fits_no_store_whole_is_divided_under_a_containers_
     await rig.db.run(lambda tx: revision.replace(tx, id_, [rig.store("B").id]))
     await rig.evaluate()
     assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B", "C"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KW10-same-rules-differ")
+async def test_rules_that_ask_the_same_share_their_store_though_it_was_nearly_full_in_between(start):
+    rig = await start()
+    await rig.upload("filler", "B", bytes(990))
+    await rig.change("C", can_write=False)
+    await rig.create("top", DidKind.CONTAINER)
+    await rig.create("set")
+    await rig.attach("top", "set")
+    await rig.add_rule("top", "B|C")
+    await rig.change("C", can_write=True)
+    await rig.change("B", capacity=1000)
+    await rig.add_rule("set", "B|C")
+    await rig.change("B", capacity=10**6)
+    await rig.upload("f", "A", dataset="set")
+    await rig.evaluate()
+    assert await locked_at(rig, "f") in ("BB", "CC")

@@ -5,15 +5,9 @@ from collections.abc import Mapping
 import click
 
 from kestrel.cli import output
-from kestrel.cli.root import Exit, connect
+from kestrel.cli.root import Exit
 
 SHOWN = 10
-
-
-def note_doubt() -> None:
-    """For a command that reports what it changed, as a repeat finds nothing left to change."""
-    if connect().doubts:
-        output.warn("An answer was lost and the call was repeated. This leaves out what the first try did.")
 
 
 def exit_if_any(failures: Mapping[str, str], *advice: str, noun: str = "file", passing: bool = False) -> None:

@@ -3,13 +3,14 @@
 Each step commits by itself and moves only what the leaver still has, so an interrupted handover is simply repeated.
 """
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
 from kestrel.catalogue.copies import files
+from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database, T, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -70,7 +71,9 @@ async def preview(tx: Tx, who: Parties) -> list[Item]:
     ]
 
 
-async def hand_over(db: Database, who: Parties, write: Write) -> AsyncIterator[list[Item]]:
+async def hand_over(
+    db: Database, who: Parties, write: Write, this_try: tries.Try | None = None
+) -> AsyncIterator[list[Item]]:
     """Call it after `shut_out`. Yields what has been committed. The quota moves before the rules that need it."""
     leaver, heir = who.leaver.id, who.heir.id
 
@@ -82,23 +85,39 @@ async def hand_over(db: Database, who: Parties, write: Write) -> AsyncIterator[l
 
         return await write(while_shut_out, long=long)
 
+    async def tell(work: Work[list[Item]], *, long: bool = False) -> list[Item]:
+        async def noted(tx: Tx) -> list[Item]:
+            await tries.note_part(tx, this_try, items := await work(tx))
+            return items
+
+        return await step(noted, long=long)
+
+    async def call_off(tx: Tx) -> list[Item]:
+        count = await erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE)
+        return [Item("erasures", count)] if count else []
+
+    async def give_collections(tx: Tx) -> list[Item]:
+        return [Item("collections", await tx.value(SQL.collections, leaver, heir))]
+
+    for items in await step(lambda tx: tries.parts(tx, this_try, list[Item])):
+        yield items
     # First, since the rules that they ended come back, need the leaver's quota, and go to the heir.
-    while count := await step(lambda tx: erasures.call_off_for_leaver(tx, leaver, RULES_A_PAGE)):
-        yield [Item("erasures", count)]
-    yield await step(partial(_give_rights, who=who))
-    yield [Item("collections", await step(lambda tx: tx.value(SQL.collections, leaver, heir), long=True))]
+    while items := await tell(call_off):
+        yield items
+    yield await tell(partial(_give_rights, who=who))
+    yield await tell(give_collections, long=True)
     after = 0
     while page := await db.read(partial(_rules_after, account=leaver, after=after)):
-        yield [await _give_rule(step, id_, uuid, who) for id_, uuid in page]
+        yield [item for id_, uuid in page for item in await _give_rule(tell, id_, uuid, who)]
         after = page[-1][0]
     await step(partial(_remove_limits, leaver=who.leaver))
     # Before the registered files, since an upload may become one of those at any moment.
     arriving = await step(lambda tx: tx.column(SQL.arriving, leaver), long=True)
     for start in range(0, len(arriving), files.MOST_HELD):
-        yield [await step(partial(_give_files, who=who, ids=arriving[start : start + files.MOST_HELD]))]
+        yield await tell(partial(_give_files, who=who, ids=arriving[start : start + files.MOST_HELD]))
     after = 0
     while ids := await db.read(partial(files_of, account=leaver, after=after)):
-        yield [await step(partial(_give_files, who=who, ids=ids))]
+        yield await tell(partial(_give_files, who=who, ids=ids))
         after = ids[-1]
     await step(lambda tx: tx.execute(SQL.review_orders, leaver))  # Those that an administrator gave meanwhile.
 
@@ -168,26 +187,28 @@ async def _rules_after(tx: Tx, account: int, after: int) -> list[tuple[int, str]
     return [(id_, uuid.hex) for id_, uuid in await tx.rows(SQL.rules, account, after, RULES_A_PAGE)]
 
 
-async def _give_rule(step: Write, id_: int, uuid: str, who: Parties) -> Item:
+async def _give_rule(
+    tell: Callable[[Work[list[Item]]], Awaitable[list[Item]]], id_: int, uuid: str, who: Parties
+) -> list[Item]:
     """A rule that the heir cannot take stays in force under the leaver's name."""
 
-    async def give(tx: Tx) -> Item:
+    async def give(tx: Tx) -> list[Item]:
         if (rule := await revision.take(tx, id_)) and rule.account == who.leaver.id:
             await revision.revise(tx, rule, account=who.heir.id, inherited=True)
-            return Item("rules")
-        return Item("rules", 0)
+            return [Item("rules")]
+        return [Item("rules", 0)]
 
     try:
-        return await step(give)
+        return await tell(give)
     except (Conflict, InvalidObject) as refusal:
-        return Item("refused", detail=f"Rule {uuid}: {refusal.message}")
+        return [Item("refused", detail=f"Rule {uuid}: {refusal.message}")]
 
 
-async def _give_files(tx: Tx, who: Parties, ids: list[int]) -> Item:
+async def _give_files(tx: Tx, who: Parties, ids: list[int]) -> list[Item]:
     """Under the hold, so that held copies and lost files move to the heir's totals."""
     async with files.hold(tx, ids) as held:
         theirs = [file for file in held.values() if file.owner == who.leaver.id]
         for file in theirs:
             file.owner = who.heir.id
         await tx.execute(SQL.set_owner, [file.id for file in theirs], who.heir.id)
-    return Item("files", len(theirs))
+    return [Item("files", len(theirs))]

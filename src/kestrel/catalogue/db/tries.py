@@ -20,8 +20,10 @@ ENTER = """
     INSERT INTO tries AS t (call, number) SELECT * FROM unnest($1::uuid[], $2::int[])
     ON CONFLICT (call) DO UPDATE SET number = greatest(t.number, excluded.number) RETURNING call, number, done"""
 FINISH = "UPDATE tries SET done = true WHERE call = ANY($1::uuid[])"
-REACHED = "SELECT reached FROM tries WHERE call = $1"
-REACH = "UPDATE tries SET reached = $2 WHERE call = $1"
+PART = "SELECT answer FROM try_parts WHERE call = $1 AND part = $2"
+PARTS = "SELECT answer FROM try_parts WHERE call = $1 ORDER BY part"
+KEEP_PART = """
+    INSERT INTO try_parts SELECT $1, coalesce($3, max(part) + 1, 0), $2 FROM try_parts WHERE call = $1"""
 ANSWER = "SELECT answer FROM tries WHERE call = $1"
 KEEP_ANSWER = "UPDATE tries SET answer = $2 WHERE call = $1"
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
@@ -57,28 +59,33 @@ def finish(tx: Tx, these: Iterable[Try]) -> None:
     tx.defer(FINISH, ((this.call,) for this in these if this.whole))
 
 
-def once(this: Try | None, answer_type: type[T], work: Work[T]) -> Work[T]:
-    """Work for an entered try, whose repeats only give its answer again. That must be small, and have no secret."""
+def once(this: Try | None, answer_type: type[T], work: Work[T], *, part: int | None = None) -> Work[T]:
+    """Work for an entered try, whose repeats only give its answer again. That must have no secret.
+
+    A call that works in pages names each as a `part`.
+    """
 
     async def unless_done(tx: Tx) -> T:
         assert this
-        if (kept := await tx.value(ANSWER, this.call)) is not None:
+        read, keep, key = (ANSWER, KEEP_ANSWER, ()) if part is None else (PART, KEEP_PART, (part,))
+        if (kept := await tx.value(read, this.call, *key)) is not None:
             return msgspec.json.decode(kept, type=answer_type)
         answer = await work(tx)
-        await tx.execute(KEEP_ANSWER, this.call, msgspec.json.encode(answer))
+        await tx.execute(keep, this.call, msgspec.json.encode(answer), *key)
         return answer
 
     return unless_done if this else work
 
 
-async def reached(tx: Tx, this: Try | None) -> int:
-    """For a call that works in pages: the last id that any of its tries has dealt with."""
-    return int(await tx.value(REACHED, this.call)) if this else 0
-
-
-async def reach(tx: Tx, this: Try | None, id_: int) -> None:
+async def note_part(tx: Tx, this: Try | None, answer: object) -> None:
+    """For an entered try whose repeat does only what is left, and has to tell of the rest."""
     if this:
-        await tx.execute(REACH, this.call, id_)
+        await tx.execute(KEEP_PART, this.call, msgspec.json.encode(answer), None)
+
+
+async def parts(tx: Tx, this: Try | None, answer_type: type[T]) -> list[T]:
+    """All that the call's tries have noted. Enter this one first, so that no earlier one adds to them."""
+    return [msgspec.json.decode(kept, type=answer_type) for kept in await tx.column(PARTS, this.call)] if this else []
 
 
 @asynccontextmanager

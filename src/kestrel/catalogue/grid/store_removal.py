@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
+from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
@@ -15,7 +16,9 @@ from kestrel.model.stores import Store
 SQL = statements_beside(__file__)
 
 
-async def remove(db: Database, name: str, write: Callable[[Work[None]], Awaitable[None]]) -> None:
+async def remove(
+    db: Database, name: str, write: Callable[[Work[None]], Awaitable[None]], this_try: tries.Try | None = None
+) -> None:
     """Invariant: no replica, lock or rule is left pointing at a store that is gone.
 
     The store is closed to new data first, as for a drain, and cancelling that opens it again should this be cut short.
@@ -29,7 +32,7 @@ async def remove(db: Database, name: str, write: Callable[[Work[None]], Awaitabl
         if time.monotonic() > give_up:
             raise UnsupportedOperation(f"{name} is closed, but a long transaction may still use it. Try again later.")
         await asyncio.sleep(0.1)
-    await write(lambda tx: _remove(tx, name))
+    await write(lambda tx: _remove(tx, name, this_try))
 
 
 async def _close(tx: Tx, name: str) -> None:
@@ -37,7 +40,7 @@ async def _close(tx: Tx, name: str) -> None:
     await stores.change(tx, name, draining=True)
 
 
-async def _remove(tx: Tx, name: str) -> None:
+async def _remove(tx: Tx, name: str, this_try: tries.Try | None) -> None:
     store = tx.grid.store_named(name)
     await tx.lock(Gate.STORE, [store.id])
     await _refuse_if_used(tx, store)
@@ -45,6 +48,8 @@ async def _remove(tx: Tx, name: str) -> None:
         raise UnsupportedOperation(f"{name} was opened for writing again meanwhile.")
     await tx.execute(SQL.remove, store.id, name)
     tx.events.append(Event("store.removed", detail=f"{name} at {store.url}"))
+    if this_try:
+        tries.finish(tx, [this_try._replace(whole=True)])
 
 
 async def _refuse_if_used(tx: Tx, store: Store) -> None:

@@ -131,7 +131,8 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     errors |= {(row[0], row[1]): "The subscription is inactive." for row in due if row[0] in inactive}
     made = {(row[0], row[1]): set[int](row[-1]) for row in due if row[0] in live or row[0] in inactive}
     requests: list[tuple[Match, int, RuleRequest]] = []
-    for id_, did, scope, name, _ in sorted((r for r in due if r[0] in live), key=lambda row: live[row[0]].priority):
+    served = sorted((row for row in due if row[0] in live), key=lambda row: live[row[0]].priority)
+    for id_, did, scope, name, stated, _ in served:
         for position, template in enumerate(live[id_].rules):
             if template.digest in made[id_, did]:  # Its rule may have been removed since, and must not come back.
                 continue
@@ -139,6 +140,8 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
                 terms, wish = meaning(id_, position)
             except KestrelError as refusal:
                 errors[id_, did] = refusal.message
+                continue
+            if terms.wish in stated:  # Likewise, but version 0.1 made it.
                 continue
             request = RuleRequest(
                 Did(scope, name),

@@ -25,7 +25,7 @@ WHERE d.id = ANY($1::bigint[]);
 WITH new AS (
     SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::float8[]) new (subscription, did, anew, behind))
 INSERT INTO matches AS m (subscription, did, turn) SELECT subscription, did, now() + make_interval(secs => behind) FROM new
-ON CONFLICT (subscription, did) DO UPDATE SET due = now(), turn = excluded.turn, made = '{}'
+ON CONFLICT (subscription, did) DO UPDATE SET due = now(), turn = excluded.turn, made = '{}', stated = '{}'
 WHERE (m.subscription, m.did, true) IN (SELECT subscription, did, anew FROM new);
 
 -- name: take_retroactive
@@ -43,7 +43,7 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
-SELECT m.did, m.subscription, d.scope, d.name, m.made
+SELECT m.did, m.subscription, d.scope, d.name, m.stated, m.made
 FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;

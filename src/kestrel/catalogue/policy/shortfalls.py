@@ -1,7 +1,8 @@
 """Finds the rules that are stuck for quota or stores, and that deserve another try because something has changed."""
 
 import math
-from collections.abc import Hashable
+import time
+from collections.abc import Hashable, Mapping
 from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
@@ -14,6 +15,9 @@ from kestrel.model.rules import Terms
 
 SQL = statements_beside(__file__)
 
+PROMPT_TRIES = 4  # In a row, for a little more room. Further ones rest, twice as long each time.
+FIRST_REST, LONGEST_REST = 10.0, 300.0  # Seconds.
+
 # The quota left at each writable store, by clause, id, site, and whether held bytes count.
 Room = dict[tuple[int, int, str, bool], float]
 
@@ -21,15 +25,28 @@ Room = dict[tuple[int, int, str, bool], float]
 class Outlook(NamedTuple):
     room: Room
     unplaced: int  # Bytes.
+    tries: int = 0  # In a row, that placed nothing.
+    tried_at: float = 0.0
 
     def is_better_than(self, earlier: "Outlook") -> bool:
         more_room = any(key not in earlier.room or room > earlier.room[key] for key, room in self.room.items())
         return more_room or self.unplaced < earlier.unplaced
 
+    def is_much_better_than(self, earlier: "Outlook") -> bool:
+        """It has another store, lacks less, or has come to have room for all that it lacks."""
+        enough = any(earlier.room.get(key, -math.inf) < self.unplaced <= room for key, room in self.room.items())
+        return enough or not self.room.keys() <= earlier.room.keys() or self.unplaced < earlier.unplaced
+
+    @property
+    def rests_until(self) -> float:
+        doublings = min(self.tries - PROMPT_TRIES, 10)
+        return self.tried_at + (min(FIRST_REST * 2**doublings, LONGEST_REST) if doublings >= 0 else 0)
+
 
 class Outlooks(NamedTuple):
     accounts: dict[int, Hashable]  # All that the outlooks of an account's rules depend on.
     rules: dict[int, dict[int, Outlook]]  # By account and rule.
+    wakes: Mapping[int, float] = {}  # By account: when the first rest ends of its rules that are owed a try.
 
 
 async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
@@ -39,14 +56,17 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
     """
     summaries = await tx.rows(SQL.short_accounts, LockStatus.UNPLACED)
     budgets = await quotas.budgets(tx, (row["account"] for row in summaries))
-    latest = Outlooks({}, {})
+    now = time.monotonic()
+    wakes = {account: moment for account, moment in earlier.wakes.items() if moment > now}
+    latest = Outlooks({}, {}, wakes)
     found: set[int] = set()
     for account, rested, *totals in summaries:
         limits = tuple((limit.expression, limit.left, limit.held) for limit in budgets[account].limits)
         latest.accounts[account] = tx.grid.version, limits, *totals
         latest.rules[account] = earlier.rules.get(account, {})
         found.update(rested or ())
-    changed = [account for account, state in latest.accounts.items() if state != earlier.accounts.get(account)]
+    woken = earlier.wakes.keys() - wakes.keys()
+    changed = [id_ for id_, state in latest.accounts.items() if state != earlier.accounts.get(id_) or id_ in woken]
     latest.rules.update({account: {} for account in changed})
     rooms: dict[Hashable, Room] = {}
     for row in await tx.rows(SQL.short_rules, LockStatus.UNPLACED, changed) if changed else ():
@@ -57,9 +77,17 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
             continue
         if (wish := (rule.account, rule.terms.clauses, rule.terms.weight)) not in rooms:
             rooms[wish] = _room(rule.terms, tx.grid, budgets[rule.account])
-        outlook = latest.rules[rule.account][rule.id] = Outlook(rooms[wish], row["unplaced"])
-        if not before or outlook.is_better_than(before):
+        outlook = Outlook(rooms[wish], row["unplaced"], 1, now)
+        if not before or outlook.is_much_better_than(before):
             found.add(rule.id)
+        elif not outlook.is_better_than(before):
+            outlook = outlook._replace(tries=before.tries, tried_at=before.tried_at)
+        elif now < before.rests_until:
+            outlook, wakes[rule.account] = before, min(wakes.get(rule.account, math.inf), before.rests_until)
+        else:
+            found.add(rule.id)
+            outlook = outlook._replace(tries=before.tries + 1 if now < before.rests_until + LONGEST_REST else 1)
+        latest.rules[rule.account][rule.id] = outlook
     return sorted(found), latest
 
 

@@ -10,21 +10,22 @@ SELECT * FROM events_of($1) WHERE id > $2 ORDER BY id LIMIT $3;
 
 -- name: of_file
 -- With what happened to the rules above it, which is why it was copied and deleted: up to when it left them, and
--- unless they had ended before it was made.
-WITH RECURSIVE up (did, until) AS (
-    SELECT $1::bigint, 'infinity'::timestamptz
+-- unless they had ended before it joined them.
+WITH RECURSIVE up (did, since, until) AS (
+    SELECT $1::bigint, (SELECT created_at FROM dids WHERE id = $1), 'infinity'::timestamptz
     UNION
-    SELECT parent, least(up.until, p.until) FROM up, LATERAL (
-        SELECT dataset, 'infinity'::timestamptz FROM contents WHERE file = up.did
-        UNION ALL SELECT parent, 'infinity' FROM links WHERE child = up.did
-        UNION ALL SELECT parent, until FROM former_parents WHERE child = up.did OFFSET 0) p (parent, until)),
+    SELECT parent, greatest(up.since, p.since), least(up.until, p.until) FROM up, LATERAL (
+        SELECT dataset, joined_at, 'infinity'::timestamptz FROM contents WHERE file = up.did
+        UNION ALL SELECT parent, joined_at, 'infinity' FROM links WHERE child = up.did
+        UNION ALL SELECT parent, joined_at, until FROM former_parents WHERE child = up.did OFFSET 0)
+        p (parent, since, until)),
+spans AS (SELECT did, min(since) AS since, max(until) AS until FROM up WHERE did <> $1 GROUP BY did),
 of_rules AS MATERIALIZED (
-    SELECT e.* FROM (SELECT did, max(until) AS until FROM up WHERE did <> $1 GROUP BY did) a, events_of(a.did) e
+    SELECT e.* FROM spans a, events_of(a.did) e
     WHERE kind LIKE 'rule.%' AND kind NOT IN ('rule.ok', 'rule.stuck') AND at <= until),
 earlier AS (
-    SELECT rule FROM of_rules WHERE rule IS NOT NULL GROUP BY rule
-    HAVING max(id) FILTER (WHERE kind IN ('rule.removed', 'rule.expired', 'rule.erased')) = max(id)
-        AND max(at) < (SELECT created_at FROM dids WHERE id = $1))
+    SELECT rule FROM of_rules JOIN spans USING (did) WHERE rule IS NOT NULL GROUP BY rule
+    HAVING max(id) FILTER (WHERE kind IN ('rule.removed', 'rule.expired', 'rule.erased')) = max(id) AND max(at) < min(since))
 SELECT * FROM (
     SELECT * FROM events_of($1) UNION ALL SELECT * FROM of_rules WHERE (rule IN (TABLE earlier)) IS NOT TRUE) found
 WHERE id > $2 ORDER BY id LIMIT $3;

@@ -3,7 +3,7 @@ from typing import Any
 
 import click
 
-from kestrel.cli import cli, connect, failures, output
+from kestrel.cli import cli, connect, output
 
 
 def selecting(command: Callable[..., None]) -> Callable[..., None]:
@@ -73,5 +73,3 @@ def erase(pattern: str, account: str | None, store: str | None, yes: bool, undo:
     else:
         text = f"Would erase {what}. Nothing was changed: add --yes, or review them with `kestrel held files`."
     output.show({"files": count, "bytes": size, "changed": undo or yes}, text)
-    if undo or yes:
-        failures.note_doubt()

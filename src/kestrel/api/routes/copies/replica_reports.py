@@ -14,6 +14,7 @@ from kestrel.api.replies import Failure
 from kestrel.api.rucio_forms import Named, rucio_date
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.api.urls import replica_at
+from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import reports
 from kestrel.catalogue.lifecycle.reports import Report
@@ -153,8 +154,12 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
 async def declare_bad(call: Call, body: BadReplicas) -> Refused:
     """Unlists the replicas at once. Their bytes go only after another copy has been checked."""
     found = await _reports(call, body.replicas, body.reason)
-    outcomes = iter(await call.write(lambda tx: reports.declare_bad(tx, [r for r in found if isinstance(r, Report)])))
-    return _refused(body.replicas, [one if isinstance(one, KestrelError) else next(outcomes) for one in found])
+
+    async def work(tx: Tx) -> Refused:
+        outcomes = iter(await reports.declare_bad(tx, [one for one in found if isinstance(one, Report)]))
+        return _refused(body.replicas, [one if isinstance(one, KestrelError) else next(outcomes) for one in found])
+
+    return await call.write(tries.once(call.numbered_try, Refused, work))
 
 
 @route("POST", "/replicas/bad/dids", Who.OWNER, status=201, adds=nothing)

@@ -186,7 +186,7 @@ async def change_rse(call: Call, rse: str, body: RseChange) -> None:
 @route("DELETE", "/rses/{rse}", Who.ADMIN, in_steps=True)
 async def remove_rse(call: Call, rse: str) -> None:
     """Refused while it has replicas, or a rule has chosen it."""
-    await store_removal.remove(call.context.db, rse, lambda work: call.write(work, long=True))
+    await store_removal.remove(call.context.db, rse, lambda work: call.write(work, long=True), call.numbered_try)
 
 
 @route("GET", "/rses/{rse}/protocols", Who.USER)

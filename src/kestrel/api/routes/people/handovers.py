@@ -27,5 +27,5 @@ async def retire_account(call: Call, account: str, body: Retiring) -> AsyncItera
         return
     yield await call.write(tries.once(call.numbered_try, list[handover.Item], lambda tx: handover.shut_out(tx, who)))
     await asyncio.sleep(TRUSTED_FOR)  # Until the API processes have forgotten the tokens.
-    async for items in handover.hand_over(call.context.db, who, call.write):
+    async for items in handover.hand_over(call.context.db, who, call.write, call.numbered_try):
         yield items

@@ -21,7 +21,6 @@ from kestrel.catalogue.people import accounts
 from kestrel.model.names import Did, parse_did
 
 PAGE = 1000
-_PAST_ALL = 2**63 - 1
 
 
 class Erasing(Input):
@@ -106,18 +105,7 @@ async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[
 @route("POST", "/v1/held/erase", Who.OWNER, adds=nothing)
 async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
-
-    async def erase_once(tx: Tx, selection: Selection, after: int, author: Author) -> HeldPage:
-        """What an earlier try has ordered is only listed, since it may have been undone."""
-        if after < (reached := await tries.reached(tx, call.numbered_try)):
-            found, last = await held.page(tx, selection, after)
-            ordered = {id_: file for id_, file in found.items() if id_ <= reached and file.erasing}
-            return ordered, last if reached == _PAST_ALL else min(last or reached, reached)
-        found, last = await held.erase(tx, selection, after, author)
-        await tries.reach(tx, call.numbered_try, last or _PAST_ALL)
-        return found, last
-
-    async for found in _changed(call, body, erase_once):
+    async for found in _changed(call, body, held.erase):
         yield found
 
 
@@ -132,7 +120,14 @@ async def _changed(
 ) -> AsyncIterator[list[HeldFile]]:
     selection = await _selection(call, wanted)
     call.caller.require_owner(selection.account, f"the files of {wanted.account}")
-    async for found in _pages(lambda after: call.write(lambda tx: change(tx, selection, after, call.author))):
+
+    def page(after: int) -> Awaitable[HeldPage]:
+        """One that an earlier try has changed is only listed again, since that may have been taken back."""
+        return call.write(
+            tries.once(call.numbered_try, HeldPage, lambda tx: change(tx, selection, after, call.author), part=after)
+        )
+
+    async for found in _pages(page):
         yield found
 
 

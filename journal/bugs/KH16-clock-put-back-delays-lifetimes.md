@@ -1,0 +1,14 @@
+# A lifetime that was given while the clock was ahead ends late by as much
+
+**Open.** No fix was built, since the one that we could think of can lose data.
+
+**Found by** the project's own [fault tests](../fault-testing.md).
+
+**How it showed.** A rule was given an hour while the clock was two hours ahead. Once the clock was put right, it had three hours left.
+
+**Cause.** A lifetime is stored as the date of its end.
+
+**Why it stays.** The fix would be to move such dates back with the clock. But the catalogue sees the same when a right clock is wrongly put back. The dates
+would then be too early once that is mended, and data would go before its time. Nor does a row say whether its user gave a duration or a date. Late is the safe side.
+
+**Test.** `tests/faults/test_clock.py`, `test_a_lifetime_given_under_a_fast_clock_is_no_longer_for_it`, an expected failure.

@@ -1,0 +1,84 @@
+"""Open bugs of the replicated catalogue and its backup."""
+
+from contextlib import ExitStack, suppress
+
+import psycopg
+import pytest
+
+from kestrel.launcher.ha.node import NODE_NAMES
+from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
+from tests.launcher.test_full_disk import full, on_small_disks
+from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
+from tests.support.cluster import wait_until
+from tests.support.nodes import Nodes
+
+pytestmark = pytest.mark.known
+CLUSTER = {"ha": True, "grid": "[stores.ONE]"}
+FAILS = pytest.fail.Exception  # Unlike a wait of the set-up that runs out.
+
+
+def takes_writes(cluster, patience=60):
+    def written():
+        with suppress(psycopg.OperationalError):
+            return cluster.sql("SELECT pg_logical_emit_message(true, '', '')")
+
+    with suppress(AssertionError):
+        return bool(wait_until(written, patience, every=0.5))
+    return False
+
+
+@pytest.mark.xfail(raises=FAILS, reason="kl6-short-step-back")
+def test_an_old_disk_and_a_node_that_was_away_since_do_not_serve_without_the_third(cluster):
+    primary, standby, spare = (nodes := Nodes(cluster)).settle()
+    with ExitStack() as away, ExitStack() as dead:
+        with cluster.paused(f"{standby}-patroni"):
+            cluster.cli("stop", primary)
+            away.enter_context(nodes.down(spare))
+            nodes.copy_disk(primary)
+            cluster.cli("start", primary)
+        assert takes_writes(cluster)
+        cluster.sql("CREATE TABLE acknowledged ()")
+        dead.enter_context(nodes.down(standby))
+        with nodes.down(primary):
+            nodes.put_back_old_disk(primary)
+        away.close()
+        if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
+            pytest.fail("The catalogue serves, and lacks an acknowledged write.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="full-primary-keeps-standby-waiting")
+def test_the_standby_leads_after_a_power_loss_although_the_primarys_disk_is_full(tmp_path):
+    with on_small_disks(tmp_path, NODE_NAMES, "700m", "--ha") as cluster, ExitStack() as no_room:
+        primary, standby, _ = Nodes(cluster).settle()
+        with ExitStack() as down:
+            down.enter_context(cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"))
+            down.enter_context(cluster.held(standby, f"{standby}-watchdog"))
+            with psycopg.connect(cluster.database_url, target_session_attrs="primary", autocommit=True) as db:
+                db.execute("SET synchronous_commit = local")
+                db.execute("CREATE TABLE unconfirmed ()")
+            down.enter_context(cluster.held(primary, f"{primary}-watchdog"))
+            no_room.enter_context(full(cluster, primary))
+        served = takes_writes(cluster, 90)
+        no_room.close()
+        assert takes_writes(cluster)
+        if not served:
+            pytest.fail("The catalogue was down until room was made.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="KL9-long-failure-leaves-gap")
+def test_a_moment_in_a_long_failure_of_the_backup_folder_can_be_restored(backed_up, tmp_path):  # noqa: F811
+    cluster = backed_up({"backup.to": (folder := tmp_path / "backup"), "catalogue.kept_wal": "128MiB"})
+    with cluster.held("backup"):
+        folder.rename(away := tmp_path / "away")
+        folder.touch()
+    cluster.wait_until(lambda: "Not a directory" in backup_problems(cluster))
+    moment = now(cluster)
+    write_wal(cluster, 12)
+    with cluster.held("backup"):
+        folder.unlink()
+        away.rename(folder)
+    wait_until_backed_up(cluster)
+    done = cluster.cli("restore", folder, "--to", moment.isoformat(), "--yes", check=False)
+    if "does not hold" in done.stderr:
+        pytest.fail(done.stderr)
+    done.check_returncode()
