@@ -15,4 +15,4 @@ bounded only in time, since no token can bound a PUT.
 
 **Cost:** None.
 
-**Test:** `tests/transfers/test_upload_troubles.py`, for the part that is fixed.
+**Test:** `tests/transfers/test_upload_troubles.py`, for the part that is fixed. `test_unbooked_bytes.py` shows the rest, as an expected failure.

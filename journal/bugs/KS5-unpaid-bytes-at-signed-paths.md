@@ -14,3 +14,4 @@ PUT, so a cap on the number of paths would bound nothing, and there is none.
 
 **Test:** `tests/transfers/test_loose_paths.py`, `test_what_is_written_early_and_never_registered_goes_when_its_record_ends` and
 `test_a_clients_path_is_watched_until_its_token_has_ended`. The table that it looks at is new, so it cannot run without the fix.
+`test_unbooked_bytes.py` shows that the size is not bounded, as an expected failure.

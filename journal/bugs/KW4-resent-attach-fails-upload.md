@@ -13,4 +13,4 @@ after its upload, on a new connection, and `tests/rucio/test_daily_work.py` requ
 
 **Cost:** None.
 
-**Test:** None, since the two cannot be told apart.
+**Test:** `tests/rucio/test_lost_answers.py`, as an expected failure.

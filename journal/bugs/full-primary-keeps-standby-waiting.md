@@ -1,6 +1,7 @@
 # After a power loss of both holders, a primary with a full disk keeps the standby waiting
 
-**Open.** Left so on purpose. It was read in the code, and not run.
+**Open.** Left so on purpose. `tests/known/test_catalogue_nodes.py` shows it, as an expected failure. That keeps the primary's etcd member down:
+in one run the primary could start once that had died, presumably in room that it freed.
 
 **Found by** a model that read the code, as a lead.
 

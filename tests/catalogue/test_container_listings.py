@@ -3,6 +3,7 @@
 import pytest
 
 from kestrel.catalogue.copies import lookups
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.model.files import DidKind
 from tests.support.rig import did
@@ -54,3 +55,17 @@ async def test_a_listing_goes_on_when_a_setting_has_just_changed(rig):
     await rig.db.run(lambda tx: settings.change(tx, {"erasure.window": "1h"}))
     pages = [page async for _, page in lookups.pages(rig.db, found, with_replicas=False)]
     assert [file.name for page in pages for file in page] == ["f"]
+
+
+async def test_the_windows_of_a_wide_container_have_no_time_limit(rig, top, monkeypatch):
+    limits, last_rows = [], Tx.last_rows
+
+    async def noting(tx, statement, *arguments):
+        if statement == lookups.SQL.window:
+            limits.append(await tx.value("SHOW transaction_timeout"))
+        return await last_rows(tx, statement, *arguments)
+
+    monkeypatch.setattr(Tx, "last_rows", noting)
+    monkeypatch.setattr(lookups, "WIDE", 3, raising=False)
+    assert "".join([file.name async for file in listing(rig, "top")]) == "abcdefghijkz"
+    assert set(limits) == {"0"}

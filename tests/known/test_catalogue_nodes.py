@@ -1,14 +1,17 @@
 """Open bugs of the replicated catalogue and its backup."""
 
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 
 from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.roster import Roster, family, postmaster_pid, wait_until_gone
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
 from tests.launcher.test_full_disk import full, on_small_disks
-from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
+from tests.support.backups import as_admin, backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
 from tests.support.nodes import Nodes
 
@@ -50,13 +53,23 @@ def test_an_old_disk_and_a_node_that_was_away_since_do_not_serve_without_the_thi
 def test_the_standby_leads_after_a_power_loss_although_the_primarys_disk_is_full(tmp_path):
     with on_small_disks(tmp_path, NODE_NAMES, "700m", "--ha") as cluster, ExitStack() as no_room:
         primary, standby, _ = Nodes(cluster).settle()
+        root = Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}")
+
+        def power_lost(name):
+            server = family(psutil.Process(postmaster_pid(root / name / "postgres")))  # `held` cannot see in there.
+            down.enter_context(cluster.held(f"{name}-patroni", f"{name}-watchdog"))
+            for process in server:
+                with suppress(psutil.Error):
+                    process.kill()
+            wait_until_gone(server)
+
         with ExitStack() as down:
             down.enter_context(cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"))
-            down.enter_context(cluster.held(standby, f"{standby}-watchdog"))
-            with psycopg.connect(cluster.database_url, target_session_attrs="primary", autocommit=True) as db:
-                db.execute("SET synchronous_commit = local")
-                db.execute("CREATE TABLE unconfirmed ()")
-            down.enter_context(cluster.held(primary, f"{primary}-watchdog"))
+            power_lost(standby)
+            as_admin(cluster, "SET synchronous_commit = local", "CREATE TABLE unconfirmed ()")
+            power_lost(primary)
+            (root / primary / "postgres/postmaster.pid").unlink()  # Its room would be just enough for a start.
+            no_room.enter_context(cluster.held(f"{primary}-etcd"))  # It would die anyway, and free some room by that.
             no_room.enter_context(full(cluster, primary))
         served = takes_writes(cluster, 90)
         no_room.close()

@@ -531,6 +531,11 @@ MUTATIONS = {
         "pass",
         "catalogue/test_payers.py::test_locks_that_were_planned_under_no_limit_do_not_pass_a_change_of_it",
     ),
+    "match-from-before": skipping(
+        "catalogue/policy/matching.py",
+        "terms.wish in stated",
+        "catalogue/test_nothing_missed.py::test_a_match_that_waited_at_the_upgrade_does_not_remake_a_removed_rule",
+    ),
     "report-taken-once": Mutation(
         "catalogue/grid/space_reports.py",
         "free.stamp != stamp",

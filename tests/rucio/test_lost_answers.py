@@ -53,3 +53,21 @@ def test_a_repeated_attachment_does_not_override_anothers_detachment(cluster, pe
         mei.add_container("mei", "top")
         mei.attach_dids("mei", "top", [{"scope": "mei", "name": "member"}])
     assert detached and not cluster.sql("SELECT FROM links")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KW4-resent-attach-fails-upload")
+def test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost(cluster, people, tmp_path, new_file):
+    lost = []
+
+    def lose_once():
+        if lost or not cluster.sql("SELECT FROM contents"):
+            return False
+        lost.append(True)
+        return True
+
+    with (
+        losing_answers(cluster, lose_once) as url,
+        Rucio(tmp_path / "home", url, cluster.ca_file, "mei", password="mei-secret") as mei,
+    ):
+        mei.cli("upload", "--rse", "GENEVA_DISK", "--scope", "mei", "mei:uploaded", new_file())
+    assert lost

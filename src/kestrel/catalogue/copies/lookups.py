@@ -26,6 +26,8 @@ HIDDEN = "hidden"  # Stands for the state of an available replica that an operat
 WANTED = "wanted"  # Stands for the state of a copy that a rule has locked, and that has not begun.
 WINDOW = 20_000  # File ids that a listing keeps in memory.
 _WINDOW_A_DATASET = 20  # Each window visits every dataset, so it grows with their number.
+_LARGEST_WINDOW = 10_000_000
+WIDE = 50_000  # With so many collections, a window is read with no time limit, since it cannot be divided further.
 _LAST_ID = 2**63 - 1
 
 _STATES = tuple(state.value for state in packing.STATES)
@@ -131,10 +133,14 @@ async def _pages_beneath(db: Database, found: Found, with_replicas: bool) -> Asy
 async def _windows(db: Database, tops: Mapping[int, Did]) -> AsyncIterator[_Window]:
     """How densely the ids lie is not known, so a range that holds too many is halved, and one with few is doubled."""
     first: int | None = 0
-    span = _LAST_ID
+    span, wide = _LAST_ID, False
     while first is not None:
         last = min(first + span, _LAST_ID)
-        window, fill, following = await db.read(partial(_read_window, tops=tops, first=first, last=last))
+        read = partial(_read_window, tops=tops, first=first, last=last, wide=wide)
+        if not (answer := await (db.run(read, long=True) if wide else db.read(read))):
+            wide = True
+            continue
+        window, fill, following = answer
         if fill >= 1:
             span = (window.ids[-1] - first) // 2
             continue
@@ -142,10 +148,18 @@ async def _windows(db: Database, tops: Mapping[int, Did]) -> AsyncIterator[_Wind
         first, span = following, 2 * span + 1 if fill < 0.5 else span
 
 
-async def _read_window(tx: Tx, tops: Mapping[int, Did], first: int, last: int) -> tuple[_Window, float, int | None]:
-    if not (rows := await tx.last_rows(SQL.window, list(tops), first, last, WINDOW, _WINDOW_A_DATASET)):
+async def _read_window(
+    tx: Tx, tops: Mapping[int, Did], first: int, last: int, wide: bool
+) -> tuple[_Window, float, int | None] | None:
+    """None if they turn out to be wide."""
+    if wide:
+        await tx.execute("SET LOCAL enable_seqscan = off")
+    sizes = WINDOW, _WINDOW_A_DATASET, _LARGEST_WINDOW, None if wide else WIDE
+    if not (rows := await tx.last_rows(SQL.window, list(tops), first, last, *sizes)):
         raise Retry("the stores or settings have changed")
     [(files, homes, room, following)] = rows
+    if not room:
+        return None
     parents = defaultdict(list)
     if len(tops) > 1 and len(files) < room:
         for file, top in dict.fromkeys(zip(files, homes, strict=True)):

@@ -5,9 +5,10 @@ LEFT JOIN listed_replicas f ON f.file = d.id;
 
 -- name: window
 -- The files beneath the collections $1 with ids from $2 to $3, each with the collections that hold it, and the next id
--- after them. It stops when its `room` is full: at $4 memberships, or at $5 for each dataset if that is more.
-WITH homes AS MATERIALIZED (SELECT top, b.did FROM unnest($1::bigint[]) top, beneath(top) b),
-room AS (SELECT greatest($4::bigint, $5 * count(*)) AS size FROM homes),
+-- after them. It stops when its `room` is full: at $4 memberships, or at $5 for each dataset if that is more, up to $6.
+-- There is no room if $7 collections or more lie beneath them, unless that is NULL.
+WITH homes AS MATERIALIZED (SELECT top, b.did FROM unnest($1::bigint[]) top, beneath(top) b LIMIT $7),
+room AS (SELECT CASE WHEN count(*) >= $7 THEN 0 ELSE greatest($4::bigint, least($5 * count(*), $6)) END AS size FROM homes),
 members AS (
     SELECT top, file FROM homes,
         LATERAL (SELECT file FROM contents WHERE dataset = did AND file BETWEEN $2 AND $3::bigint OFFSET 0) c

@@ -7,7 +7,7 @@ So would a repeat of a call whose first answer was lost.
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from datetime import timedelta
-from typing import NamedTuple
+from typing import NamedTuple, cast
 from uuid import UUID
 
 import msgspec
@@ -59,7 +59,7 @@ def finish(tx: Tx, these: Iterable[Try]) -> None:
     tx.defer(FINISH, ((this.call,) for this in these if this.whole))
 
 
-def once(this: Try | None, answer_type: type[T], work: Work[T], *, part: int | None = None) -> Work[T]:
+def once(this: Try | None, answer_type: object, work: Work[T], *, part: int | None = None) -> Work[T]:
     """Work for an entered try, whose repeats only give its answer again. That must have no secret.
 
     A call that works in pages names each as a `part`.
@@ -69,7 +69,7 @@ def once(this: Try | None, answer_type: type[T], work: Work[T], *, part: int | N
         assert this
         read, keep, key = (ANSWER, KEEP_ANSWER, ()) if part is None else (PART, KEEP_PART, (part,))
         if (kept := await tx.value(read, this.call, *key)) is not None:
-            return msgspec.json.decode(kept, type=answer_type)
+            return cast("T", msgspec.json.decode(kept, type=answer_type))
         answer = await work(tx)
         await tx.execute(keep, this.call, msgspec.json.encode(answer), *key)
         return answer
