@@ -40,5 +40,5 @@ Differences under a factor of two are within its noise.
 Files now come in the order in which they were registered, and no longer grouped by dataset. No order was ever promised.
 
 ## What would reopen it
-- Containers of several hundred thousand datasets, for which one window's statement nears the time limit.
+- Containers of millions of datasets, for which [each window takes many seconds](bugs/KH18-listing-huge-container.md).
 - A catalogue in which a file's memberships can lie on different servers. The proof needs them in one snapshot.
