@@ -12,3 +12,5 @@
 
 **Test:** `api/test_taking_access_away.py`, `test_a_token_of_an_issuer_whose_clock_is_ahead_is_revoked_too`, which failed without
 the fix. The other tests' tokens are now dated 60 s ahead, the worst case.
+
+The script of [minted-token-outlives-revocation](minted-token-outlives-revocation.md) now stops after its first round, since it signs in again at once.

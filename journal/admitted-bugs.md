@@ -1,0 +1,55 @@
+# What became of the bugs that version 0.2 admitted or suspected?
+
+**Status: each has an outcome below.** The README's known issues have those that are open. "Limit" means that Kestrel cannot change it, or that it
+is what the design chose, and that the manual says so. Those that are marked "not run" were judged from the code alone.
+The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
+
+| | It was | Outcome |
+|---|---|---|
+| KL1 | A witness that has rotted | [Fixed on disk](bugs/known-KL1-rotten-large-witnesses.md). Open for tape, which only a recall for each deletion could prove |
+| KL2 | A witness dies before the DELETE lands | No fix exists: a look at one store and a deletion at another cannot be one step |
+| KL3 | A power cut after the checksum | [Fixed](bugs/kl3-power-loss-after-checksum.md) |
+| KL4 | A data server away for over a day | [Fixed for uploads](bugs/known-KL4-pending-upload-in-downtime.md). Nobody can tell "away" from "gone", and the rest leaves only dark files |
+| KL5 | A write-off at a silent store | [Fixed](bugs/KL5-write-off-at-silent-store.md), unless an administrator declares it dead |
+| KL6 | A disk that steps back a little | [Fixed for PostgreSQL](bugs/kl6-short-step-back.md), open for etcd |
+| KL7 | Two lost disks cost the last seconds | Limit of a backup that commits do not wait for |
+| KL8 | A restore drops changes unlisted | [Fixed](bugs/KL8-restore-without-replaced-catalogue.md) |
+| KL9 | A backup folder that fails for long | [Open](bugs/KL9-long-failure-leaves-gap.md) |
+| KL10 | A window overwrites a lifetime | [Fixed](bugs/known-KL10-window-overwrites-lifetime.md) |
+| KL11 | A primary's clock jumps | [Partly fixed](bugs/KL11-fast-clock-ends-lifetimes.md) |
+| KW1, KS1 | An uploader hides or replaces a file at a cluster | Fixed: [one](bugs/kw1-repeated-put-hides-file.md), [two](bugs/ks1-redirector-refuses-scout.md) |
+| KW2 | A late write of Rucio's client | No fix exists: its requests carry no id and no time |
+| KW3 | Rucio's commands exit with 0 when they fail | Limit of that client |
+| KW4 | A resent attach fails an upload | [Open](bugs/KW4-resent-attach-fails-upload.md) |
+| KW5 | A lost replica is listed until noticed | Limit: stores report no losses |
+| KW6 | Sentences are misread | Four more were found and fixed. Then none of 110 new ones, by a model that had not seen the grammar, was misread |
+| KW7 | Event ids repeat after two restores | True only above a mean of 7,800 batches a second between two restores. Not run |
+| KW8 | A removed rule is remade | See [its page](bugs/KW8-waiting-match-remakes-rule.md) |
+| KW9 | Twin stores without markers | [Shown, and open](bugs/KW9-unmarked-twins.md) |
+| KW10 | Like rules differ | [Partly fixed](bugs/KW10-same-rules-differ.md) |
+| KW11 | The status knows no certificate or disk | A missing feature, which the manual states. Not built |
+| KW12 | Three drivers have met only stand-ins | Still so, and the README says it |
+| KH1 | An empty `pg_control` | [Fixed](bugs/one-bad-disk-stops-up.md) |
+| KH2 | Two fixes that were never confirmed | They held in later runs on one machine. Not run on separate machines |
+| KH3 | Calls that are never answered | The fault test now judges them. See [its runs](fault-testing/runs.md#wider-faults) |
+| KH4, KH5, KH6, KH9 | Calls fail or wait under overload | Not run again, so neither shown nor refuted |
+| KH7, KH8 | Sick parts that slow calls, or that nothing takes out | Not run again, and not fixed |
+| KH10 | A lock wait is called too much work | [Fixed](bugs/KH10-lock-wait-called-too-large.md) |
+| KH11, KH12 | Stalls beside a flood, and of look-ups | Matters of speed. Not worked on |
+| KH13 | Work that kills the evaluator | [Fixed](bugs/work-set-aside.md) |
+| KH14, KH16, KH18 | Retries of stuck rules; a clock put back; very large calls | See their pages: [one](bugs/KH14-stuck-rules-planned-again.md), [two](bugs/KH16-clock-put-back-delays-lifetimes.md), [three](bugs/KH18-listing-huge-container.md) |
+| KH15 | A queued copy outlives its token | Refuted: it is put off ten minutes before that. A source whose data alone hangs was not tried |
+| KH17 | Writes stop while two nodes are away | Limit: the alternative is to lose acknowledged writes |
+| KS2 | EOS's upload token can modify | [Fixed](bugs/KS2-eos-upload-token-can-modify.md) |
+| KS3, KS4 | Signed URLs and cached keys outlive a revocation | Limit: stores check tokens by themselves |
+| KS5 | Unpaid bytes at signed paths | [Bounded in time](bugs/KS5-unpaid-bytes-at-signed-paths.md), and not in size |
+| KS6, KS10 | A restore revives access; forwarded addresses | Fixed: [one](bugs/KS6-restore-revives-access.md), [two](bugs/KS10-forwarded-address-from-loopback.md) |
+| KS7, KS8, KS9 | No TLS at some stores; Adler-32; scopes at XRootD | Limits of those stores and of Rucio's client |
+| KP1 | Twice the quota | [Fixed](bugs/kp1-twice-the-quota.md) |
+| KP2, KP3 | Rooms that add up; a rule that fits is refused | Partly fixed: [one](bugs/kp2-rooms-add-up.md), [two](bugs/kp3-fitting-rule-refused.md) |
+| KP4 | A deletion decided just before a rule | No fix exists: a DELETE that was sent cannot be called back |
+| KP5, KP6, KP8 | A late copy; capacity; a bare data server | Partly fixed: [one](bugs/KP5-late-copy-of-a-dead-mover.md), [two](bugs/KP6-store-holds-more-than-capacity.md), [three](bugs/KP8-bare-data-server.md) |
+| KP7 | `rucio upload` is refused at some stores | Limit of that client |
+| KP9 | A failed first upload leaves its rule replicating | Only until the upload's window ends, which a test now shows |
+| KP10 | Some plain sentences are refused | By design: the refusal says what to write |
+| KP11, KP12 | 900 million files are unproved; more bugs are expected | Both still so |
