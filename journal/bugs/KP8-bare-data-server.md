@@ -12,3 +12,4 @@
 **Still open:** a server that is first seen without its mount cannot be told from a new, empty one. A listing can still miss the newest dump, which only delays an audit: a redirector never names all its servers.
 
 **Test.** `tests/drivers/test_xrootd_bare_server.py`. Seen to fail with the new checks taken out.
+`tests/known/test_new_bare_server.py` shows what is still open, as an expected failure.

@@ -9,12 +9,19 @@ from tests.faults import clocks
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")]
 
 
-def test_work_queued_under_a_fast_clock_does_not_wait_for_the_right_one(start_cluster, monkeypatch, tmp_path):
-    with monkeypatch.context() as patch:
-        for name, value in clocks.preloaded(tmp_path, "host").items():
-            patch.setenv(name, value)
-        cluster = start_cluster({"upload.window": "5s"})
-    set_clock = clocks.file_clock(tmp_path / "host.clock")
+@pytest.fixture
+def start_with_clock(start_cluster, monkeypatch, tmp_path):
+    def start(*settings):
+        with monkeypatch.context() as patch:
+            for name, value in clocks.preloaded(tmp_path, "host").items():
+                patch.setenv(name, value)
+            return start_cluster(*settings), clocks.file_clock(tmp_path / "host.clock")
+
+    return start
+
+
+def test_work_queued_under_a_fast_clock_does_not_wait_for_the_right_one(start_with_clock, tmp_path):
+    cluster, set_clock = start_with_clock({"upload.window": "5s"})
     (tmp_path / "f").write_bytes(b"physics")
     cluster.cli("upload", tmp_path / "f", "--to", "GENEVA_DISK", "--dataset", "demo:set")
     abandoned = {"did": "demo:never", "bytes": 1, "adler32": "00620062"}
@@ -33,12 +40,8 @@ def test_work_queued_under_a_fast_clock_does_not_wait_for_the_right_one(start_cl
     cluster.check()
 
 
-def test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead(start_cluster, monkeypatch, tmp_path):
-    with monkeypatch.context() as patch:
-        for name, value in clocks.preloaded(tmp_path, "host").items():
-            patch.setenv(name, value)
-        cluster = start_cluster()
-    set_clock = clocks.file_clock(tmp_path / "host.clock")
+def test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead(start_with_clock):
+    cluster, set_clock = start_with_clock()
     for name in ("dated", "ruled", "brief"):
         cluster.client.create_dataset(f"demo:{name}")
     cluster.cli("dataset", "lifetime", "demo:dated", "1h")
@@ -73,12 +76,8 @@ def test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead(start_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="KH16-clock-put-back-delays-lifetimes")
-def test_a_lifetime_given_under_a_fast_clock_is_no_longer_for_it(start_cluster, monkeypatch, tmp_path):
-    with monkeypatch.context() as patch:
-        for name, value in clocks.preloaded(tmp_path, "host").items():
-            patch.setenv(name, value)
-        cluster = start_cluster()
-    set_clock = clocks.file_clock(tmp_path / "host.clock")
+def test_a_lifetime_given_under_a_fast_clock_is_no_longer_for_it(start_with_clock):
+    cluster, set_clock = start_with_clock()
     cluster.client.create_dataset("demo:brief")
     set_clock(7200)
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM workers WHERE seen_at < now() - interval '1 minute'"))

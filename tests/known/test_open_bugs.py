@@ -1,10 +1,12 @@
-"""The README's known issues, each shown by a script on real processes. `make known` runs them.
+"""Holds the README's known issues to their expected failures, and runs those that are scripts (`make known`).
 
 A script exits with 1 while its bug shows, 0 when it does not, and 2 if its set-up failed. `--control` leaves the
 trigger out. Most take minutes. A fix removes its script and README line.
 """
 
+import ast
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -14,6 +16,7 @@ import pytest
 from tests.support.released import RELEASES, released_source
 
 HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
 SCRIPTS = sorted(HERE.glob("*/*-*.py"))  # The others are their harnesses.
 
 
@@ -29,15 +32,45 @@ def environment(tmp_path_factory):
 
 @pytest.mark.known
 @pytest.mark.timeout(1800)
-@pytest.mark.xfail(raises=AssertionError, reason="an open bug")
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+@pytest.mark.parametrize(
+    "script",
+    [
+        pytest.param(one, id=one.stem, marks=pytest.mark.xfail(raises=AssertionError, reason=one.stem))
+        for one in SCRIPTS
+    ],
+)
 def test_the_bug_does_not_show(script, environment):
-    done = subprocess.run([sys.executable, script], cwd=HERE.parents[1], env=environment)
+    done = subprocess.run([sys.executable, script], cwd=ROOT, env=environment)
     if done.returncode != 1:
         done.check_returncode()
     assert done.returncode == 0
 
 
-def test_the_readme_names_each():
-    readme = (HERE.parents[1] / "README.md").read_text()
-    assert SCRIPTS and [script.stem for script in SCRIPTS if f"`{script.stem}`" not in readme] == []
+def known_issues():
+    """The slugs in the first column of the README's table."""
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    cells = re.findall(r"^\|(.*?)\|", section, re.MULTILINE)[2:]
+    return {slug.strip(" `") for cell in cells for slug in cell.split(",")}
+
+
+def expected_failures():
+    """The reason of each `xfail` in the tests, and the name of each script."""
+    reasons = {script.stem for script in SCRIPTS}
+    for path in set(HERE.parent.rglob("*.py")) - {Path(__file__)}:
+        if "xfail" not in (source := path.read_text()):
+            continue
+        nodes = list(ast.walk(ast.parse(source)))
+        keywords = {node.func: node.keywords for node in nodes if isinstance(node, ast.Call)}
+        for node in nodes:
+            if isinstance(node, ast.Attribute) and node.attr == "xfail":
+                given = [ast.unparse(one.value).strip("'") for one in keywords.get(node, ()) if one.arg == "reason"]
+                reasons.update(given or [f"no reason in {path.name}:{node.lineno}"])
+    return reasons
+
+
+def test_each_known_issue_has_an_expected_failure_and_each_of_those_is_a_known_issue():
+    assert known_issues() == expected_failures()
+
+
+def test_each_known_issue_has_its_page_in_the_journal():
+    assert known_issues() <= {page.stem for page in (ROOT / "journal/bugs").glob("*.md")}
