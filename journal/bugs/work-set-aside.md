@@ -14,13 +14,15 @@ is tried alone, in a lane of its own, at doubling intervals. Work is called too 
 throughout. In its first minute a process records what it takes in hand, and an item that two dead processes held is set aside. A
 loop that fails with no item in hand is shown too, and a batch of writes that is cut off is halved.
 
-**Cost:** Two small writes for each batch in a process's first minute, and a fence a second during a long try. Not covered: a task
-at a store that kills a verifier, reaper or mover. Such a process has thousands in hand, and trying them one by one after any two
-deaths would hold up sound work.
+**Cost:** Two small writes for each batch in a process's first minute, and a fence a second during a long try. A task at a store that has outlasted five
+verifiers or reapers in a row rests, for a random time that doubles from 10 s to an hour, and so parts from the sound ones. The other
+files of that task rest with it, and restarts count as deaths. Not covered: a copy that kills its mover. Movers hold stores and not
+tasks, so nothing says which copies a dead one had begun.
 
 **Test:** `tests/catalogue/test_set_aside.py`. Its first test fails for a new loop that is not run so.
 The test of a process's death was seen to fail with its part taken out. `tests/known/test_deadly_task.py` shows what is
-not covered, as an expected failure: a planted task ends five reapers in a row.
+not covered, as an expected failure: a planted copy ends ten movers in a row. The rest of tasks is in `tests/catalogue/test_tasks.py`,
+`test_a_task_rests_once_five_workers_in_a_row_have_ended_with_it`, which failed without it.
 
 **Tried and failed:** Judging deaths in a fenced transaction: while no standby answered, every daemon queued for its row. And a look at the
 catalogue for each slow try, which opens connections just when it is overloaded.

@@ -31,7 +31,7 @@ RETURNING id, job, store, urgency, rule, account, files, bytes, since, attempts;
 DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::bigint;
 
 -- name: postpone
-UPDATE tasks t SET holder = NULL, files = new.files::bigint[], due = now() + make_interval(secs => delay),
+UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due = now() + make_interval(secs => delay),
     bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
         ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids d WHERE d.id = ANY(new.files::bigint[])) END,
     attempts = attempts + failures,
@@ -43,7 +43,13 @@ WHERE t.id = new.id AND coalesce(t.holder, 0) = new.worker
 RETURNING t.rule, t.attempts;
 
 -- name: free_orphans
-UPDATE tasks SET holder = NULL WHERE id = ANY(ARRAY(
+-- A task that has outlasted five workers may be what ends them. It rests, twice as long each time, up to an hour.
+-- The rests are random, so that it parts from the sound tasks that were held with it.
+UPDATE tasks SET holder = NULL, deaths = least(deaths + (holder <> $2)::int, 20),
+    due = CASE WHEN holder <> $2 AND deaths >= 4
+        THEN now() + make_interval(secs => least(10 * 2 ^ (deaths - 4), 3600) * (1 + random()) / 2) ELSE due END,
+    error = CASE WHEN holder <> $2 AND deaths >= 4 THEN 'Several processes in a row ended while they worked on it.' ELSE error END
+WHERE id = ANY(ARRAY(
     SELECT id FROM tasks t WHERE holder IS NOT NULL AND job = $1
         AND CASE WHEN holder = $2 THEN id NOT IN (SELECT unnest($3::bigint[]))
                  ELSE NOT EXISTS (SELECT FROM workers w WHERE w.id = t.holder) END
