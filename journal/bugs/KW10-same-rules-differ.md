@@ -14,4 +14,4 @@ safe sooner.
 
 **Test.** `tests/transfers/test_full_stores.py`, `test_rules_that_ask_the_same_share_their_store_though_another_has_opened_in_between`. It
 failed without the fix.
-The test there of a store that `was_nearly_full_in_between` shows what is left, as an expected failure.
+The test there of a store that `was_full_in_between` shows what is left, as an expected failure.

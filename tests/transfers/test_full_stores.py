@@ -143,7 +143,7 @@ async def test_a_dataset_that_fits_no_store_whole_is_divided_under_a_containers_
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="KW10-same-rules-differ")
-async def test_rules_that_ask_the_same_share_their_store_though_it_was_nearly_full_in_between(start):
+async def test_rules_that_ask_the_same_share_their_store_though_it_was_full_in_between(start):
     rig = await start()
     await rig.upload("filler", "B", bytes(990))
     await rig.change("C", can_write=False)
@@ -152,7 +152,7 @@ async def test_rules_that_ask_the_same_share_their_store_though_it_was_nearly_fu
     await rig.attach("top", "set")
     await rig.add_rule("top", "B|C")
     await rig.change("C", can_write=True)
-    await rig.change("B", capacity=1000)
+    await rig.change("B", capacity=500)
     await rig.add_rule("set", "B|C")
     await rig.change("B", capacity=10**6)
     await rig.upload("f", "A", dataset="set")
