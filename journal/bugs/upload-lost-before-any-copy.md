@@ -13,6 +13,7 @@ that ends uploads.
 counts as never having arrived. Its client was told only `pending`, or 503, and its dataset could not be closed.
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file`. It failed without the fix.
+The one after it shows what is left, as an expected failure.
 
 **Tried and failed:** Taking every pending upload that is missing for lost. A client may ask after a PUT whose outcome it does not know, and in
 the fault test that left rules stuck on files that had never been written.

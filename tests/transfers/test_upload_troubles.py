@@ -110,6 +110,18 @@ async def test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file(start, mon
     assert (await rig.file("f")).lost and not await rig.value("SELECT count(*) FROM whole_uploads")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upload-lost-before-any-copy")
+async def test_a_pending_upload_that_is_taken_before_it_was_ever_seen_is_a_lost_file(start):
+    rig = await start()
+    await rig.set("upload.window", "1s")
+    file, replica, own = await written(rig)
+    await answered_pending(rig, file, replica)
+    own.unlink()
+    await asyncio.sleep(1.1)
+    await unclaimed(rig, file)
+    assert await rig.value("SELECT state::text FROM dids") == "registered"
+
+
 async def test_an_upload_that_its_store_can_never_copy_ends_and_keeps_its_bytes(start, monkeypatch):
     rig = await start()
     await rig.set("upload.window", "1s")
