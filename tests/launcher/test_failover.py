@@ -10,8 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 
+import msgspec
 import psycopg
 import pytest
+from psycopg import sql
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher.ha.node import NODE_NAMES
@@ -91,6 +94,63 @@ def test_a_spare_that_is_ahead_of_the_new_primary_needs_no_rewind(cluster, nodes
     assert "Took the last WAL" in cluster.log(f"{standby}-patroni")
 
 
+def test_a_spare_that_is_past_the_fork_confirms_nothing(cluster, nodes, probe):
+    """It asks for the old timeline, and reports how far it came on that one. PostgreSQL compares positions alone."""
+    primary, standby, spare = nodes.settle()
+    connect = partial(psycopg.connect, autocommit=True)
+    replayed = "SELECT WHERE pg_last_wal_replay_lsn() >= %s"
+
+    def tries():
+        return cluster.log(f"{spare}-patroni").count("forked off current database system timeline")
+
+    with (
+        ExitStack() as later,
+        connect(nodes.admin_url(primary)) as old,
+        connect(nodes.admin_url(spare)) as third,
+        cluster.paused(f"{spare}-patroni"),  # Or it is rewound within seconds.
+    ):
+        old.execute("SELECT pg_switch_wal()")  # A standby that is past the segment of the fork is turned away.
+        probe.wait_for_writes()
+        with ExitStack() as promotion:
+            with cluster.paused(f"{primary}-patroni", standby):  # Too much for its socket's buffer.
+                [(end,)] = old.execute("SELECT pg_logical_emit_message(false, '', repeat('x', 14000000), true)")
+                cluster.wait_until(lambda: third.execute(replayed, [end]).rowcount)
+                later.enter_context(cluster.held(primary))
+                promotion.enter_context(cluster.paused(spare))  # So the standby cannot take the rest from it.
+            cluster.wait_until(lambda: cluster.primary() == standby)
+        before, enough = len(probe.acknowledged), tries() + 8
+        [(source,)], new = third.execute("SHOW primary_conninfo"), conninfo_to_dict(nodes.admin_url(standby))
+        follow = make_conninfo(source, **{key: new[key] for key in ("host", "port", "password")})  # As Patroni would.
+        third.execute(sql.SQL("ALTER SYSTEM SET primary_conninfo = {}").format(follow))
+        try:
+            third.execute("SELECT pg_reload_conf()")
+            cluster.wait_until(lambda: tries() >= enough)
+            assert (len(probe.acknowledged), nodes.view().synchronous) == (before, None)
+        finally:
+            third.execute("ALTER SYSTEM RESET primary_conninfo")
+            third.execute("SELECT pg_reload_conf()")
+
+
+def test_a_deposed_primary_does_not_take_over_from_a_successor_that_has_just_died(cluster, nodes, probe):
+    """Patroni records a new timeline in etcd a second or two after its first commits."""
+    primary, standby, _ = nodes.settle()
+    history, before = nodes.view().values.get("history", b"[]"), len(cluster.log(f"{primary}-patroni"))
+
+    def said(words):
+        return words in cluster.log(f"{primary}-patroni")[before:].lower()
+
+    with ExitStack() as later:
+        with cluster.paused(f"{primary}-patroni"):
+            cluster.wait_until(lambda: cluster.primary() == standby)
+            probe.wait_for_writes()
+            later.enter_context(cluster.held(standby, f"{standby}-watchdog"))
+            nodes.note("sync", msgspec.json.encode({"leader": standby, "quorum": 0, "sync_standby": None}))
+            nodes.note("history", history)
+            nodes.forget("leader")
+        cluster.wait_until(lambda: said("demoting self") or nodes.view().last_primary == primary)
+        assert nodes.view().last_primary == standby
+
+
 async def stale_answers(url):
     answers = []
     with closing(Database(url)) as database, suppress(TimeoutError):
@@ -146,7 +206,7 @@ def test_a_primary_that_loses_its_disk_between_standbys_hands_over_to_the_one_ah
         probe.wait_for_writes()
         with cluster.held(standby):
             cluster.wait_until(
-                lambda: cluster.sql("SHOW synchronous_standby_names") == [{"synchronous_standby_names": "*"}]
+                lambda: cluster.sql("SHOW synchronous_standby_names") == [{"synchronous_standby_names": "nobody"}]
             )
             with cluster.held(primary):
                 shutil.rmtree(cluster.directory.postgres_data(primary))

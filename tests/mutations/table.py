@@ -276,15 +276,27 @@ MUTATIONS = {
     ),
     # Which disk may lead, and which catalogue is served.
     "fence-from-the-start": Mutation(
-        "launcher/ha/patient_patroni.py",
-        '_ANY_STANDBY = "*"',
-        "_ANY_STANDBY = None",
+        "launcher/ha/confirming.py",
+        '_NOBODY = "nobody"',
+        '_NOBODY = ""',
         "launcher/test_stuck_processes.py::test_a_node_promoted_with_a_busy_checkpointer_waits_for_a_standby",
+    ),
+    "confirmed-past-the-fork": Mutation(
+        "launcher/ha/confirming.py",
+        '_NOBODY = "nobody"',
+        '_NOBODY = "*"',
+        "launcher/test_failover.py::test_a_spare_that_is_past_the_fork_confirms_nothing",
+    ),
+    "deposed-primary-leads": Mutation(
+        "launcher/ha/patient_patroni.py",
+        "ha.cluster.sync.is_empty or",
+        "ha.state_handler.is_primary() or ha.cluster.sync.is_empty or",
+        "launcher/test_failover.py::test_a_deposed_primary_does_not_take_over_from_a_successor_that_has_just_died",
     ),
     "promoted-unnamed": Mutation(
         "launcher/ha/patient_patroni.py",
-        "sync.matches(server.name, True)",
-        "True",
+        "if _is_named(ha):",
+        "if True:",
         "launcher/test_failover.py::test_a_standby_that_gets_the_lease_is_not_promoted_unless_it_is_named",
     ),
     "other-holder-silent": skipping(DISK_CHECK, "silent := sorted(others - answers.keys())", STEPPED_BACK),

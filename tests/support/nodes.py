@@ -24,6 +24,10 @@ class Nodes:
         [spare] = set(NODE_NAMES) - {view.leader, view.synchronous}
         return view.leader, view.synchronous, spare
 
+    def admin_url(self, name):
+        [address] = [each for each in self._node.group if each.name == name]
+        return self._node.admin_url(address)
+
     def grow_etcd(self):
         """Stores a megabyte. The members may die of it before they answer."""
 
