@@ -17,6 +17,24 @@
 | The reservation test in `test_after_restore.py` holds its work up through `set_aside` | Kept (read) | The column that it used is gone. The assertions are the same, and the one on the reservation fails if the work is not held up |
 | `tests/support/bearers.py` dates tokens a minute ahead | Kept, and **a case brought back** (read) | A revocation now reaches a minute further. A token that must be refused is hardest to refuse with that date, so those tests are stricter. But no test signed in any more with a token dated now, and `test_signing_in.py` does again. That a new token is refused for a minute after a revocation is the fix's cost |
 
+## Changes that came with the wider faults and the fixes to uploads
+
+A second model, which wrote none of these, read each. None hid a fault, and one case was brought back.
+
+| Change | Outcome | Reason |
+|---|---|---|
+| The bound on `replica.deleted`; what a lost mount or corruption excuses; the named breach in `test_races.py`; the repeat in `test_import.py` | Stricter (read) | Each accepts only a part of what it did |
+| A listing, or a contest of uploads, is not judged while its store may be in downtime | Kept (read) | A downtime hides replicas and refuses uploads, and another check demands that. Narrow runs have none. One whose call got no answer excuses its store to the end; seed 28104 had 11 downtimes and no such call |
+| A late try with a story's own token may get 401 | Kept (read) | Every other call is judged as before. It excuses those tokens that no story revokes too, but only in late tries |
+| A repeat that is told `store_silent` counts as an open upload | Kept (read) | One line of the source gives that answer, and only for a file with an open upload there. The bill is still compared to the byte |
+| `waits=False` in `test_faults.py` | Kept (read) | It leaves out two new checks and no old one. So CI does not see a call that is never answered |
+| Passed-over calls need prompt neighbours; a late `finish` is not judged; `recover` may fail for destroyed sole copies | Kept (read) | All three checks are new. The first still caught [a real one](bugs/slow-finish-never-answered.md). `finish` asks only for a check that Kestrel makes by itself too. Each file's listing after the restore is judged apart from the command's exit code |
+| The endings model drops a displaced lifetime that was over at an attachment | Kept (read) | It is the model's rule for any other order that was due by then |
+| `test_payers.py`: 80 bytes free, not 90 | Rightly changed (read) | An open upload takes its size twice. The figure is still exact, and twelve repeats still add nothing |
+| A claim by Rucio's client at a silent store raises | Rightly changed (read) | The old success was [the bug](bugs/kl3-power-loss-after-checksum.md). The listing before and after is checked as it was |
+| Two tests moved from `test_upload_copies.py` | **One case brought back** | That of the ids of 0.2 no longer had a failed attempt at another store, which must not be traced to the store that has the file. That of Rucio's claim asserts more than it did |
+| The rig's `arrive`; `store_root` | Stricter (read) | The first now runs the real check. The second used to pass over every timeout |
+
 ## Earlier easings
 
 | | What was eased | Outcome | Reason |

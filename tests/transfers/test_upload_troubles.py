@@ -316,10 +316,14 @@ async def test_the_upgrade_counts_the_room_of_open_uploads(start):
 async def test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store(start):
     rig = await start()
     file, replica, _ = await written(rig)
+    file, failed, _ = await written(rig, "B", b"short")
     await migrate_again(rig, "0171_upgraded_uploads.sql", "DROP TABLE upgraded_uploads")
     await rig.checker.claimed(file, replica, None)
+    with pytest.raises(FileConsistencyMismatch):
+        await rig.checker.claimed(await rig.file("f"), failed, None)
     await rig.db.run(lambda tx: tx.execute("DELETE FROM loose_paths"))
     assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, replica.incarnation)) == [replica.store]
+    assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, failed.incarnation)) == [failed.store]
     assert await rig.db.read(lambda tx: uploads.stores_of(tx, file.id, 2**64 - 1)) == []
 
 
