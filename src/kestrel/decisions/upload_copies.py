@@ -3,7 +3,7 @@
 from datetime import datetime, timedelta
 
 from kestrel.decisions.transitions import was_pending
-from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.files import LIVE, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.settings import RESTORED_AT, UPLOAD_WINDOW
 from kestrel.model.stores import Store
@@ -34,9 +34,12 @@ def rest(file: File, store: int) -> timedelta:
     return max(timedelta(), max(failed) + timedelta(seconds=2 ** min(len(failed) - 1, 16)) - file.seen_at)
 
 
+def is_wanted(file: File, upload: Replica) -> bool:
+    return file.state in LIVE and bool(file.still(upload)) and not file.verified(upload.store)
+
+
 def may_begin(file: File, upload: Replica) -> bool:
-    wanted = file.still(upload) and not file.verified(upload.store)
-    return bool(wanted) and not is_being_copied(file, upload.store)
+    return is_wanted(file, upload) and not is_being_copied(file, upload.store)
 
 
 def is_being_copied(file: File, store: int) -> bool:

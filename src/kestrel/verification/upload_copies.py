@@ -59,7 +59,7 @@ class UploadCopies:
             await self._require_on_disk(file, upload, by_verifier)
         latest: File | None = file
         for _ in range(LOOKS):
-            if not latest or not latest.still(upload) or latest.verified(upload.store):
+            if not latest or not upload_copies.is_wanted(latest, upload):
                 return Finding(file.id, upload, None)
             if rest := upload_copies.rest(latest, upload.store).total_seconds():
                 raise Later("Its copy within the store will be made again.", delay=min(rest, LONGEST_RETRY))
