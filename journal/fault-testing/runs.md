@@ -15,9 +15,11 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 28104 | `613d2e8` | 180 s, K = 0.4 | 104 | 71,128 | 0 | No breach before the restore. The same for 6 files, and resuming deletion then took their last copies (`restore-deletes-upload-in-copy`) |
 | 92002 | `3ad0b04` | As before, on the mended code, at a load of about 60 | 204 | 172,990 | 3 | No breach of P1 to P7, but **the run failed**: one `finish` was never answered while other writes were |
 | 28105 | `d9decd2` | 70 s, K = 0.4, only bare and corrupting stores, no restore | 15 | 32,171 | 0 | No breach, with no excuse for write-offs |
+| 28104 | `0c88241` | As before, with the restore's bug fixed | 104 | 70,895 | 0 | No breach. All 2,747 files were listed after the restore |
+| 92002 | `0c88241` | 335 s, K = 1, wide, at a load of 30 to 130 | 198 | 165,220 | 1,571 | **The run failed**: two breaches of "the last good copy stays", which were the checker's (below). No other, the restore included |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
-Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. Neither the check nor Kestrel was changed.
+Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
 
 The check of write-offs at first excused a store that sent wrong bytes, and so passed one such write-off under 28102. That was
 [a bug](../bugs/one-bad-read-permits-write-off.md), and the excuse is gone.
@@ -28,8 +30,13 @@ The checker was wrong four times. Each change was made after reading the calls, 
 - `kestrel recover` rightly fails for a sole copy that a story has destroyed.
 - A repeated start of an upload that is told that its store is silent counted as refused. Only a file with an open upload is told so.
 
+It was wrong a fifth time under the wide 92002. Twice a store sent wrong bytes while a new file's only upload was being checked. Kestrel told the client `failed`,
+gave the file up, and deleted the upload some 25 s later. The client's next upload came only after that, and since the name was then verified, the first counted
+as its last copy. But nothing had been verified, or answered `pending`. Such a path is now excused if its client heard only `failed`, its store was corrupting during that call,
+and the file was not yet known to be verified. Four planted cases hold it so. Judged again, the record has no breach. Nobody else has checked this change.
+
 Two breaches of earlier runs had never been traced, and their records are gone. One was "the last good copy stays", for an upload that was deleted and sent again
-under a new id. Seed 28101 had a breach of that shape, because the start of the upload was among its lost writes; we cannot show that the cause was the same. The other was
+under a new id. Seed 28101 had a breach of that shape, because the start of the upload was among its lost writes; the two above have it too, and we cannot show which cause it was. The other was
 a deletion that the feed did not tell of. No run here had that.
 
 ## On 40 VMs, at `3b1c7cc`

@@ -180,6 +180,20 @@ def _protected(h, file, moment):
     return in_a_dataset or any(rule.lives(moment, moment + h.slack) for rule in rules)
 
 
+def _failed_on_wrong_reads(h):
+    """The paths of uploads that a store garbled while they were checked, and whose client heard only `failed`."""
+    tickets = (call.answer[0] for call in h.calls["upload"] if call.done)
+    paths, heard = {ticket.get("attempt"): ticket.get("url") for ticket in tickets}, defaultdict(list)
+    for call in (call for call in h.calls["finish"] if call.done):
+        heard[paths.get(call.answer[0].get("attempt"))].append(call)
+    return {
+        path
+        for path, calls in heard.items()
+        if all(call.answer[0]["state"] == "failed" for call in calls)
+        and h.spells(calls[0].about["store"], ("corrupt",), calls[0].sent, calls[0].answered)
+    }
+
+
 def last_copies_stay(h):
     # A PUT that its client gave up on may go on to finish after Kestrel has found it short and refused it.
     given_up = {(call.about["store"], call.about["path"]) for call in h.calls["put"] if not call.done}
@@ -187,9 +201,10 @@ def last_copies_stay(h):
     windows = {
         call.answer[0].get("url"): h.soonest(call.sent, UPLOAD_WINDOW) for call in h.calls["upload"] if call.done
     }
+    garbled = _failed_on_wrong_reads(h)
     for file, copy in _deletions(h, sent_too=True):
         late = (copy.store, copy.path) in given_up or windows.get(copy.path, NEVER) < copy.written
-        if late and copy.deleted + h.slack < file.verified:
+        if (late or copy.path in garbled) and copy.deleted + h.slack < file.verified:
             continue
         if file.verified < NEVER and _protected(h, file, copy.deleted):
             moment = copy.deleted

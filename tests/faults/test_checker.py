@@ -94,6 +94,13 @@ def started_early(part):
     return [started, Fault("skew", part, "host", -9, 2, 7200), *earlier_upload(status=201)]
 
 
+def misread(*states, fault="corrupt"):
+    """That earlier upload was whole and in time, and its store had a fault while it was checked."""
+    started = call(-10, "upload", [{"error": None, "url": "run/0/f.1-early", "attempt": "e"}], **STORY[0].about)
+    told = [call(-2.9, "finish", [{"attempt": "e", "state": state}], file="f", store="A") for state in states]
+    return [started, Fault(fault, "store", "host", -3, 0.5, "A"), *earlier_upload(status=201), *told]
+
+
 def duplicate(store):
     error = {"ExceptionClass": "DuplicateRule", "details": {"rule": "r"}}
     return call(9, "add rule", [{"error": error}], **rule(9, "s", store).about)
@@ -253,6 +260,7 @@ def breaches(extra):
         [*moved(13), ok(13.5, "s")],
         earlier_upload(status=0),
         started_early("catalogue machine"),
+        misread("failed"),
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
@@ -318,6 +326,9 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P1", [Call("put", "put", {"file": "f", "store": "A", "path": PATHS["A"]}, 0.5, 1, 201)]),  # It is listed.
         ("P4", earlier_upload(status=201)),
         ("P4", started_early("service machine")),
+        ("P4", misread()),
+        ("P4", misread("pending", "failed")),
+        ("P4", misread("failed", fault="slow")),
         ("P4", late_deletion(pending=False)),
         ("P4", listed_and_deleted(50)),
         ("P4", [rule(0, "s", "A"), at_store(8, "delete", "A")]),
