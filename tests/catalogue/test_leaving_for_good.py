@@ -5,7 +5,10 @@ import pytest
 from kestrel.catalogue.admin import draining, handover
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.people import accounts
+from kestrel.catalogue.policy import subscriptions
 from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.subscriptions import Template
+from tests.catalogue.test_subscriptions import ruled
 from tests.support.rig import eventually
 from tests.support.rule_steps import add_as, change_store, locked_at, new_account, new_scope, retire, revising, sql
 
@@ -50,8 +53,48 @@ async def test_a_drain_that_moves_rules_lets_them_copy_from_where_the_data_went(
         await rig.until_on_disk("f", "AC")
         await eventually(lambda: sql(rig, "SELECT FROM drains WHERE emptied"))
         await rig.upload("later", "C", dataset="set")
-        await eventually(lambda: sql(rig, "SELECT FROM rules WHERE source_expression = '(B)|(C)'"), 10)
+        await eventually(lambda: sql(rig, "SELECT FROM rules WHERE source_expression = 'B|(C)'"), 10)
         await rig.until_on_disk("later", "AC")
+
+
+async def subscribe(rig, source):
+    templates = [Template("one at A"), Template("one at C", source_replica_expression=source)]
+    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "raw", filter={"pattern": "raw"}, rules=templates))
+
+
+async def test_a_subscriptions_only_source_is_removed_only_once_a_drain_has_widened_it(rig):
+    await subscribe(rig, "B")
+    with pytest.raises(UnsupportedOperation, match="subscription 'raw'"):
+        await store_removal.remove(rig.db, "B", rig.db.run)
+    await drain(rig, "B", "A")
+    await draining.advance(rig.db)
+    await store_removal.remove(rig.db, "B", rig.db.run)
+    await rig.create("raw1")
+    await ruled(rig)
+    assert set(await sql(rig, "SELECT source_expression FROM rules")) == {(None,), ("B|(A)",)}
+
+
+async def test_a_subscription_makes_no_rule_whose_source_matches_no_store(rig):
+    await change_store(rig, "B", attributes={"fast": "true"})
+    await subscribe(rig, "fast")
+    await change_store(rig, "B", attributes={})
+    await rig.create("raw1")
+    await ruled(rig)
+    assert await sql(rig, "SELECT source_expression FROM rules") == [(None,)]
+    [standing] = await rig.db.read(subscriptions.listed)
+    assert standing.waiting == 1 and "source 'fast'" in standing.error
+
+
+async def test_a_source_can_be_read_however_often_it_was_widened(rig):
+    await rig.create("set")
+    await rig.add_rule("set", "A", source_expression="(" * 32 + "B" + ")" * 32)
+    for n in range(10):
+        await change_store(rig, "C", attributes={f"refuge{n}": "true"})
+        await drain(rig, "B", f"refuge{n}")
+        await draining.advance(rig.db)
+    [(source,)] = await sql(rig, "SELECT source_expression FROM rules")
+    assert source.count("refuge") == 10
+    assert rig.db.grid.index.matching(source) == {rig.store("B").id, rig.store("C").id}
 
 
 async def test_a_cached_copy_that_a_drain_moves_a_rule_to_is_no_longer_the_caches_to_evict(rig):

@@ -9,17 +9,20 @@ from collections import defaultdict
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
+from itertools import product
 
 import msgspec
 import pytest
 
+from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.copies import files
+from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.lifecycle import deletion
 from kestrel.catalogue.policy import planning, revision, rules
 from kestrel.decisions import sparing, transitions
 from kestrel.decisions.dooming import Intent
 from kestrel.model.errors import DuplicateRule
-from kestrel.model.files import DidKind, ReplicaState
+from kestrel.model.files import DISCARDED, DidKind, ReplicaState
 from kestrel.model.rules import Grouping
 from tests.support.orders import DAY
 from tests.support.rule_steps import add_as, change_store, expire, new_account, pass_time, revising, settle, sql
@@ -80,6 +83,16 @@ class World:
 
         for store in self.rig.db.grid.stores:
             await self.rig.db.run(partial(work, store=store))
+
+    async def forget_discarded(self):
+        async def work(tx):
+            async with files.hold(tx, self.ids) as held:
+                for file in held.values():
+                    for replica in file.replicas:
+                        if replica.state in DISCARDED:
+                            file.forget(replica)
+
+        await self.rig.db.run(work)
 
     def _named(self, stores):
         return {self.rig.db.grid.stores[store].name for store in stores}
@@ -149,6 +162,85 @@ async def one_history(rig, seed):
 async def test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had(rig, first):
     for seed in range(first, first + 15):
         await one_history(rig, seed)
+
+
+async def drain(rig, world, name):
+    """As far as it gets."""
+    await rig.db.run(lambda tx: draining.start(tx, name, None, move_rules=True, dead=False))
+    await rig.db.refresh_grid()
+    await settle(rig)
+    for _ in range(2):
+        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await draining.advance(rig.db)
+    await world.copy()
+    await world.reap()
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+@pytest.mark.parametrize("leaver", ["live", "ended", "ended, store removed", "ended, no quota", "ended, too wide"])
+@pytest.mark.parametrize("where", ["T", "type=tape"])
+async def test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies(
+    rig, monkeypatch, grouping, leaver, where
+):
+    """One rule has its copy at T, which is drained, and another has one at U. The erasure ends one of them."""
+    worlds, bob = [], await new_account(rig, "bob", {"*": None})
+    for other in Grouping:
+        worlds.append(world := await World(rig, f"beside-{other}").fill(3))
+        at_t, at_u = (bob, rig.author.account) if leaver == "live" else (rig.author.account, bob)
+        rule = await add_as(rig, at_t, f"box.{world.name}", "T", grouping=grouping)
+        await add_as(rig, at_u, f"box.{world.name}", "U", grouping=other)
+        await world.copy()
+        await rig.db.run(revising(rule, where=where))
+        await erase(rig, f"box.{world.name}")
+    world.ids = [id_ for one in worlds for id_ in one.ids]
+    await settle(rig)
+    await drain(rig, world, "T")
+    if leaver.endswith("removed") and where != "T":
+        await world.forget_discarded()
+        await store_removal.remove(rig.db, "T", rig.db.run)
+        await rig.db.refresh_grid()
+    elif leaver.endswith("quota"):
+        await rig.set_quota("*", 0)
+    elif leaver.endswith("wide"):
+        await sql(rig, "DELETE FROM ended_placements")
+        monkeypatch.setattr(planning, "MOST_UNITS", 0)
+    for one in worlds:
+        await undo(rig, f"box.{one.name}")
+    await settle(rig)
+    await rig.set_quota("*", None)
+    await world.retry_stuck()
+    await (drain(rig, world, "T") if where == "T" else world.copy())
+    assert [stores & {*TAPES} for stores in await world.copies()] == [{"U", "SLOW"}] * 9
+
+
+@pytest.mark.parametrize("groupings", list(product(Grouping, repeat=2)), ids="-".join)
+async def test_rules_that_come_back_from_two_drained_stores_keep_apart(rig, groupings):
+    world = await World(rig).fill(2)
+    for store, grouping in zip("TU", groupings, strict=True):
+        rule = await rig.add_rule("box.set", store, grouping=grouping)
+        await world.copy()
+        await rig.db.run(revising(rule, where=f"{store}|SLOW|A"))
+    await erase(rig, "box.set")
+    await settle(rig)
+    for store in "TU":
+        await change_store(rig, store, draining=True)
+    await undo(rig, "box.set")
+    await world.copy()
+    await world.reap()
+    assert await world.copies() == [{"A", "SLOW"}] * 2
+
+
+async def test_a_drain_names_the_rule_that_came_back_and_still_keeps_a_copy(rig):
+    world, rule = await moving_from_t_to_u(rig)
+    await world.copy(lambda file, store: False)
+    for step in (erase, undo):
+        await step(rig, "set")
+        await settle(rig)
+    await rig.db.run(lambda tx: draining.start(tx, "T", None, move_rules=True, dead=False))
+    for _ in range(2):
+        await draining.advance(rig.db)
+    report = await rig.db.read(lambda tx: drain_reports.report(tx, "T"))
+    assert [(group.cause, group.rule) for group in report.groups] == [("rule", rule.hex)]
 
 
 async def moving_from_t_to_u(rig, **options):
@@ -231,15 +323,17 @@ async def as_of_the_last_release(rig):
     await sql(rig, "DELETE FROM former_locks")
 
 
-@pytest.mark.parametrize("record", ["new", "of 0.2"])
+@pytest.mark.parametrize("record", ["new", "of 0.2", "of 0.2, erased again"])
 async def test_a_rule_comes_back_with_the_time_that_it_had_left(rig, record):
     await World(rig).fill(1)
     request = rig.request("set", "T", lifetime=3)
     await rig.db.run(lambda tx: rules.add(tx, [request]))
     await erase(rig, "set")
-    if record == "of 0.2":
+    if record != "new":
         await as_of_the_last_release(rig)
     await sql(rig, "SELECT pg_sleep_until(expires_at) FROM rules")
+    if record.endswith("again"):
+        await erase(rig, "set")
     assert (await undo(rig, "set")).restored_rules == [request.uuid.hex]
     [(left,)] = await sql(rig, "SELECT expires_at - created_at FROM rules WHERE NOT ended")
     assert timedelta() < left < timedelta(seconds=3)

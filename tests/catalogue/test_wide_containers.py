@@ -105,6 +105,21 @@ async def test_a_drain_redirects_a_large_rule_in_parts(rig, wide, monkeypatch):
     assert await locks(rig) == {"C"}
 
 
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
+@pytest.mark.parametrize(("quota", "moves"), [({}, False), ({"C": 41}, False), ({"C": 42}, True)])
+async def test_a_drain_redirects_a_large_rule_just_if_it_fits_the_quota(rig, wide, monkeypatch, grouping, quota, moves):
+    await add_as(rig, await new_account(rig, "ben", {"A": None} | quota), "all", "A", grouping=grouping)
+    await rig.evaluate()
+    monkeypatch.setattr(planning, "MOST_REPLACED", 2)
+    await rig.db.run(lambda tx: draining.start(tx, "A", "C", move_rules=True, dead=False))
+    await settle(rig)
+    for _ in range(2):
+        await draining.advance(rig.db)
+    await rig.evaluate()
+    assert await sql(rig, "SELECT clauses -> 0 ->> 'expression' FROM rules") == [("C" if moves else "A",)]
+    assert await locks(rig) == {"C" if moves else ""}
+
+
 async def test_the_units_of_containers_are_read_by_themselves_and_only_so_many(rig, wide, monkeypatch):
     together, as_columns = [], questions._as_columns
     monkeypatch.setattr(questions, "_as_columns", lambda queries: together.extend(queries) or as_columns(queries))

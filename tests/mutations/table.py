@@ -58,6 +58,12 @@ MUTATIONS = {
         "rule in self._was",
         "catalogue/test_undo_model.py::test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had",
     ),
+    "ended-rules-avoided": Mutation(
+        "catalogue/policy/neighbours.py",
+        "draining.as_locks(records.values())",
+        "draining.as_locks(())",
+        "catalogue/test_undo_model.py::test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies",
+    ),
     "earlier-record-kept": skipping(
         "catalogue/policy/former_locks.py",
         "rule in self._had_come_back",

@@ -38,12 +38,27 @@ class Departure(NamedTuple):
     began: datetime
 
 
-def taken(found: Iterable[File], rule: int, store: int, departures: Mapping[int, Departure]) -> set[int]:
-    """Where other rules keep copies of their own. A rule that moved there would share one, and leave a copy fewer."""
+def as_locks(former: Iterable[Collection[int]]) -> list[Lock]:
+    """Stand-ins for the locks that an undo would give back, given each rule's stores. Their rules' ids are negative."""
+    return [Lock(-n, store, 0) for n, stores in enumerate(former, 1) for store in stores]
+
+
+def taken(
+    found: Iterable[File],
+    rule: int,
+    store: int,
+    departures: Mapping[int, Departure],
+    former: Mapping[int, Iterable[Collection[int]]] = {},
+) -> set[int]:
+    """Where other rules keep copies of their own. A rule that moved there would share one, and leave a copy fewer.
+
+    `former` is by file, as for `as_locks`.
+    """
     stores: set[int] = set()
     for file in found:
-        sharing = {rule} | {lock.rule for lock in file.locks if lock.store == store and not _has_more(file, lock)}
-        others = (lock for lock in file.locks if lock.rule not in sharing and lock.store > 0 and not lock.leaving)
+        locks = [*file.locks, *as_locks(former.get(file.id, ()))]
+        sharing = {rule} | {lock.rule for lock in locks if lock.store == store and not _has_more(locks, lock)}
+        others = (lock for lock in locks if lock.rule not in sharing and lock.store > 0 and not lock.leaving)
         stores.update(lock.store for lock in others if not _went_ahead(lock, {store}, departures, since_when(file)))
     return stores
 
@@ -61,9 +76,9 @@ def _went_ahead(
     return lock.store not in since or ((made := since[lock.store]) is not None and made >= departure.began)
 
 
-def _has_more(file: File, lock: Lock) -> bool:
+def _has_more(locks: Iterable[Lock], lock: Lock) -> bool:
     """Whether its rule asks for several copies of the file."""
-    return sum(other.rule == lock.rule and not other.leaving for other in file.locks) > 1
+    return sum(other.rule == lock.rule and not other.leaving for other in locks) > 1
 
 
 def beside(

@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from kestrel.model.errors import InvalidObject, KestrelError
+from kestrel.model.errors import InvalidObject, InvalidRSEExpression, KestrelError
 from kestrel.model.grid import Grid
 from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Terms
 from kestrel.model.sentences import Sentence, parse_sentence
@@ -73,6 +73,8 @@ class Subscription:
 
     def meaning(self, template: Template, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
         """Words that name a store which has gone mean what they did. It is no longer among their choices."""
+        if (source := template.source_replica_expression) and not grid.index.matching(source):
+            raise InvalidRSEExpression(f"No store matches the source {source!r}, so its rules could never copy a file.")
         try:
             return template.meaning(grid, now)
         except KestrelError:

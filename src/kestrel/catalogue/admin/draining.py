@@ -22,12 +22,13 @@ from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import drift, limits, neighbours, pending, revision, rules
+from kestrel.catalogue.policy import drift, former_locks, limits, neighbours, pending, revision, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Item, Share
 from kestrel.decisions import draining
 from kestrel.decisions.dooming import FOR_UNDO
 from kestrel.decisions.draining import Cause, Remainder
+from kestrel.decisions.sparing import stuck_rules, waiting_rules
 from kestrel.model.errors import (
     DuplicateRule,
     InsufficientTargetRSEs,
@@ -166,11 +167,15 @@ async def _widen_sources(tx: Tx, drain: Drain) -> bool:
     if all(tx.grid.stores[id_].draining for id_ in tx.grid.index.matching(drain.destination)):
         return False
     pinned = partial(draining.pins, store=drain.store, grid=tx.grid)
+
+    def widened(source: str) -> str:
+        return f"{source}|({drain.destination})"  # It is read from left to right, so it nests no deeper each time.
+
     found = await rule_sources.some_rules(tx, pinned, SOURCES_A_PASS)
     for id_, _ in found:
         if (rule := await revision.take(tx, id_)) and (source := rule.terms.source_expression) and pinned(source):
-            await revision.redirect_source(tx, rule, f"({source})|({drain.destination})")
-    return bool(found)
+            await revision.redirect_source(tx, rule, widened(source))
+    return await rule_sources.widen_subscriptions(tx, pinned, widened) or bool(found)
 
 
 async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:
@@ -234,7 +239,12 @@ async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | No
         if await pending.could_lock(tx, datasets):
             return None
         found = (await files.look(tx, ids)).values()  # With what that work has just done.
-        return draining.taken(found, rule, store, await neighbours.departures(tx, (file.locks for file in found)))
+        gone = await neighbours.departures(tx, (file.locks for file in found))
+        records = await former_locks.of(tx, ids, awaited=True)
+        former = {id_: [had for uuid, had in record.items() if uuid != own] for id_, record in records.items()}
+        return draining.taken(found, rule, store, gone, former)
+
+    own = await db.read(lambda tx: tx.value(SQL.uuid, rule))
 
     if (taken := await db.read(partial(among, ids=[did]))) is None:  # It may be a file itself.
         return None
@@ -272,6 +282,11 @@ async def _sort(tx: Tx, store: int, found: Collection[File], moves: set[int]) ->
     causes = {file.id: draining.remainder(file, store, tx.grid, moves) for file in found}
     for id_ in await orders.doomed(tx, [id_ for id_, why in causes.items() if why.cause is Cause.LAST_COPY]):
         causes[id_] = Remainder(Cause.ERASING)
+    going = (file for file in found if causes[file.id].cause is Cause.DELETING and store in file.holders)
+    unmet = {file.id: waiting_rules(file) | stuck_rules(file) for file in going}
+    for id_, had in (await former_locks.needed_by(tx, unmet)).items():
+        if keeping := [rule for rule, former in had.items() if store in former]:
+            causes[id_] = Remainder(Cause.RULE, min(keeping))
     remains = defaultdict(list)
     for file in found:
         remains[causes[file.id]].append(file)

@@ -84,3 +84,6 @@ UPDATE drains SET redirects = redirects + 1 WHERE store = $1;
 -- name: hasten_deletions
 UPDATE tasks SET due = now() WHERE id = ANY(ARRAY(
     SELECT id FROM tasks WHERE job = 'reap' AND holder IS NULL AND store = $1 AND error = $2 FOR NO KEY UPDATE SKIP LOCKED));
+
+-- name: uuid
+SELECT uuid FROM rules WHERE id = $1;

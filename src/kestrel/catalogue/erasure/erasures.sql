@@ -13,7 +13,10 @@ ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $
 WHERE e.stage <> 'final' RETURNING now() + $6;
 
 -- name: begin
-UPDATE erasures e SET ended = e.ended || new.ended::jsonb, asked_at = now(),
+-- Of the rules that 0.2 ended, only `asked_at` has told when.
+UPDATE erasures e SET asked_at = now(),
+    ended = (SELECT coalesce(jsonb_agg(jsonb_build_object('ended_at', e.asked_at) || rule ORDER BY n), '[]')
+             FROM jsonb_array_elements(e.ended) WITH ORDINALITY old (rule, n)) || new.ended::jsonb,
     dated = CASE cause WHEN 'lifetime' THEN due ELSE dated END
 FROM unnest($1::bigint[], $2::text[]) new (did, ended) WHERE e.did = new.did AND e.did = ANY($1);
 

@@ -1,10 +1,11 @@
-"""Finds the rules that name a source, for when its stores leave."""
+"""Finds the rules and subscriptions that name a source, for when its stores leave."""
 
 from collections.abc import Callable
 from uuid import UUID
 
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
 
@@ -14,3 +15,17 @@ async def some_rules(tx: Tx, concerned: Callable[[str], bool], most: int) -> lis
     if expression := next(filter(concerned, await tx.column(SQL.expressions)), None):
         return [(id_, uuid) for id_, uuid in await tx.rows(SQL.rules, expression, most)]
     return []
+
+
+async def subscriptions(tx: Tx, concerned: Callable[[str], bool]) -> list[tuple[str, str]]:
+    """The owner and name of each."""
+    return [(owner, name) for _, owner, name, _, source in await tx.rows(SQL.of_subscriptions) if concerned(source)]
+
+
+async def widen_subscriptions(tx: Tx, concerned: Callable[[str], bool], widened: Callable[[str], str]) -> bool:
+    """Returns whether there were any."""
+    found = [row for row in await tx.rows(SQL.of_subscriptions) if concerned(row[-1])]
+    for id_, _, name, position, source in found:
+        await tx.execute(SQL.set_of_subscription, id_, position, source, widened(source))
+        tx.events.append(Event("subscription.changed", detail=f"{name}: source {source} -> {widened(source)}"[:1000]))
+    return bool(found)

@@ -62,7 +62,16 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
             locks=locks,
             rules=rules,
         )
-    for _, rule in await rule_sources.some_rules(tx, lambda source: {*tx.grid.index.matching(source)} == {store.id}, 1):
+
+    def only_here(source: str) -> bool:
+        return {*tx.grid.index.matching(source)} == {store.id}
+
+    for owner, name in await rule_sources.subscriptions(tx, only_here):
+        raise UnsupportedOperation(
+            f"The rules of {owner}'s subscription {name!r} may copy only from {store.name}, and could never make a "
+            "copy again. Drain it with --move-rules, or give the subscription another source."
+        )
+    for _, rule in await rule_sources.some_rules(tx, only_here, 1):
         raise UnsupportedOperation(
             f"Some rules may copy only from {store.name}, and could never make or replace a copy again. Drain it with "
             f"--move-rules, or give each another source, as in: kestrel rule update {rule.hex} --source STORES"

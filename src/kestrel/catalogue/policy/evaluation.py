@@ -104,9 +104,11 @@ class _Coverage:
             for did, stores in row["covered"]:
                 above[did][rule.id] = rule.stores if stores is None else tuple(stores)
         tx.stirred.update(found)
-        former = await FormerLocks.read(tx, held.values(), found, releasing=bool(everything or named - found.keys()))
+        releasing, drains = bool(everything or named - found.keys()), neighbours.draining_stores(tx.grid)
+        moving = any(rule.each_file_alone and (drains or rule.avoid) for rule in found.values())
+        former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=moving)
         coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held), former)
-        if coverage._draining and any(rule.each_file_alone for rule in found.values()):
+        if drains and any(rule.each_file_alone or rule.came_back for rule in found.values()):
             coverage._departures = await neighbours.departures(tx, (file.locks for file in held.values()))
         if any(rule.stores is None for rule in found.values()):
             await coverage._place_new_datasets(tx, held.values())
@@ -143,10 +145,11 @@ class _Coverage:
                 self._move(rule, replace(unit, current=old, paid=paid, taken=beside), left[rule.account])
                 continue
             before = self._as_before(rule, filter(unit.complete_at, unit.present), awaited[dataset])
-            had = (
-                (self._former.stores(file, rule) for file in held if dataset in file.datasets) if rule.came_back else ()
-            )
-            unit = replace(unit, current=set[int]().union(*had), awaited=before or awaited[dataset])
+            own = [file for file in held if dataset in file.datasets] if rule.came_back else []
+            had = set[int]().union(*(self._former.stores(file, rule) for file in own))
+            unit = replace(unit, current=had, awaited=before or awaited[dataset])
+            if closed := had - self._placer(rule).stores.keys():
+                unit = replace(unit, taken=self._taken(rule, ((file, file.locks) for file in own), had, closed))
             if stores := self._choose_beside_others(rule, unit, left[rule.account]):
                 awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
@@ -218,16 +221,10 @@ class _Coverage:
             self._purse.free_up(rule, set(kept) - held, size)  # If the rule has changed hands.
             return kept
         self._purse.free_up(rule, set(reserved_at) - held, size)
-        if left := current & {*self._draining, *(rule.avoid if rule.redirected else ())}:
-            had = [Lock(rule.id, store, rule.account) for store in regained]
-            others = (
-                draining.beside(
-                    relocking.locks_of(file) + had, rule.id, left, self._departures, draining.since_when(file)
-                )
-                for file in lot
-            )
-            taken = {lock.store for locks in others for lock in locks or ()}
-            unit = replace(unit, taken=taken | self._former.of_others(lot[0], rule, left))
+        closed = regained - placer.stores.keys()
+        if left := current & {*self._draining, *closed, *(rule.avoid if rule.redirected else ())}:
+            locks = ((file, relocking.locks_of(file)) for file in lot)
+            unit = replace(unit, taken=self._taken(rule, locks, regained, left))
         elif regained:
             unit = replace(unit, taken=self._former.of_others(lot[0], rule, regained))
         leaving = [store for store in held if store in rule.avoid or store not in placer.stores]
@@ -235,6 +232,20 @@ class _Coverage:
         chosen = self._choose(rule, unit)
         self._purse.refund_unmet(rule.account, lot, leaving, undo=True)
         return chosen
+
+    def _taken(
+        self, rule: Rule, found: Iterable[tuple[File, Iterable[Lock]]], had: Collection[int], left: Collection[int]
+    ) -> set[int]:
+        """Where other rules have or had separate copies. `had` are the rule's own former stores."""
+        own, taken = [Lock(rule.id, store, rule.account) for store in had], set[int]()
+        for file, locks in found:
+            others = draining.beside([*locks, *own], rule.id, left, self._departures, draining.since_when(file))
+            taken.update((lock.store for lock in others or ()), self._former.of_others(file, rule, left))
+            for route in self._routes(file).values():  # Those that came back with it may have no locks yet.
+                for other, stores in ((self._rules[id_], stores) for id_, stores in route.items() if id_ != rule.id):
+                    if other.came_back and self._former.stores(file, other).isdisjoint(left):
+                        taken.update(stores or ())
+        return taken
 
     def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
         return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did

@@ -31,27 +31,29 @@ async def keep(tx: Tx, ids: Collection[int]) -> None:
     await tx.execute(SQL.begin, list(ids))
 
 
-async def of(tx: Tx, files: Collection[int]) -> dict[int, Record]:
+async def of(tx: Tx, files: Collection[int], *, awaited: bool = False) -> dict[int, Record]:
+    """With `awaited`, only of the rules that may yet return to them. Some of the stores may have been removed."""
     found: dict[int, Record] = defaultdict(dict)
-    for file, rule, stores in await tx.rows(SQL.of_files, list(files)) if files else ():
-        found[file][rule] = frozenset(tx.grid.stores.keys() & stores)
+    for file, rule, stores in await tx.rows(SQL.of_files, list(files), awaited) if files else ():
+        found[file][rule] = frozenset(stores)
     return found
 
 
 async def still_needed(tx: Tx, unmet: Mapping[int, Collection[int]]) -> dict[int, frozenset[int]]:
-    """For each file, where those of its unmet rules that have come back had it. With no record, that is any tape."""
+    return {file: frozenset[int]().union(*had.values()) for file, had in (await needed_by(tx, unmet)).items()}
+
+
+async def needed_by(tx: Tx, unmet: Mapping[int, Collection[int]]) -> dict[int, dict[int, frozenset[int]]]:
+    """For each file, where each of its unmet rules that has come back had it. With no record, that is any tape."""
     back = {row["id"]: rules.from_row(row) for row in await tx.rows(SQL.came_back, list(set().union(*unmet.values())))}
-    records = await of(tx, unmet)
+    records = await of(tx, unmet if back else ())
 
     def had(file: int, rule: Rule) -> frozenset[int]:
         unrecorded = rule.came_back and rule.came_back.unrecorded
         allowed = tx.grid.index.matching(rule.terms.expression) if unrecorded else ()
         return frozenset(id_ for id_ in allowed if tx.grid.stores[id_].tape).union(records[file].get(rule.uuid, ()))
 
-    return {
-        file: frozenset[int]().union(*(had(file, back[id_]) for id_ in ids if id_ in back))
-        for file, ids in unmet.items()
-    }
+    return {file: {id_: had(file, back[id_]) for id_ in ids if id_ in back} for file, ids in unmet.items()}
 
 
 async def forget(tx: Tx) -> bool:
@@ -70,15 +72,18 @@ class FormerLocks:
     def __init__(self, tx: Tx, ended: Sequence[asyncpg.Record], records: Mapping[int, Record]) -> None:
         self._tx, self._records = tx, records
         self._was: dict[int, UUID] = {id_: was for id_, was, _ in ended}
+        self._released: dict[int, Record] = defaultdict(dict)  # In this evaluation, and so not on record yet.
         self._had_come_back = {id_ for id_, _, back in ended if back}
 
     @classmethod
-    async def read(cls, tx: Tx, files: Collection[File], live: Mapping[int, Rule], *, releasing: bool) -> "FormerLocks":
+    async def read(
+        cls, tx: Tx, files: Collection[File], live: Mapping[int, Rule], *, releasing: bool, moving: bool
+    ) -> "FormerLocks":
         back = any(rule.came_back for rule in live.values())
         locks = frozenset[Lock]().union(*{file.locks for file in files}) if back or releasing else ()
         others = list({lock.rule for lock in locks} - live.keys())
         ended = await tx.rows(SQL.ended_by_erasure, others) if others else []
-        return cls(tx, ended, await of(tx, [file.id for file in files] if back else ()))
+        return cls(tx, ended, await of(tx, [file.id for file in files] if back or moving else (), awaited=not back))
 
     def likeness(self, file: File) -> Hashable:
         record = self._records.get(file.id)
@@ -88,6 +93,7 @@ class FormerLocks:
         if rule in self._was and (own := [lock.store for lock in alike[0].locks if lock.rule == rule]):
             stores = array_text([store for store in own if store > 0])
             for file in alike:
+                self._released[file.id][self._was[rule]] = frozenset(store for store in own if store > 0)
                 unmet = rule in self._had_come_back and rule in waiting_rules(file) | stuck_rules(file)
                 self._tx.defer(SQL.note, [(file.id, self._was[rule], stores, unmet)])
 
@@ -101,7 +107,7 @@ class FormerLocks:
 
     def of_others(self, file: File, rule: Rule, shared: Collection[int]) -> set[int]:
         """Where other rules had the file, but for those that had it at one of the `shared` stores."""
-        had = self._records.get(file.id, {}).items()
+        had = (self._records.get(file.id, {}) | self._released.get(file.id, {})).items()
         return set[int]().union(*(stores for uuid, stores in had if uuid != rule.uuid and stores.isdisjoint(shared)))
 
     def give_back(self, alike: list[File], rule: Rule) -> None:

@@ -9,7 +9,7 @@ SELECT id, was, came_back IS NOT NULL FROM rules WHERE id = ANY($1::bigint[]) AN
 SELECT * FROM rules WHERE id = ANY($1::bigint[]) AND came_back IS NOT NULL;
 
 -- name: of_files
-SELECT file, rule, stores FROM former_locks WHERE file = ANY($1::bigint[]);
+SELECT file, rule, stores FROM former_locks WHERE file = ANY($1::bigint[]) AND (NOT $2 OR may_return(rule));
 
 -- name: note
 -- A rule that had come back and was not met still needed the copies of its earlier record.

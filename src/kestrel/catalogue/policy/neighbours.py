@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
+from uuid import UUID
 
 from kestrel.catalogue.copies import packing
 from kestrel.catalogue.db.statements import statements_beside
@@ -50,22 +51,49 @@ async def taken(
 ) -> dict[int, set[int]]:
     """For each unit of which the rule has a copy at a store in `left`. Other rules' choices count like their locks.
 
+    So do the former locks of rules that an erasure has ended, its own included if it has come back.
     With `briefly` it raises Lengthy, rather than keep the turn from other rules for long.
     """
-    if not (left and units):
+    if not (units and (left or rule.came_back)):
         return {}
     if briefly and len(units) > MOST_READ:
         raise Lengthy("It has too many datasets.")
-    rows = await tx.rows(SQL.locks, list(units), max(1, MOST_READ // len(units)))
+    return await _taken(tx, rule.id, rule.uuid, units, left, briefly=briefly)
+
+
+async def of_returning(
+    tx: Tx, uuid: UUID, units: Collection[int], had: Collection[int], left: Collection[int]
+) -> dict[int, set[int]]:
+    """`taken`, for a rule that is about to be stated again. It `had` these units at stores of which some are `left`."""
+    return await _taken(tx, 0, uuid, units, left, had=had)
+
+
+async def _taken(
+    tx: Tx,
+    id_: int,
+    uuid: UUID,
+    units: Collection[int],
+    left: Collection[int],
+    *,
+    had: Collection[int] = (),
+    briefly: bool = False,
+) -> dict[int, set[int]]:
+    rows = await tx.rows(SQL.locks, list(units), max(1, MOST_READ // len(units)), bool(had))
     gone = await departures(tx, (packing.unpack_locks(row["locks"]) for row in rows))
     found: dict[int, set[int]] = {}
     pairs_found = 0
     others: dict[int, set[int]] = defaultdict(set)
-    async for packed, older, ids in tx.paced(rows):
-        if (locks := draining.beside(packing.unpack_locks(packed), rule.id, left, gone, dict.fromkeys(older))) is None:
+    async for packed, older, former, ids in tx.paced(rows):
+        records = dict(map(tuple, former))
+        before = {*had, *records.pop(uuid, ())}
+        known = [*packing.unpack_locks(packed), *draining.as_locks(records.values())]
+        known += (Lock(id_, store, 0) for store in before)
+        closed = {*left, *(store for store in before if store not in tx.grid.stores)}
+        if (locks := draining.beside(known, id_, closed, gone, dict.fromkeys(older))) is None:
             continue
-        own = {lock.store for lock in packing.unpack_locks(packed) if lock.rule == rule.id}
-        strangers = {lock.rule for lock in locks if lock.rule not in gone or gone[lock.rule].store not in own}
+        own = {lock.store for lock in known if lock.rule == id_}
+        live = {lock.rule for lock in locks if lock.rule > 0}
+        strangers = {other for other in live if other not in gone or gone[other].store not in own}
         for unit in ids:
             found.setdefault(unit, set()).update(lock.store for lock in locks if lock.store > 0)
             others[unit].update(strangers)

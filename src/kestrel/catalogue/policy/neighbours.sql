@@ -1,13 +1,16 @@
 -- name: locks
 -- The different sets of locks on the first $2 files of each unit, which is a dataset or a file.
--- With each, the stores whose copies are older than the latest drain.
-SELECT locks, older, array_agg(DISTINCT unit) FROM unnest($1::bigint[]) unit,
+-- With each, the stores whose copies are older than the latest drain, and the former locks of rules that may return.
+-- With $3 it is those of all rules, for an undo that has yet to state its rules.
+SELECT locks, older, former, array_agg(DISTINCT unit) FROM unnest($1::bigint[]) unit,
     LATERAL ((SELECT file FROM contents WHERE dataset = unit ORDER BY file LIMIT $2) UNION ALL SELECT unit) c,
     LATERAL (SELECT locks, ARRAY(
                  SELECT store FROM unpacked_replicas(replicas) WHERE state = 'available'
-                     AND (verified_at >= (SELECT max(began) FROM drains)) IS NOT TRUE) AS older
+                     AND (verified_at >= (SELECT max(began) FROM drains)) IS NOT TRUE) AS older,
+                 ARRAY(SELECT (rule, stores) FROM former_locks WHERE file = c.file AND ($3 OR may_return(rule))
+                       ORDER BY rule) AS former
              FROM file_states WHERE file = c.file OFFSET 0) f
-GROUP BY locks, older;
+GROUP BY locks, older, former;
 
 -- name: departures
 -- Of a rule that leaves two stores, nobody can tell which of them a new copy stands for.

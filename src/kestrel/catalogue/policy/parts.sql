@@ -2,7 +2,11 @@
 UPDATE rules SET in_parts = $2 WHERE id = $1;
 
 -- name: totals
-SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'rule' AND subject = $1;
+-- Of all its locks, and of those with the status $2.
+SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint,
+    coalesce(sum(files) FILTER (WHERE part = $2), 0)::bigint, coalesce(sum(bytes) FILTER (WHERE part = $2), 0)::bigint,
+    EXISTS (SELECT FROM pending WHERE rule = $1)
+FROM counters WHERE kind = 'rule' AND subject = $1;
 
 -- name: some_datasets
 SELECT did FROM (SELECT did FROM beneath($1) LIMIT $3) first

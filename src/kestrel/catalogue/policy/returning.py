@@ -1,9 +1,11 @@
 """Places a rule that an undo or a lapse states again. It goes back to where it was, since copies were kept there."""
 
+from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import replace
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import planning
+from kestrel.catalogue.policy import neighbours, planning
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.decisions.plans import Plan
@@ -11,14 +13,34 @@ from kestrel.decisions.returning import likeliest
 from kestrel.model.rules import CameBack, Grouping, RuleRequest
 
 
-async def plan(tx: Tx, subject: planning.Subject, budget: Budget, placer: Placer, request: RuleRequest) -> Plan:
-    """Its old stores come before a reservation, since its ended self may still be using the quota there."""
+async def plan(
+    tx: Tx,
+    subject: planning.Subject,
+    budget: Budget,
+    placer: Placer,
+    request: RuleRequest,
+    earlier: Sequence[tuple[RuleRequest, Plan]],
+) -> Plan:
+    """Its old stores come before a reservation, since its ended self may still be using the quota there.
 
+    Where it cannot go back it keeps off other rules' copies. The `earlier` ones have just come back to the same DID.
+    """
     came_back = request.came_back or CameBack()
+    displaced: dict[Stores, list[int]] = defaultdict(list)
+    async for unit in tx.paced(subject.units):
+        if not placer.stores.keys() >= set(had := _had(request, unit.id)):
+            displaced[had].append(unit.id)
+    taken: dict[int, set[int]] = {}
+    for had, ids in displaced.items():
+        left = set(had) - placer.stores.keys()
+        taken |= await neighbours.of_returning(tx, request.uuid, ids, had, left)
+        async for id_ in tx.paced(ids):
+            apart = (made for other, made in earlier if left.isdisjoint(_had(other, id_)))
+            taken.setdefault(id_, set()).update(*(made.stores or made.placements.get(id_, ()) for made in apart))
 
     def as_before(unit: Unit) -> Unit:
-        if stores := request.stores or (request.placements or {}).get(unit.id):
-            return replace(unit, current=stores, taken=came_back.taken)
+        if stores := _had(request, unit.id):
+            return replace(unit, current=stores, taken={*came_back.taken, *taken.get(unit.id, ())})
         complete = filter(unit.complete_at, unit.present)
         return replace(unit, awaited=likeliest(complete, (), came_back, placer, tx.grid))
 
@@ -37,6 +59,10 @@ async def plan(tx: Tx, subject: planning.Subject, budget: Budget, placer: Placer
         }
         return Plan(budget, placements=made.placements | back) if back else made
     return made
+
+
+def _had(request: RuleRequest, unit: int) -> Stores:
+    return tuple(request.stores or (request.placements or {}).get(unit, ()))
 
 
 def _agree(old: Stores | None, chosen: Stores | None) -> bool:

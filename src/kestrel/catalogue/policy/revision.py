@@ -248,6 +248,8 @@ async def _place_in_parts(tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, b
         if set(stores) == set(old.stores or ()) and not shortfall:
             return None
     elif grouping is Grouping.DATASET:
+        if not best_effort:
+            await parts.check_quota(tx, old, planning.placer_for(new.terms, tx.grid), budget)
         await parts.mark(tx, old, parts.MOVING)
     await _walk(tx, new, stores, shortfall)
     return Plan(budget)

@@ -152,6 +152,7 @@ async def add(
     holdings = {account: Holdings(account) for account in budgets}
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
+    planned: dict[int, list[tuple[RuleRequest, Plan]]] = {}  # By DID.
     async for request, key in tx.paced(zip(requests, keys, strict=True)):
         try:
             target = targets[request.did]
@@ -183,13 +184,15 @@ async def add(
             if same and target.id in few:
                 parts = [replace(unit, awaited=same.get((unit.id, key[3]), ())) for unit in parts]
             subject = planning.Subject(target.id, grouping, parts, holdings=None if anyhow else own)
-            planner = partial(returning.plan, request=request) if anyhow else partial(planning.plan, briefly=briefly)
+            back = partial(returning.plan, request=request, earlier=planned.setdefault(target.id, []))
+            planner = back if anyhow else partial(planning.plan, briefly=briefly)
             plan = await planner(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
             outcomes.append(refusal)
             continue
         budgets[request.account] = plan.budget
         own.accept(target.id)
+        planned[target.id].append((request, plan))
         space.claim(target.id, {} if grouping is Grouping.NONE else plan.to_move)
         twins[key[1:]], stated[request.uuid] = request.uuid, rule_ids.Stated(target.id, rule_ids.digest(request))
         accepted.append((request, target, plan))
