@@ -221,6 +221,13 @@ MUTATIONS = {
         "return bool(file.replicas) or any(",
         "transfers/test_upload_troubles.py::test_rucios_client_is_answered_only_once_its_upload_has_settled",
     ),
+    "tape-buffer-is-read": Mutation(
+        "decisions/transitions.py",
+        "if file.available or not store.settling or not copy.read_at:",
+        "if True:",
+        "transfers/test_upload_troubles.py::"
+        "test_an_upload_in_a_tapes_buffer_is_safe_only_once_it_has_been_read_after_its_settling",
+    ),
     "upload-open-at-a-restore": skipping(
         "catalogue/lifecycle/uploads.py",
         "upload_copies.was_open_at_restore(replica, tx.grid)",

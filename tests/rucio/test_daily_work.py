@@ -206,8 +206,22 @@ def test_an_upload_succeeds_only_once_its_store_has_settled(cluster, mei, new_fi
         cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "0s")
 
 
-def test_repeating_an_upload_to_tape_sends_the_rest(cluster, mei, new_file, dataset):
-    sent, rest = (item(new_file(), dataset, "GENEVA_TAPE") for _ in range(2))
+def test_a_copy_that_is_settling_has_no_url_so_that_a_repeat_claims_it_again(cluster, mei, new_file, dataset):
+    path = new_file()
+    cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "1h")
+    try:
+        options = "--to", "MUMBAI_DISK", "--dataset", f"mei:{dataset}", "--timeout", "1s"
+        cluster.cli("upload", path, *options, check=False)
+        cluster.wait_until(lambda: "written" in cluster.cli("history", f"mei:{path.name}", "--json").stdout)
+        found = replicas(mei, path.name, all_states=True)
+        assert (found["states"], found["rses"]) == ({"MUMBAI_DISK": "COPYING"}, {})
+    finally:
+        cluster.cli("store", "set", "MUMBAI_DISK", "--settling", "0s")
+
+
+@pytest.mark.parametrize("afterwards", [False, True])
+def test_repeating_an_upload_to_tape_sends_the_rest(cluster, mei, new_file, dataset, afterwards):
+    sent, rest = (item(new_file(), dataset, "GENEVA_TAPE", register_after_upload=afterwards) for _ in range(2))
     mei.upload([sent])
     cluster.wait_until(lambda: replicas(mei, Path(sent["path"]).name)["rses"])
     with pytest.raises(RucioError, match=r"^NotAllFilesUploaded"):  # As on disk, where it skips the first.

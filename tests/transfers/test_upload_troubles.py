@@ -16,7 +16,7 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions import upload_copies
-from kestrel.decisions.transitions import was_pending
+from kestrel.decisions.transitions import is_safe, was_pending
 from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Later
@@ -366,3 +366,83 @@ async def test_rucios_client_is_answered_only_once_its_upload_has_settled(start,
         [answer] = await asyncio.gather(claim, return_exceptions=True)
         after = await rig.file("f")
     assert isinstance(answer, FileConsistencyMismatch) if power_cut else answer is None and after.available
+
+
+@pytest.mark.parametrize("damage", [None, rot, lambda path: path.write_bytes(b"x")], ids=["none", "rot", "cut"])
+async def test_an_upload_in_a_tapes_buffer_is_safe_only_once_it_has_been_read_after_its_settling(start, damage):
+    rig = await start(T={"tape": TapeSpec(archive_delay=600, mount_delay=0.05)})
+    await rig.change("T", settling=timedelta(seconds=1))
+    file, replica = await rig.start_upload("f", "T", DATA)
+
+    async def chunks():
+        yield DATA
+
+    async def judged():
+        now = await rig.file("f")
+        return now.lost or is_safe(now, rig.store("T"))
+
+    await rig.context.driver.put(rig.store("T"), file.path(replica), len(DATA), chunks)
+    await rig.checker.claimed(file, replica, None)
+    for path in rig.files_at("T") if damage else ():
+        damage(path)
+    await asyncio.sleep(1.1)
+    assert not await judged()
+    async with rig.running(verifier):
+        await eventually(judged)
+    assert is_safe(await rig.file("f"), rig.store("T")) == (not damage)
+
+
+async def test_a_pending_upload_waits_for_as_long_as_its_store_is_closed_for_writing(start):
+    rig = await start()
+    await rig.set("upload.window", "1s")
+    await rig.set("verify.patience", "1s")
+    file, replica, _ = await written(rig)
+    file, replica = await answered_pending(rig, file, replica)
+    await rig.change("A", can_write=False)
+    await asyncio.sleep(2.1)
+    with pytest.raises(Later, match="not open for writing"):
+        await unclaimed(rig, file, attempts=STUCK_AFTER)
+    assert (await rig.file("f")).still(replica)
+
+
+async def test_a_rescue_writes_nothing_while_its_store_is_closed_for_writing(start):
+    rig = await start()
+    file, replica, own = await written(rig)
+    file, replica = await answered_pending(rig, file, replica)
+    await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "garbled", sure=False)]))
+    await rig.change("A", can_write=False)
+    with pytest.raises(Later, match="not open for writing"):
+        await verifier.Verifier(rig.context).rescue(Mock(store=replica.store), file.id)
+    assert rig.files_at("A") == [own]
+    await rig.change("A", can_write=True)
+    await verifier.Verifier(rig.context).rescue(Mock(store=replica.store), file.id)
+    assert (await rig.file("f")).available
+
+
+async def test_an_attempt_that_is_open_beside_a_verified_copy_takes_no_room(start):
+    rig = await start()
+    await rig.change("A", capacity=100)
+    await rig.start_upload("f", "A", DATA)
+    file, replica, _ = await written(rig)
+    await rig.checker.claimed(file, replica, None)
+    assert await free(rig) == 100 - 2 * len(DATA)  # The client's path has not gone yet.
+    as_before = f"""
+        INSERT INTO counters (kind, subject, part, files, bytes, shard)
+        SELECT 'stored', {replica.store}, part, n, n * {len(DATA)}, 100
+        FROM (VALUES (1, 1), (3, -1), (4, 1)) counted (part, n)"""
+    await migrate_again(rig, "0250_repeats_take_no_room.sql", as_before)
+    assert await free(rig) == 100 - 2 * len(DATA)
+
+
+async def test_uploads_that_replace_bad_replicas_overdraw_by_one_file_at_most(start):
+    rig = await start()
+    names = [f"f{n}" for n in range(8)]
+    bad = [((await rig.upload(name, "A", bytes(100))).id, rig.store("A").id) for name in names]
+    for name in names:
+        await rig.add_rule(name, "A")
+    await rig.evaluate()
+    await rig.db.run(lambda tx: replicas.declare_bad(tx, bad, "rotten", None))
+    await rig.change("A", capacity=10_000)
+    await rig.change("A", capacity=10_000 - await free(rig) + 200)
+    started = await asyncio.gather(*(rig.start_upload(one, "A", bytes(100)) for one in names), return_exceptions=True)
+    assert sum(isinstance(one, UnsupportedOperation) for one in started) == 6 and await free(rig) == -200

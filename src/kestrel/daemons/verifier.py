@@ -8,7 +8,7 @@ from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.decisions import upload_copies
 from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
-from kestrel.decisions.transitions import goes_to_tape, left_to_settle
+from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task, Urgency
@@ -19,7 +19,7 @@ from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.checks import fault_in, fault_of, worth_reading
+from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import Spreader, mark_new_stores
 from kestrel.verification.old_keys import complete_old_keys
@@ -63,6 +63,8 @@ class Verifier:
                 await self._write_again(task, file, replica, "the store could not write it to tape")
                 continue
             if locality is Locality.DISK:
+                if await self._spoilt_in_buffer(task, file, replica):
+                    continue
                 deadline = self._context.db.grid[ARCHIVE_DEADLINE]
                 if not replica.read_at or file.seen_at - replica.read_at < deadline:
                     raise Later("It is in the buffer, waiting for tape.", delay=_patience(task, file))
@@ -81,6 +83,24 @@ class Verifier:
         facts = await self._looks.facts(file, replica)
         fault = await self._fault_in_bytes(file, replica) if worth_reading(file, facts) else fault_in(file, facts)
         await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+
+    async def _spoilt_in_buffer(self, task: Task, file: File, replica: Replica) -> bool:
+        """Reads a sole copy once it has settled, and records the outcome. One that is not served waits for tape."""
+        due = buffer_reading_due(file, replica, self._context.db.grid.stores[replica.store])
+        if not due:
+            return False
+        if (left := (due - file.seen_at).total_seconds()) > 0:
+            raise Later("It is in the buffer, waiting for tape.", delay=min(left, _patience(task, file)))
+        facts = await self._looks.facts(file, replica)
+        fault = fault_in(file, facts)
+        if worth_reading(file, facts):
+            try:
+                if (fault := await fault_of(self._context, file, replica, read=True)) == MISSING:
+                    return False
+            except StorageError:
+                return False
+        await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.SETTLED, fault))
+        return fault is not None
 
     async def _proven_locality(self, file: File, replica: Replica) -> Locality:
         """Where `TAPE` may only mean a disk that readers cannot use, the file is brought online and asked for again."""
@@ -175,6 +195,8 @@ class Verifier:
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
         """A late DELETE may still land on a path that was handed to deletion, and a write on a client's."""
+        if not upload_copies.may_write(store := self._context.db.grid.stores[replica.store], file.seen_at):
+            raise Later(f"Its good bytes must be copied within {store.name}, which is not open for writing.", delay=30)
         for earlier in upload_copies.rewrites(file, replica.store)[1:]:  # None goes while the file is lost.
             _rest_between_writes(file, earlier, "Its good bytes will be copied to a new path again.")
         copy = await self._scratches.rescue(file, replica)

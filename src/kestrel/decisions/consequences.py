@@ -83,15 +83,17 @@ def tallies(file: File) -> list[CounterKey]:
 def _stored(file: File) -> list[CounterKey]:
     """An upload takes its size twice from its start until the client's path is deleted.
 
-    That is its own path, and room for its copy, the try that is writing that, or the copy.
+    That is its own path, and room for its copy, the try that is writing that, or the copy. One that is open
+    beside a verified copy is a repeat, and is never copied.
     """
     opened, copying = set(), set()
     keys: list[CounterKey] = []
     for replica in file.replicas:
         unpaid = replica.state in DISCARDED and not (replica.read_at or replica.verified_at)
         if replica.state is ReplicaState.UPLOADING:
-            unpaid = replica.store in opened
-            opened.add(replica.store)
+            unpaid = replica.store in opened or bool(file.verified(replica.store))
+            if not unpaid:
+                opened.add(replica.store)
         elif replica.state is ReplicaState.LEFTOVER and replica.keep_until and not unpaid:
             copying.add(replica.store)
         keys.append((Counter.STORED, replica.store, Occupancy.UNPAID if unpaid else _OCCUPANCY[replica.state]))

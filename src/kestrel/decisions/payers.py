@@ -87,7 +87,8 @@ class Room:
     def __init__(self, budgets: Mapping[int, Budget], free: dict[int, int]) -> None:
         self.budgets, self._free = budgets, free
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores.
-        self.taken: Counter[int] = Counter()  # Space, by store.
+        self._taken: Counter[int] = Counter()  # Space, by store.
+        self.counted_on: dict[int, int] = {}  # The free bytes, by store, with which all this would still be allowed.
 
     def take(self, account: int, store: Store, did: Did, size: int) -> None:
         """Raises the refusal."""
@@ -98,13 +99,17 @@ class Room:
         budget.charge(store.id, size)
         self.charged.add((account, store.id))
 
-    def take_space(self, store: Store, did: Did, size: int) -> None:
+    def take_space(self, store: Store, did: Did, size: int, overdraft: int | None = None) -> None:
+        """With an `overdraft`, it need not fit, as long as the store is not overdrawn by more than that."""
         if store.id in self._free:
-            if self._free[store.id] < 2 * size:
+            least = 2 * size if overdraft is None else -overdraft
+            if self._free[store.id] < least:
                 left, needed = format_size(max(0, self._free[store.id])), format_size(2 * size)
                 why = "an upload is copied within its store before the first copy goes"
                 message = f"{store.name} has {left} free, and {did} needs {needed}: {why}."
                 evictable = store.cache and 2 * size <= (store.limit or 0)
                 raise CacheFull(message, store, 2 * size) if evictable else UnsupportedOperation(message)
             self._free[store.id] -= 2 * size
-            self.taken[store.id] += 2 * size
+            least += self._taken[store.id]
+            self.counted_on[store.id] = max(least, self.counted_on.get(store.id, least))
+            self._taken[store.id] += 2 * size

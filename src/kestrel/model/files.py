@@ -39,7 +39,7 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     incarnation: int  # Random. With the file's name and id it makes the path.
     store: int
     state: ReplicaState
-    verified_at: datetime | None = None  # When it became available.
+    verified_at: datetime | None = None  # When it became available, or was read in a tape's buffer after settling.
     read_at: datetime | None = None  # When its bytes were last written or really read.
     keep_until: datetime | None = None  # Not deleted before this. For an open upload, when its time runs out.
     cached_at: datetime | None = None  # Set while a cache keeps it without a lock: its last use.

@@ -63,17 +63,22 @@ unlocked AS (
         count(*) AS files, sum(bytes) AS bytes
     FROM (SELECT *, 'held' AS kind, 1 AS charge FROM held UNION ALL SELECT *, 'fresh', 2 FROM fresh) u
     JOIN summary USING (file) GROUP BY 1, 2, 3, 4),
-opened AS (SELECT store, bytes, count(*) - 1 AS repeats FROM placed WHERE state = 'uploading' GROUP BY file, store, bytes),
+opened AS (
+    SELECT file, store, bytes, count(*) AS attempts FROM placed WHERE state = 'uploading' GROUP BY file, store, bytes),
+to_be_copied AS (
+    SELECT file, store, bytes FROM opened
+    EXCEPT SELECT file, store, bytes FROM placed WHERE state IN ('available', 'archiving')),
 recount (kind, subject, part, files, bytes) AS (
     SELECT 'content', dataset, 0, count(*), sum(bytes) FROM contents JOIN summary USING (file) GROUP BY dataset
     UNION ALL SELECT 'present', dataset, store, count(*), sum(bytes) FROM contents JOIN present USING (file) GROUP BY 2, 3
     UNION ALL SELECT 'stored', store,
         CASE WHEN state = 'available' THEN 0 WHEN state IN ('copying', 'archiving') THEN 1 WHEN unwritten THEN 3 ELSE 2 END,
         count(*), sum(bytes) FROM placed WHERE state <> 'uploading' GROUP BY store, state, unwritten
-    UNION ALL SELECT 'stored', store, 1, 1, bytes FROM opened
-    UNION ALL SELECT 'stored', store, 3, repeats, repeats * bytes FROM opened
+    UNION ALL SELECT 'stored', store, 1, 1, bytes FROM to_be_copied
+    UNION ALL SELECT 'stored', store, 3, attempts, attempts * bytes FROM opened
+    UNION ALL SELECT 'stored', store, 3, -1, -bytes FROM to_be_copied
     UNION ALL SELECT 'stored', store, 4, 1, bytes FROM (
-        SELECT file, store, bytes FROM placed WHERE state = 'uploading'
+        TABLE to_be_copied
         EXCEPT SELECT file, store, bytes FROM placed WHERE state = 'leftover' AND keep_until IS NOT NULL AND NOT unwritten) r
     UNION ALL SELECT 'rule', rule, status, files, bytes FROM locked
     UNION ALL SELECT 'usage', account, store, files, bytes FROM locked WHERE store > 0

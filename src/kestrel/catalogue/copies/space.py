@@ -42,10 +42,14 @@ async def free_at(tx: Tx, stores: list[int]) -> dict[int, int]:
 
 
 def fits(file: File, store: Store, room: int) -> bool:
-    """A bad replica keeps its room until it is replaced. So its replacement may overdraw, or neither could move."""
     if file.bytes <= max(room, 0):
         return True
-    return room >= -OVERDRAFT * (store.limit or 0) and bool(file.at(store.id, ReplicaState.BAD))
+    return (allowed := overdraft(file, store)) is not None and room >= -allowed
+
+
+def overdraft(file: File, store: Store) -> int | None:
+    """A bad replica keeps its room until it is replaced. So its replacement may overdraw, or neither could move."""
+    return int(OVERDRAFT * (store.limit or 0)) if file.at(store.id, ReplicaState.BAD) else None
 
 
 async def written(tx: Tx, stores: Collection[int]) -> dict[int, int]:

@@ -10,7 +10,7 @@ from datetime import datetime, timedelta
 from kestrel.catalogue.copies import loose_paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import uploads
+from kestrel.catalogue.lifecycle import signed_uploads, uploads
 from kestrel.catalogue.lifecycle.uploads import Attempt, Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
@@ -53,4 +53,8 @@ async def vouch(tx: Tx, store: Store, path: str, author: Author, *, writing: boo
 async def start(tx: Tx, upload: Upload) -> list[Attempt | KestrelError]:
     """Opens an upload at each path that was signed for this file, the latest first."""
     taken = await tx.rows(SQL.take, *upload.did, tx.grid.store_named(upload.store).id, MOST_TAKEN)
-    return await uploads.start(tx, [replace(upload, early=(file, incarnation)) for file, incarnation in taken])
+    opened = await uploads.start(tx, [replace(upload, early=(file, incarnation)) for file, incarnation in taken])
+    for attempt in opened:
+        if isinstance(attempt, Attempt) and attempt.is_to_be_written:
+            await signed_uploads.note(tx, attempt.file, attempt.replica, upload.author.account)
+    return opened

@@ -20,6 +20,7 @@ class Verdict(Enum):
     GOOD = auto()  # Size and checksum are right.
     ON_TAPE = auto()  # And the store says that it is on tape.
     READ = auto()  # And its bytes were really read.
+    SETTLED = auto()  # Its bytes were read in a tape's buffer, after the store's settling.
     FAULTY = auto()  # Missing or wrong, or its attempt failed.
     GONE = auto()  # A discarded replica is no longer at the store.
     NOT_FOUND = auto()  # Its deletion found nothing, at a store where a data server may be away.
@@ -79,6 +80,9 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         # The client's path goes after every upload, before or after its copy, and must not read as the end of that.
         handed_in = replica.signed and (replica.read_at or file.verified(replica.store))
         return None if handed_in else "replica.deleted"
+    if verdict is Verdict.SETTLED:
+        file.change(replica, verified_at=file.seen_at)
+        return None
     if replica.state is ReplicaState.AVAILABLE:
         if verdict is Verdict.FAULTY:
             transitions.condemn(file, replica)
