@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import nullcontext
 from datetime import timedelta
 from importlib.resources import files
 from unittest.mock import AsyncMock, Mock
@@ -446,3 +447,23 @@ async def test_uploads_that_replace_bad_replicas_overdraw_by_one_file_at_most(st
     await rig.change("A", capacity=10_000 - await free(rig) + 200)
     started = await asyncio.gather(*(rig.start_upload(one, "A", bytes(100)) for one in names), return_exceptions=True)
     assert sum(isinstance(one, UnsupportedOperation) for one in started) == 6 and await free(rig) == -200
+
+
+@pytest.mark.parametrize("spoilt", [False, True])
+async def test_an_upload_that_failed_in_the_buffer_is_rescued_from_tape_only_once_it_is_read(start, spoilt):
+    rig = await start(T={"tape": TapeSpec(archive_delay=600, mount_delay=0.05)})
+    file, replica = await rig.start_upload("f", "T", DATA)
+
+    async def chunks():
+        yield DATA
+
+    await rig.context.driver.put(rig.store("T"), file.path(replica), len(DATA), chunks)
+    [copy] = (await rig.checker.claimed(file, replica, None)).verified(replica.store)
+    await rig.db.run(lambda tx: replicas.record(tx, [replicas.Observation(file.id, copy, replicas.Verdict.FAULTY)]))
+    for path in rig.files_at("T") if spoilt else ():
+        rot(path)
+    rescuer = verifier.Verifier(rig.context)
+    rescuer._locality = rescuer._proven_locality = AsyncMock(return_value=Locality.DISK_AND_TAPE)
+    with pytest.raises(Later, match="No good bytes") if spoilt else nullcontext():
+        await rescuer.rescue(Mock(store=replica.store, since=file.seen_at), file.id)
+    assert bool((await rig.file("f")).available) != spoilt

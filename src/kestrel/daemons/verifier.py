@@ -181,15 +181,18 @@ class Verifier:
         if not (facts := await self._sifter.promising(file, replica)):
             return False
         unsafe = replica.state is ReplicaState.DELETING or replica.signed
+        verdict = Verdict.READ
         if self._context.db.grid.stores[replica.store].tape:
             locality = await (self._locality if unsafe else self._proven_locality)(file, replica)
             if not unsafe and locality.on_tape:
-                await self._record(Observation(file.id, replica, Verdict.ON_TAPE, "it was found on tape"))
-                return True
+                verdict = Verdict.ON_TAPE
+                if replica.verified_at:  # Any other may have been spoilt in the buffer, behind its checksum.
+                    await self._record(Observation(file.id, replica, verdict, "it was found on tape"))
+                    return True
             await self.recalls.require_on_disk(file, replica, locality)
         if sound := await self._sifter.is_sound(file, replica, facts):
             found = await self._moved(file, replica) if unsafe else replica
-            await self._record(Observation(file.id, found, Verdict.READ, "its bytes were found and verified"))
+            await self._record(Observation(file.id, found, verdict, "its bytes were found and verified"))
         await self.recalls.end(replica)
         return sound
 
