@@ -1,6 +1,6 @@
 # A restart of the API leaves a waiting `rucio upload` out of its dataset
 
-**Open.**
+**Open** for an API that dies or is stopped. Fixed for `kestrel restart`.
 
 **Found by:** an independent test of the fixes to uploads, by a model
 
@@ -10,7 +10,13 @@ available, in no dataset and under no rule. Its bytes stay, as a held copy.
 **Cause:** The client attaches only after its claim, which lasts as long as the settling. While the only API process restarts nobody listens
 on the port, and the client spends its three tries, and those of its attach, within milliseconds.
 
-**Fix:** None yet. `docs/rucio.md` says to repeat the command. The port must stay open: the supervisor could start the new process before it
-stops the old one, or own the listening socket. Neither was tried. Kestrel cannot attach the file itself, since the client has not yet named the dataset for it.
+**Fix:** `kestrel restart` runs a second API process on the same port while a machine's only one restarts (`launcher/relief.py`).
 
-**Test:** `tests/known/uploads/restart-orphans-rucio-upload.py`, an expected failure.
+**Cost:** The restart takes a few seconds longer, and a waiting client spends two of its three tries. If it needs another, it reports a
+failure, but still attaches its file. With `--register-after-upload` it does not, and must be repeated.
+
+**What is left:** A crash, `kestrel stop` and a restart of the supervisor still close the port. A socket that the supervisor owns would cover
+the first, and was not tried. Kestrel cannot attach the file itself, since the client has not yet named the dataset for it.
+
+**Test:** `tests/launcher/test_upkeep.py`, `test_the_port_stays_open_while_the_only_api_process_restarts`. It failed without the fix.
+The find's script exited 0 afterwards. For what is left: `tests/known/uploads/restart-orphans-rucio-upload.py`, an expected failure.

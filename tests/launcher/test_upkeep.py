@@ -1,12 +1,16 @@
 """Restarts, rotations and migrations while a user works."""
 
 import asyncio
+import socket
 import ssl
+import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
 
 from kestrel.catalogue.db import migrate
+from tests.support.cluster import Cluster
 from tests.support.traffic import GRID, Traffic
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
@@ -83,3 +87,19 @@ def test_running_processes_refuse_any_other_migration(start_cluster, monkeypatch
     migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9001_breaking.sql", "CREATE TABLE other ()")
     cluster.wait_until(lambda: not services & pids(cluster))
     assert "9001_breaking, from a later Kestrel" in cluster.log("reaper-1")
+
+
+def test_the_port_stays_open_while_the_only_api_process_restarts(tmp_path):
+    with Cluster(tmp_path / "cluster", grid="[stores.A]\n") as cluster, ThreadPoolExecutor() as pool:
+        address, refused = urlsplit(cluster.url), 0
+        restart = pool.submit(cluster.cli, "restart", "api", timeout=120)
+        while not restart.done():
+            try:
+                socket.create_connection((address.hostname, address.port)).close()
+            except ConnectionResetError:  # It was waiting at a process that stopped, and its next try gets another.
+                pass
+            except ConnectionRefusedError:
+                refused += 1
+            time.sleep(0.05)
+        restart.result()
+        assert not refused

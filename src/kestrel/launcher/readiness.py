@@ -33,6 +33,10 @@ async def wait_until_serving(plan: Plan, directory: Directory, names: Collection
         await asyncio.sleep(0.1)
 
 
+async def api_is_serving(plan: Plan, directory: Directory, process: psutil.Process) -> bool:
+    return process.pid in await _working(plan, directory) and _listens(process, plan.bind, {plan.api_port})
+
+
 async def _working(plan: Plan, directory: Directory) -> set[int]:
     """The processes of this machine that have reported to the catalogue."""
     with suppress(asyncpg.InterfaceError, *CONNECTION_ERRORS):

@@ -12,6 +12,7 @@ from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.listing import list_processes
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.readiness import wait_until_serving
+from kestrel.launcher.relief import relieved
 from kestrel.launcher.roster import Entry, Roster
 from kestrel.model.spelling import suggestion
 
@@ -50,8 +51,9 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
         entry = Roster.load(directory).entries[name]
         report(name)
         await _wait_for_catalogue(plan, directory, entry)
-        await asyncio.to_thread(entry.stop)
-        await wait_until_serving(plan, directory, [name])
+        async with relieved(plan, directory, entry):
+            await asyncio.to_thread(entry.stop)
+            await wait_until_serving(plan, directory, [name])
         await _wait_for_catalogue(plan, directory, entry)
 
 

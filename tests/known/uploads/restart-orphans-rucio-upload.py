@@ -1,4 +1,4 @@
-"""`kestrel restart api` while a `rucio upload` waits for the settling. --control: the verifier is restarted instead."""
+"""The API is stopped and started while a `rucio upload` waits for the settling. --control: the verifier is."""
 
 import os
 import threading
@@ -16,7 +16,9 @@ def story(lab):
     thread.start()
     until(lambda: len(lab.on_disk("result")) == 2, 40, "the copy")
     time.sleep(2)
-    lab.k("restart", "verifier" if CONTROL else "api")
+    for command in ("stop", "start"):
+        lab.k(command, "verifier" if CONTROL else "api")
+    time.sleep(10)
     thread.join()
     until(lambda: lab.states("mei:result") == {"D": "AVAILABLE"}, 60, "the settling")
     time.sleep(3)
