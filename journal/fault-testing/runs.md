@@ -17,6 +17,7 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 28105 | `d9decd2` | 70 s, K = 0.4, only bare and corrupting stores, no restore | 15 | 32,171 | 0 | No breach, with no excuse for write-offs |
 | 28104 | `0c88241` | As before, with the restore's bug fixed | 104 | 70,895 | 0 | No breach. All 2,747 files were listed after the restore |
 | 92002 | `0c88241` | 335 s, K = 1, wide, at a load of 30 to 130 | 198 | 165,220 | 1,571 | **The run failed**: two breaches of "the last good copy stays", which were the checker's (below). No other, the restore included |
+| 31001 | `56b0dd4`, before a rebase | 150 s, K = 0.4, `--sick` | 81 | 65,002 | 0 | No breach of P1 to P7, but **the run failed** two other checks, through gaps in the test that are not mended (below) |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
@@ -34,6 +35,12 @@ It was wrong a fifth time under the wide 92002. Twice a store sent wrong bytes w
 gave the file up, and deleted the upload some 25 s later. The client's next upload came only after that, and since the name was then verified, the first counted
 as its last copy. But nothing had been verified, or answered `pending`. Such a path is now excused if its client heard only `failed`, its store was corrupting during that call,
 and the file was not yet known to be verified. Four planted cases hold it so. Judged again, the record has no breach. Nobody else has checked this change.
+
+Seed 31001 showed two gaps in wide runs, which can fail again for them.
+- The restore's moment fell in a downtime of DISK0, so 460 files that are only there were not listed afterwards. All had their bytes. The restore told of one lost change to a store,
+  and the manual's first step is to make such changes again. The test's operator leaves that step out.
+- One `replica.deleted` had no deletion in the record. A copy had been written to a bare mount point, was not listed, and was deleted there in a later spell.
+  The store's own log has both, but the record leaves out what happens on a bare mount point.
 
 Two breaches of earlier runs had never been traced, and their records are gone. One was "the last good copy stays", for an upload that was deleted and sent again
 under a new id. Seed 28101 had a breach of that shape, because the start of the upload was among its lost writes; the two above have it too, and we cannot show which cause it was. The other was
