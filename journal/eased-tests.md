@@ -60,3 +60,11 @@ A second model, which wrote none of these, read each. None hid a fault, and one 
 | KT19 | Waiting for a revocation; pending work; the full disk | Kept (read) | The fault test holds revocation to one second. The listing is still compared exactly for each state. The disk test now forces what it waited for |
 | KT20 | Assumptions on kinds, patience, tokens, rot and clocks | Real limits, and stated (read) | The one on rot hid a loss, [since narrowed](bugs/known-KL1-rotten-large-witnesses.md). The README lists what is left of it, and of an XRootD partition that is away |
 | KT21 | Tests that are skipped without root and the like | Kept (read) | Each skips on a probe of the machine, and never on its own failure. Without root the main fault test passes without partitions and power losses, and does not say so |
+
+## Two later changes
+
+- `_failed_on_wrong_reads` in `faults/checker.py` was read by someone who did not write it, and is kept. It excuses only a path whose client heard nothing
+  but `failed`, during a spell of corruption at that store, and that was deleted before the file was ever verified.
+- `audit/test_stale_dumps.py` now starts no story while 100 are open. All its daemons and stories share one event loop, which an upload's real check
+  has filled. On a busy machine the stories piled up until the test timed out, four times. Its assertions are unchanged, and the last of them still demands
+  that dumps were stale. **Nobody else has checked this.**

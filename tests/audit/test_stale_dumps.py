@@ -15,10 +15,11 @@ from tests.support.rig import eventually
 SEED = int(os.environ.get("SEED", "1"))
 RATE = 25  # Stories a second. Each makes at least two changes, and most make more.
 ROUNDS = 4
+MOST_OPEN = 100  # Stories share one core with all the daemons, and on a busy machine would pile up for ever.
 
 
 class Churn:
-    """Starts stories on schedule, however slowly they end."""
+    """Starts stories on schedule, unless far too many have not ended."""
 
     def __init__(self, rig, chance):
         self.rig, self.chance = rig, chance
@@ -29,6 +30,8 @@ class Churn:
         start = loop.time()
         for number in count():
             await asyncio.sleep(start + number / RATE - loop.time())
+            if sum(not story.done() for story in self.stories) >= MOST_OPEN:
+                continue
             story = self.chance.choice([self.upload, self.copy_and_delete, self.copy_and_delete, self.copy_again])
             self.names.append(f"churn{number}")
             self.stories.append(asyncio.create_task(story(self.names[-1], self.chance.uniform(0, 1))))
