@@ -29,7 +29,7 @@ async def test_a_store_is_not_removed_under_a_registration_that_began_after_it_w
 
     async def with_a_removal_before_its_commit(work, tx):
         outcomes = await work(tx)
-        removals.append(asyncio.create_task(rig.db.run(lambda tx: store_removal._remove(tx, "A"), long=True)))
+        removals.append(asyncio.create_task(rig.db.run(lambda tx: store_removal._remove(tx, "A", None), long=True)))
         await eventually(ended_or_waiting)
         return outcomes
 
