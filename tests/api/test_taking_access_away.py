@@ -274,6 +274,21 @@ def test_a_call_whose_body_comes_after_the_right_was_taken_changes_nothing(root,
     assert root.ok("GET", f"/accounts/{person.robot}")["email"] is None
 
 
+def test_a_read_whose_turn_comes_after_the_right_was_taken_is_not_answered(root, issuer, catalogue_url):
+    person = Person(root, issuer)
+    person.tokens()
+    with ThreadPoolExecutor(4) as threads, psycopg.connect(catalogue_url) as watcher:
+        with locked(catalogue_url, "scopes"):
+            for _ in range(3):  # As many connections as one account gets.
+                threads.submit(person.as_group, "GET", "/scopes")
+            wait_until(lambda: watcher.execute(WAITING).fetchone()[0] == 3)
+            late = threads.submit(person.as_group, "GET", "/scopes")
+            time.sleep(0.5)
+            TAKINGS["revoke"][0](person)
+            time.sleep(TAKES)
+        assert late.result().status_code == 401
+
+
 def test_a_call_whose_turn_comes_after_the_right_was_taken_changes_nothing(root, issuer, catalogue_url):
     person = Person(root, issuer)
     person.tokens()

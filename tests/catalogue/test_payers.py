@@ -58,6 +58,14 @@ async def test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened(ri
     assert await bill(rig) == (0, 30)
 
 
+async def test_an_upload_is_refused_if_its_room_went_between_its_plan_and_its_commit(rig):
+    await rig.set_quota("*", 19)
+    async with uncommitted(rig, starting(rig, "slow")) as slow:
+        quick = await blocked_or_done(rig, starting(rig, "quick"))
+    assert {type(outcome) for [outcome] in (await slow, await quick)} == {uploads.Attempt, InsufficientAccountLimit}
+    assert await bill(rig) == (0, 10)
+
+
 async def test_held_copies_leave_no_room_for_uploads_or_for_rules_on_other_files(rig):
     other = await new_account(rig, "bob", {"*": None})
     await rig.db.run(lambda tx: scopes.add(tx, "bob", "bob"))

@@ -424,7 +424,7 @@ MUTATIONS = {
         "catalogue/lifecycle/uploads.py",
         "room.charged, with_held=True",
         "()",
-        "catalogue/test_payers.py::test_of_30_uploads_started_at_once_where_3_fit_exactly_3_are_opened",
+        "catalogue/test_payers.py::test_an_upload_is_refused_if_its_room_went_between_its_plan_and_its_commit",
     ),
     "limits-at-commit": Mutation(
         "catalogue/policy/quotas.py",
@@ -500,7 +500,7 @@ MUTATIONS = {
         "api/loans.py",
         "await call.confirm_access()",
         "pass",
-        "api/test_taking_access_away.py::test_a_call_whose_turn_comes_after_the_right_was_taken_changes_nothing",
+        "api/test_taking_access_away.py::test_a_read_whose_turn_comes_after_the_right_was_taken_is_not_answered",
     ),
     "rules-ignore-held": Mutation(
         "catalogue/policy/planning.py",
