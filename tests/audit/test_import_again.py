@@ -31,7 +31,7 @@ class SmallRucio(ThreadingHTTPServer):
         self.cluster, self.folder, self.name = cluster, folder, f"u{secrets.token_hex(4)}"
         self.files, self.rules, self.attributes, self.stores = {}, [], [], ["A", "B"]
         self.store_attributes = {}
-        self.open, self.limit, self.failing = True, 10**6, None
+        self.open, self.monotonic, self.limit, self.failing = True, False, 10**6, None
         self.reading_at_b = "davs"  # Or "srm", which Rucio then prefers, or None if only its transfers may read.
 
     def add_file(self, name, stores="AB"):
@@ -61,7 +61,7 @@ class SmallRucio(ThreadingHTTPServer):
 
     def described(self, name):
         file = {"did_type": "FILE", "bytes": len(name), "adler32": f"{zlib.adler32(name.encode()):08x}"}
-        shown = {"did_type": "DATASET", "is_open": self.open, "monotonic": False} if name == "run" else file
+        shown = {"did_type": "DATASET", "is_open": self.open, "monotonic": self.monotonic} if name == "run" else file
         return shown | {"scope": self.name, "name": name, "account": self.name, "md5": None, "guid": None}
 
     def listed(self, name, schemes):
@@ -273,3 +273,26 @@ def test_a_repeat_reports_a_rule_that_was_shortened_or_unlocked_here(rucio):
     rucio.cluster.cli("rule", "update", locked["id"], "--unlocked")
     assert rucio.run().keys() == {f"rule {rule['id']}" for rule in (lasting, locked)}
     assert ours(rucio, lasting)["expires_at"] and not ours(rucio, locked)["locked"]
+
+
+def test_a_scope_or_dataset_that_is_anothers_here_is_reported(rucio):
+    client = rucio.cluster.client
+    client.post(f"/accounts/root/scopes/{rucio.name}")
+    client.post(f"/dids/{rucio.name}/run", {"type": "DATASET"})
+    assert rucio.run().keys() >= {f"scope {rucio.name}", f"collection {rucio.name}:run"}
+    assert not list(client.files(f"{rucio.name}:run"))
+
+
+def test_a_dataset_that_was_made_monotonic_there_becomes_so(rucio):
+    assert rucio.run() == {}
+    rucio.monotonic = True
+    assert rucio.run() == {}
+    assert rucio.cluster.client.get(f"/dids/{rucio.name}/run")["monotonic"]
+
+
+def test_a_store_that_was_removed_is_imported_again_with_its_attributes(rucio):
+    rucio.stores, rucio.store_attributes, client = ["AGAIN"], {"tier": 2}, rucio.cluster.client
+    for _ in range(2):
+        GridImport(rucio, client, ledger := Ledger(lambda *_: None)).run()
+        assert "attribute tier of AGAIN" not in ledger.problems and client.store("AGAIN")["attributes"]["tier"] == "2"
+        client.delete("/rses/AGAIN")

@@ -40,13 +40,15 @@ class GridImport:
                 self._import_store(name, known.get(name, {}).get("url"), known.get(name, {}).get("attributes", {}))
         for account in self._rucio.values("/accounts/"):
             self.require_account(account["account"])
-        scopes = []
+        scopes, owners = [], {one["scope"]: one["account"] for one in self._kestrel.get("/scopes/owner")}
         for scope in self._rucio.get("/scopes/owner/"):
             with self._ledger.trying(f"scope {scope['scope']}"):
                 self.require_account(scope["account"])
                 with suppress(Duplicate):
                     self._kestrel.post(route("accounts", scope["account"], "scopes", scope["scope"]))
                 scopes.append(scope["scope"])
+                if (ours := owners.get(scope["scope"], scope["account"])) != scope["account"]:
+                    raise UnsupportedOperation(f"It is {scope['account']}'s in Rucio, and {ours}'s in Kestrel.")
                 self._ledger.count("scopes")
         return scopes
 
@@ -71,6 +73,13 @@ class GridImport:
         if url is None:
             _web_protocol(rse)
             self._kestrel.post(route("rses", name), {"rse_type": rse["rse_type"]})
+        for key, value in self._rucio.get(route("rses", name, "attr") + "/").items():
+            if key != name and not _SECRET.search(key):
+                thing = f"attribute {key} of {name}"
+                if not url:  # What was taken was for a namesake that has been removed.
+                    self.taken.pop(thing, None)
+                take = partial(self._kestrel.post, route("rses", name, "attr", key), {"value": value})
+                self._follow(thing, as_text(value), stated.get(key), take)
         if not url:
             protocol = _web_protocol(rse)
             self._kestrel.put(route("rses", name), {switch: rse[switch] for switch in SWITCHES})
@@ -82,10 +91,6 @@ class GridImport:
         prefixes = [urlsplit(url or "").path, *(protocol["prefix"] for protocol in rse["protocols"])]
         roots = [single_slashes(f"/{prefix}/") for prefix in prefixes if prefix]
         self._roots[name] = sorted(roots, key=len, reverse=True)
-        for key, value in self._rucio.get(route("rses", name, "attr") + "/").items():
-            if key != name and not _SECRET.search(key):
-                take = partial(self._kestrel.post, route("rses", name, "attr", key), {"value": value})
-                self._follow(f"attribute {key} of {name}", as_text(value), stated.get(key), take)
         self._ledger.count("stores")
 
     def _follow(self, thing: str, theirs: str, ours: str | None, take: Callable[[], object]) -> None:

@@ -186,15 +186,19 @@ async def list_detached(call: Call, body: Members) -> list[str]:
 async def import_collections(
     call: Call, body: Annotated[list[ImportedCollection], msgspec.Meta(max_length=MOST_HELD)]
 ) -> list[Adopted]:
-    """Makes empty collections for their owners. One that exists is no error."""
+    """Makes empty collections for their owners. One that its owner has already is no error."""
 
     async def create(tx: Tx, one: ImportedCollection) -> bool:
         did, kind = parse_did(one.did), DidKind(one.kind)
+        author = call.author._replace(account=(await accounts.named(tx, one.account)).id)
         if entry := (await dids.find(tx, [did])).get(did):
             if entry.kind is not kind:
                 raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {entry.kind}.")
+            if entry.owner != author.account:
+                raise DataIdentifierAlreadyExists(f"{did} is {one.account}'s in Rucio, and another's in Kestrel.")
+            if one.monotonic and not entry.monotonic:
+                await collections.set_status(tx, did, author, monotonic=True)
             return False
-        author = call.author._replace(account=(await accounts.named(tx, one.account)).id)
         await collections.create(tx, did, kind, author, monotonic=one.monotonic)
         return True
 
