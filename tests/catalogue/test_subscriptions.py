@@ -8,11 +8,13 @@ from kestrel.catalogue.erasure import held
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names import dids, metadata, search
 from kestrel.catalogue.policy import matching, subscriptions
+from kestrel.daemons import evaluator
 from kestrel.daemons.evaluator import apply_subscriptions
 from kestrel.model.errors import InvalidObject
 from kestrel.model.files import DidKind
 from kestrel.model.metadata import condition
 from kestrel.model.subscriptions import Template
+from tests.catalogue.test_quota_promise import container_of
 from tests.support.rig import did
 from tests.support.rule_steps import locked_at, sql
 
@@ -240,3 +242,17 @@ async def test_a_match_that_comes_alone_passes_a_crowd(rig, monkeypatch):
         await rig.db.run(matching.match_new)
     await rig.db.run(matching.make_rules)
     assert await sql(rig, "SELECT name FROM rules JOIN dids d ON d.id = did ORDER BY 1") == [("raw-late",), ("raw0",)]
+
+
+async def test_a_rule_that_is_quick_to_plan_does_not_take_the_quota_of_one_before_it(rig):
+    """The first fits only when its files are counted, since the two datasets share them."""
+    await container_of(rig, one="fg", two="fg")
+    await rig.attach("top", "one", "two")
+    await rig.set_quota("B", 14)
+    await rig.set_quota("C", 14)
+    templates = [Template(copies=1, rse_expression=where) for where in ("B", "B|C")]
+    await subscribe(rig, filter={"pattern": "top"}, rules=templates, retroactive=True)
+    async with rig.running(evaluator):
+        await rig.until("SELECT count(*) = 1 FROM matches WHERE attempts > 0")
+    made = await sql(rig, "SELECT clauses->0->>'expression' FROM rules ORDER BY id")
+    assert [row[0] for row in made] == ["B", "B|C"]

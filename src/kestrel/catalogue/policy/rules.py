@@ -113,6 +113,7 @@ async def add(
     """Invariant: an accepted rule has its stores, and quota reserved for every file that was beneath it.
 
     With `briefly`, a rule that has many datasets, or whose files must be counted, is turned down as Lengthy.
+    So are its account's later ones on that DID, which would otherwise take its quota.
     With `anyhow`, for rules that come back, one that lacks quota or stores is accepted and is stuck until it has them.
     If it has grown too wide to plan, the evaluator places its datasets as it does those that join later.
     With `reworded`, the expressions are some that Kestrel has accepted before, perhaps in its own wording.
@@ -153,6 +154,7 @@ async def add(
     outcomes: list[Accepted | KestrelError] = []
     accepted: list[tuple[RuleRequest, Entry, Plan]] = []
     planned: dict[int, list[tuple[RuleRequest, Plan]]] = {}  # By DID.
+    put_off: set[tuple[int, int]] = set()  # DIDs and accounts.
     async for request, key in tx.paced(zip(requests, keys, strict=True)):
         try:
             target = targets[request.did]
@@ -165,6 +167,8 @@ async def add(
             if twin := twins.get(key[1:]):
                 message = f"The account already has this rule on {request.did}: {twin.hex}."
                 raise DuplicateRule(message, rule=twin.hex, same_request=digests.get(twin) == rule_ids.digest(request))
+            if key[1:3] in put_off:
+                raise Lengthy("A rule before it has yet to be planned.")
             if not anyhow:
                 check_terms(request.terms, tx.grid, request.terms if reworded else None)
                 check_lifetime(request.lifetime)
@@ -188,6 +192,8 @@ async def add(
             planner = back if anyhow else partial(planning.plan, briefly=briefly)
             plan = await planner(tx, subject, budgets[request.account], placer)
         except KestrelError as refusal:
+            if isinstance(refusal, Lengthy):
+                put_off.add(key[1:3])
             outcomes.append(refusal)
             continue
         budgets[request.account] = plan.budget
