@@ -10,8 +10,8 @@
 that record. A copy that is wrong makes a lost file, and the claim fails. One that the store does not serve waits for tape.
 A rescue then took the spoilt copy back when it reached tape, on the store's checksum. So it now recalls and reads what was never verified.
 
-**Cost:** The bytes of each such upload, native ones too, pass through the verifier once. A copy that reaches tape before the settling is over
-is still not read: that rests on the tape system's own check of what it archives.
+**Cost:** The bytes of each such upload, native ones too, pass through the verifier once. For a copy that reaches tape before the settling is over,
+see [early-tape-upload-never-read](early-tape-upload-never-read.md).
 
 **Test:** `tests/transfers/test_upload_troubles.py`, `test_an_upload_in_a_tapes_buffer_is_safe_only_once_it_has_been_read_after_its_settling`. And
 `test_an_upload_that_failed_in_the_buffer_is_rescued_from_tape_only_once_it_is_read`. Both failed without the fix. The find's script exited 0 afterwards.

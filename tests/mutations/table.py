@@ -228,9 +228,14 @@ MUTATIONS = {
         "transfers/test_upload_troubles.py::"
         "test_an_upload_in_a_tapes_buffer_is_safe_only_once_it_has_been_read_after_its_settling",
     ),
+    "upload-on-tape-is-read-back": skipping(
+        "daemons/verifier.py",
+        "not fault and buffer_reading_due(file, replica, store)",
+        "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
+    ),
     "upload-open-at-a-restore": skipping(
         "catalogue/lifecycle/uploads.py",
-        "upload_copies.was_open_at_restore(replica, tx.grid)",
+        "replica.incarnation in restored",
         "transfers/test_upload_troubles.py::test_an_upload_that_was_open_at_a_restore_is_never_given_up",
     ),
     "attempt-names-its-file": skipping(

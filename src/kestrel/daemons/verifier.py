@@ -55,7 +55,7 @@ class Verifier:
         if not (file := await self._look(id_)):
             return
         for replica in file.at(task.store, ReplicaState.ARCHIVING):
-            if not goes_to_tape(file, self._context.db.grid.stores[task.store]):
+            if not goes_to_tape(file, store := self._context.db.grid.stores[task.store]):
                 await self._confirm_settled(task, file, replica)
                 continue
             locality = await self._proven_locality(file, replica)
@@ -73,16 +73,28 @@ class Verifier:
             fault = await self._looks.fault(file, replica) or _fault_at(locality)
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
+            if not fault and buffer_reading_due(file, replica, store):
+                fault = await self._fault_when_read_back(task, file, replica, locality)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
 
     async def _confirm_settled(self, task: Task, file: File, replica: Replica) -> None:
         """Real stores give a checksum before they sync, and still give it after a power cut. So the bytes are read."""
-        store = self._context.db.grid.stores[replica.store]
-        if left := left_to_settle(file, replica, store).total_seconds():
-            raise Later("It is settling.", delay=min(left, _patience(task, file)))
+        self._require_settled(task, file, replica)
         facts = await self._looks.facts(file, replica)
         fault = await self._fault_in_bytes(file, replica) if worth_reading(file, facts) else fault_in(file, facts)
         await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+
+    def _require_settled(self, task: Task, file: File, replica: Replica) -> None:
+        if left := left_to_settle(file, replica, self._context.db.grid.stores[replica.store]).total_seconds():
+            raise Later("It is settling.", delay=min(left, _patience(task, file)))
+
+    async def _fault_when_read_back(self, task: Task, file: File, replica: Replica, locality: Locality) -> str | None:
+        """Of a sole copy that reached tape unread. What a power cut left in the buffer may have been archived."""
+        self._require_settled(task, file, replica)
+        await self.recalls.require_on_disk(file, replica, locality)
+        fault = await self._looks.reading(file, replica)
+        await self.recalls.end(replica)
+        return fault
 
     async def _spoilt_in_buffer(self, task: Task, file: File, replica: Replica) -> bool:
         """Reads a sole copy once it has settled, and records the outcome. One that is not served waits for tape."""

@@ -4,8 +4,6 @@ from datetime import datetime, timedelta
 
 from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import LIVE, File, Replica, ReplicaState
-from kestrel.model.grid import Grid
-from kestrel.model.settings import RESTORED_AT, UPLOAD_WINDOW
 from kestrel.model.stores import Store
 
 LEASE = timedelta(seconds=24)  # For which a try is kept, and no other begins. Its maker renews that.
@@ -19,11 +17,6 @@ def rewrites(file: File, store: int) -> list[Replica]:
     """The tries that a rescue or a rewriting has made. Those from before the upload ended were its own."""
     ends = [one.read_at for one in file.replicas if one.read_at and (one.signed or one.state is ReplicaState.BAD)]
     return [one for one in tries(file, store) if one.read_at and all(one.read_at > end for end in ends)]
-
-
-def was_open_at_restore(upload: Replica, grid: Grid) -> bool:
-    restored = grid[RESTORED_AT]
-    return bool(restored and upload.keep_until and upload.keep_until - grid[UPLOAD_WINDOW] <= restored)
 
 
 def rest(file: File, store: int) -> timedelta:

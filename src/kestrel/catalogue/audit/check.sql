@@ -105,7 +105,7 @@ GROUP BY 1, 2, 3 HAVING sum(files) <> 0 OR sum(bytes) <> 0
 
 -- name: no_last_copy_was_deleted
 SELECT scope, name FROM files f WHERE kind = 'file' AND state = 'registered'
-    AND NOT EXISTS (SELECT FROM replicas r WHERE r.file = f.id AND r.state IN ('available', 'bad'))
+    AND NOT EXISTS (SELECT FROM replicas r WHERE r.file = f.id AND r.state IN ('available', 'archiving', 'bad'))
 
 -- name: only_registered_files_are_available
 SELECT file, store FROM replicas r LEFT JOIN files f ON f.id = r.file

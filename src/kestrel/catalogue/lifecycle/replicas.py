@@ -93,6 +93,9 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
     if verdict is Verdict.FAULTY:
         if transitions.lose_if_acknowledged(file, replica):
             return "replica.bad"
+        if replica.state is ReplicaState.ARCHIVING and file.lost:  # It stands for the loss, as before its rescue.
+            file.change(transitions.condemn(file, replica), verified_at=None)  # So no rescue takes it back unread.
+            return None
         transitions.discard(file, replica)
         return "upload.failed" if replica.state is ReplicaState.UPLOADING else None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
