@@ -113,3 +113,16 @@ def test_a_newer_dataset_is_recovered_as_monotonic_as_it_was(cluster, tmp_path):
     restore(cluster, tmp_path / "backup")
     cluster.cli("recover")
     assert cluster.client.get("/dids/demo/raw")["monotonic"]
+
+
+def test_downtimes_are_the_present_ones_and_not_the_backups(cluster, tmp_path):  # noqa: F811
+    upload(cluster.client, tmp_path, "demo:run", "one")
+    cluster.client.put("/v1/stores/A/downtime", {})
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("store", "downtime", "A", "--cancel")
+    cluster.cli("store", "downtime", "B", "--for", "6h")
+    announced = cluster.client.get("/v1/stores/B/downtime")
+    for _ in range(2):
+        assert not restore(cluster, tmp_path / "backup")
+        assert next(cluster.client.replicas("demo:one")).states == {"A": "AVAILABLE"}
+        assert cluster.client.get("/v1/stores/B/downtime") == announced

@@ -97,3 +97,20 @@ def test_a_restore_that_dies_just_after_its_swap_leaves_a_backup_and_a_way_in(
     assert "new password" in new.cli("recover").stderr
     new.cli("account", "list")
     wait_until_backed_up(new)
+
+
+def test_a_new_cluster_takes_downtimes_from_the_latest_moment_that_it_reads(backed_up, start_cluster, tmp_path):  # noqa: F811
+    old = backed_up({"backup.to": (folder := tmp_path / "backup")})
+    old.client.put("/v1/stores/A/downtime", {})
+    old.cli("backup", tmp_path / "dump")
+    moment = now(old).isoformat()
+    wait_until_backed_up(old)
+    old.cli("store", "downtime", "A", "--cancel")
+    wait_until_backed_up(old)
+    old.stop()
+
+    new = start_cluster(grid=GRID)
+    assert "kestrel store downtime A --cancel" in new.cli("restore", tmp_path / "dump", "--yes").stderr
+    assert new.client.get("/v1/stores/A/downtime")["start"]
+    new.cli("restore", folder, "--to", moment, "--yes")
+    assert not new.client.get("/v1/stores/A/downtime")["start"]

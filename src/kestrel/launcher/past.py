@@ -1,4 +1,4 @@
-"""What a restore takes over from the catalogues before it: who had access, and which of them to compare with."""
+"""What a restore takes over from the catalogues before it: who had access, downtimes, and what to compare with."""
 
 import asyncio
 from contextlib import suppress
@@ -11,7 +11,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Earlier
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import doubts, replaced
+from kestrel.catalogue.restoring import doubts, downtimes, replaced
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
@@ -30,12 +30,14 @@ class Past:
         self._served: list[revocations.Access] = []  # As each catalogue left it, the oldest first.
         self._later: revocations.Access | None = None  # At the backup's own end.
         self._live_is_read = False
+        self._downtimes: dict[datetime | None, downtimes.Planned] = {}  # The newest word of each line of catalogues.
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
         self._fresh: doubts.Keys = []
 
     async def add_later_moment(self, url: str, entry: Earlier) -> None:
         async with replaced.opened(url) as catalogue:
             self._later = await attempt(catalogue, revocations.read)
+            await attempt(catalogue, self._read_downtimes)
         self._earlier[entry.name] = entry
 
     async def read_earlier(self, live_url: str, staged_url: str) -> None:
@@ -70,6 +72,11 @@ class Past:
             self._served.append(rights)
             self._live_is_read = True
         self._keys = await attempt(live, doubts.keys) or []
+        if not self._unseen:
+            await attempt(live, self._read_downtimes)
+
+    async def _read_downtimes(self, tx: Tx) -> None:
+        self._downtimes[await line_of(tx)] = await downtimes.read(tx)
 
     async def hand_on(self, tx: Tx) -> list[str]:
         """In the backup that has been loaded. Returns what people have lost by it."""
@@ -89,6 +96,7 @@ class Past:
             notes += await revocations.repeat(tx, self._later)
         if not self._trusted and (missing or not self._live_is_read):
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
+        notes += await downtimes.take_over(tx, self._downtimes.get(line, {}))
         return list(dict.fromkeys(notes))
 
 

@@ -60,7 +60,7 @@ async def schedule_downtime(tx: Tx, name: str, start: datetime | None, end: date
     new = Downtime((start or now).astimezone(UTC), end and end.astimezone(UTC))
     if new.over(max(new.start, now)):
         raise InvalidObject("A downtime must end in the future, and after it starts. Nothing was changed.")
-    await _set_downtimes(tx, store, downtimes.schedule(store.downtimes, new, now))
+    await set_downtimes(tx, store, downtimes.schedule(store.downtimes, new, now))
     return new
 
 
@@ -68,10 +68,10 @@ async def cancel_downtimes(tx: Tx, name: str, start: datetime | None) -> None:
     """The one that starts at that time, or else all."""
     tx.grid.store_named(name)
     store = (await hold(tx))[name]
-    await _set_downtimes(tx, store, tuple(one for one in store.downtimes if start and one.start != start))
+    await set_downtimes(tx, store, tuple(one for one in store.downtimes if start and one.start != start))
 
 
-async def _set_downtimes(tx: Tx, store: Store, planned: tuple[Downtime, ...]) -> None:
+async def set_downtimes(tx: Tx, store: Store, planned: tuple[Downtime, ...]) -> None:
     await change(tx, store.name, downtimes=planned)
     await tx.execute(SQL.note_reopening, store.id, store.last_reopened(clock.now()))
 
