@@ -253,9 +253,10 @@ def quotas_hold(h):
 
 
 def paths_are_used_once(h):
-    for copy in h.copies.values():
-        if copy.writes:
-            yield "A path is written once", copy.writes > 1 and f"{copy}"
+    on_bare = Counter((e.store, e.path) for e in h.bare_events if e.op != "delete" and e.outcome in ("ok", "partial"))
+    writes = on_bare + Counter({place: copy.writes for place, copy in h.copies.items()})
+    for place, count in writes.items():
+        yield "A path is written once", count > 1 and f"{h.copies.get(place, place)}, {on_bare[place]} on a bare mount"
 
 
 def what_should_go_goes(h):

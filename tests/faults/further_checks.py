@@ -161,16 +161,21 @@ def replica_events_match_the_stores(h):
 
     A copy that was given up, and later found good, arrives as `recovered`. So may one that has arrived before.
     A client's path was no replica, and only that of an upload that failed may be told of as deleted.
+    A deletion on a bare mount point counts only if it removed what had been written there.
     """
     listed = {(store, path) for _, _, _, store, path in h.listings()}
     deletions, swept = Counter(), set()
-    for event in h.events:  # An attempt may be cleaned up before its bytes land, and then once more.
+    on_bare = (event for event in h.bare_events if event.op != "delete" or event.outcome == "ok")
+    for event in sorted([*h.events, *on_bare], key=lambda event: event.time):
+        # An attempt may be cleaned up before its bytes land, and then once more.
         if event.op == "delete" and (event.store, event.path) not in swept:
             deletions[event.store, event.path] += 1
             swept.add((event.store, event.path))
         elif event.op != "delete" and event.outcome in ("ok", "partial"):
             swept.discard((event.store, event.path))
-    places = defaultdict(list)
+    places, only_on_bare = defaultdict(list), Counter()
+    for store, path in deletions.keys() - h.copies.keys():
+        only_on_bare[file_of(path), store] += deletions[store, path]
     for copy in (copy for file in h.files.values() for copy in file.copies + file.sent):
         places[file_of(copy.path), copy.store].append(copy)
     for reader, events, read_until in feeds(h):
@@ -182,7 +187,7 @@ def replica_events_match_the_stores(h):
             arrivals = heard["uploaded"] + heard["copied"]
             own = [copy for copy in copies if copy not in h.files[place[0]].sent]
             sent = sorted(deletions[copy.store, copy.path] for copy in copies if copy not in own)
-            failed = sum(sent[heard["uploaded"] :])
+            failed = sum(sent[heard["uploaded"] :]) + only_on_bare[place]
             right = (
                 sum(copy.written < read_until for copy in surely) <= arrivals + heard["recovered"]
                 and arrivals <= sum(copy.written < NEVER for copy in own)

@@ -10,7 +10,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from tests.faults.record import NEVER, Call, Damage, Fault, Kept, OnDisk, Rejoined, StoreEvent
+from tests.faults.record import NEVER, BareEvent, Call, Damage, Fault, Kept, OnDisk, Rejoined, StoreEvent
 from tests.faults.terms import ERASURE_WINDOW
 
 LONGEST_WAIT = 90  # The census outwaits a clock that was this many seconds ahead.
@@ -83,7 +83,9 @@ class History:
         self.skews = [fault for fault in self.faults if (fault.kind, fault.part) == ("skew", "catalogue machine")]
         self.damage = [line for line in lines if isinstance(line, Damage)]
         self.kept = [line for line in lines if isinstance(line, Kept)]
-        self.events = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
+        logged = sorted((line for line in lines if isinstance(line, StoreEvent)), key=lambda event: event.time)
+        self.events = [event for event in logged if not isinstance(event, BareEvent)]
+        self.bare_events = [event for event in logged if isinstance(event, BareEvent)]
         self.files = {
             call.about["file"]: File(call.about["file"], (call.about["bytes"], int(call.about["adler32"], 16)))
             for call in self.calls["upload"]

@@ -5,11 +5,12 @@ import multiprocessing
 import random
 import zlib
 
+from kestrel.standin.log import read_log
 from tests.faults import restoring
 from tests.faults.census import take_census
 from tests.faults.deployment import store_names
 from tests.faults.operator_stories import OperatorStories
-from tests.faults.record import Kept, OnDisk, Recorder, StoreEvent, read_record
+from tests.faults.record import BareEvent, Kept, OnDisk, Recorder, StoreEvent, read_record
 from tests.faults.session import Session
 from tests.faults.side_stories import SideStories
 from tests.faults.user import ACCOUNTS, User
@@ -75,3 +76,6 @@ def gather(machine, record, *, restored=False):
             recorder.write(Kept(*found) if restored else OnDisk(*found, modified))
         for e in [] if restored else machine.store_log(store):
             recorder.write(StoreEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome))
+        bare = machine.directory.store_state(store) / "bare"
+        for e in read_log(bare) if not restored and (bare / "log.jsonl").exists() else []:
+            recorder.write(BareEvent(e.time, store, e.op, e.path, e.bytes, e.adler32, e.outcome))

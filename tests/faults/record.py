@@ -67,6 +67,10 @@ class StoreEvent(msgspec.Struct, tag="store"):
     outcome: str
 
 
+class BareEvent(StoreEvent, tag="bare"):
+    """The same beneath a lost mount. What is written there is not at the store."""
+
+
 class OnDisk(msgspec.Struct, tag="disk"):
     """A file that was at a store when the run ended, summed from its bytes."""
 
@@ -86,7 +90,7 @@ class Kept(msgspec.Struct, tag="kept"):
     adler32: int
 
 
-Line = Call | Fault | Rejoined | Damage | StoreEvent | OnDisk | Kept
+Line = Call | Fault | Rejoined | Damage | StoreEvent | BareEvent | OnDisk | Kept
 
 
 class Recorder:

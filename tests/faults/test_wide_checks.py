@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.record import Call, Fault, Kept, OnDisk
+from tests.faults.record import BareEvent, Call, Fault, Kept, OnDisk
 from tests.faults.schedule import MENUS, WIDE, draw
 from tests.faults.test_checker import (
     PATHS,
@@ -21,6 +21,7 @@ from tests.faults.test_checker import (
 
 LAYOUT = {"catalogue": ["a", "b", "c"], "services": ["d", "e"], "lookups": ["f"], "stores": ["g", "h"]}
 CLIENTS_PATH = "run/0/f.1-fffff"
+STRAY_PATH = "run/0/f.1-stray"
 
 
 def unanswered(op="label"):
@@ -48,9 +49,16 @@ def read(status, fault):
 
 
 def confirmed_on_a_bare_mount_point():
-    """What is written there is not in the store's log."""
-    about = STORY[0].about | {"store": "C"}
-    return [call(8, "finish", [{"state": "available"}], **about), Fault("bare", "store", "host", 7, 2, "C")]
+    finished = call(8, "finish", [{"state": "available"}], **STORY[0].about | {"store": "C"})
+    return [on_bare(7.5, "copy", store="C"), finished, Fault("bare", "store", "host", 7, 2, "C")]
+
+
+def on_bare(moment, op, outcome="ok", store="B", path=STRAY_PATH):
+    return BareEvent(moment, store, op, path, SIZE, SUM, outcome)
+
+
+def told_deleted(*lines, times=1):
+    return [on_bare(3, "copy"), *lines, feed("added", replicas=["uploaded A", "copied B", *["deleted B"] * times])]
 
 
 def downtime(*meanwhile, store="A"):
@@ -113,6 +121,7 @@ def clients_path(path, *events):
         late(11, 200, [{"error": {"ExceptionClass": "Conflict"}}]),
         late(11, 200, [{"error": None}], op="add rule"),
         read(404, "bare"),
+        told_deleted(on_bare(4, "delete")),
         read(200, "corrupt"),
         downtime(listing(19, "A"), listing(25, "B"), listing(31, "A")),
         downtime(*new_file(31)),
@@ -140,6 +149,16 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P1", read(200, "bare")),
         ("P1", read(404, "corrupt")),
         ("P1", confirmed_on_a_bare_mount_point()),
+        ("A", told_deleted()),
+        ("A", told_deleted(on_bare(4, "delete"), times=2)),
+        (
+            "A",
+            told_deleted(
+                on_bare(4, "delete"), replace(at_store(9, "delete", "B", STRAY_PATH), outcome="missing"), times=2
+            ),
+        ),
+        ("A", told_deleted(on_bare(9, "delete", "missing", path=PATHS["B"]))),
+        ("A", [on_bare(3, "copy", path=PATHS["B"])]),
         ("Downtimes", downtime(listing(25, "A"))),
         ("Downtimes", downtime(*new_file(25))),
         ("P2", downtime(listing(31, "B"))),
