@@ -4,7 +4,9 @@ It comes after the census, since a restore rightly takes back acknowledged write
 """
 
 import asyncio
+import csv
 import itertools
+import json
 import os
 import re
 import subprocess
@@ -19,6 +21,11 @@ from tests.faults.record import Call
 from tests.faults.user import SCOPE
 
 DELETING_SECONDS = 30  # For which the restored catalogue may do its worst.
+_TO_MAKE_AGAIN = {  # All that the stories change of a store.
+    ("downtimes", "[]"): ["downtime", "--cancel"],
+    ("draining", "true"): ["drain"],
+    ("draining", "false"): ["drain", "--cancel"],
+}
 
 
 class Operator:
@@ -30,12 +37,24 @@ class Operator:
     def restore(self, backup, moment, stores, patience):
         """Returns whether deletion goes on again. That must be safe even if some files could not be recovered."""
         to = datetime.fromtimestamp(moment, UTC).isoformat()
-        if not self._run(["restore", backup, "--to", to, "--yes", "--dir", self._folder], 0):
+        if not (restored := self._run(["restore", backup, "--to", to, "--yes", "--dir", self._folder], 0)).done:
             return False
+        for store, changes in self._lost_changes(restored.answer).items():
+            for key, value in changes.items():
+                if words := _TO_MAKE_AGAIN.get((key, json.dumps(value))):
+                    self._run(["store", words[0], store, *words[1:]], patience)
         for store in stores:
             self._run(["audit", "collect", store], patience)
         self._run(["recover", "--dir", self._folder], 0)  # It waits for the old catalogue's tokens.
-        return self._run(["deletion", "resume"], patience)
+        return self._run(["deletion", "resume"], patience).done
+
+    def _lost_changes(self, said):
+        """Those to stores, from the list that the restore names."""
+        sent, lists = time.time(), re.findall(r"(\S+/lost-\w+\.csv)", said)[:1]
+        texts = (subprocess.check_output([*self._prefix, "cat", path], text=True) for path in lists)
+        rows = (row for text in texts for row in csv.DictReader(text.splitlines()))
+        changes = {row["name"]: json.loads(row["detail"]) for row in rows if row["kind"] == "store change"}
+        return self._note("lost changes", {}, sent, 200, changes).answer
 
     def _run(self, arguments, patience):
         """It is repeated until it succeeds. Only its last outcome is recorded."""
@@ -46,9 +65,12 @@ class Operator:
             if time.time() > sent + patience:
                 break
             time.sleep(3)
-        id_, outcome = f"{self._recorder.name}-{next(self._numbers)}", 400 if ran.returncode else 200
-        said = ran.stdout + ran.stderr
-        return self._recorder.write(Call(id_, "command", {"words": arguments}, sent, time.time(), outcome, said)).done
+        outcome = 400 if ran.returncode else 200
+        return self._note("command", {"words": arguments}, sent, outcome, ran.stdout + ran.stderr)
+
+    def _note(self, op, about, sent, outcome, answer):
+        id_ = f"{self._recorder.name}-{next(self._numbers)}"
+        return self._recorder.write(Call(id_, op, about, sent, time.time(), outcome, answer))
 
 
 def _listed_in_the_census(calls):
@@ -60,8 +82,10 @@ async def take_census(user, lines, patience):
     async def look_up(name):
         body = {"dids": [{"scope": SCOPE, "name": name}]}
         await user.session.call("restored", "POST", "/replicas/list", body, file=name)
+        await user.session.call("restored states", "POST", "/replicas/list", body | {"all_states": True}, file=name)
 
     await asyncio.sleep(min(DELETING_SECONDS, patience))
+    await user.session.call("restored stores", "GET", "/v1/stores")
     await each(look_up, _listed_in_the_census(line for line in lines if isinstance(line, Call)))
     await user.session.call("check", "POST", "/v1/check")
 
@@ -73,14 +97,37 @@ def _misses_only_destroyed_files(h, call):
     return names and all(name.startswith("sole-") and name not in held for name in names)
 
 
+def _why_unlisted(call, closed, sound):
+    """`call` asked for its replicas in all states, and `closed` has the stores that readers are kept from."""
+    if not (call and call.done and call.answer):
+        return "The catalogue does not know it" if call and call.status in (200, 404) else "No look-up was answered"
+    states = call.answer[0]["states"]
+    reasons = [
+        f"{store} has no replica of it"
+        if store not in states
+        else f"{store} is closed to readers ({closed[store]})"
+        if store in closed
+        else f"Its replica at {store} is {states[store]}, or has another path"
+        for store in sorted({store for store, _ in sound})
+    ]
+    return ". ".join(reasons)
+
+
 def a_restore_loses_no_file(h):
     """Of those that were listed just before it, but for any whose erasure was still to come."""
     for call in h.calls["command"]:
         failed = not (call.done or _misses_only_destroyed_files(h, call))
         yield "Restoring works as the manual says", failed and f"{call}"
+    for store, changes in (pair for call in h.calls["lost changes"] for pair in call.answer.items()):
+        # The operator ends a downtime that has come back only so that it hides no other breach.
+        wrong = changes.keys() != {"draining"}
+        yield "Restoring keeps the present downtimes, and loses only drains", wrong and f"{store} lacks {changes}"
     if not any(call.done and "resume" in call.about["words"] for call in h.calls["command"]):
         return
     sound, answers = defaultdict(set), {call.about["file"]: call for call in h.calls["restored"]}
+    in_all_states = {call.about["file"]: call for call in h.calls["restored states"]}
+    stores = (row for call in h.calls["restored stores"] if call.done for row in call.answer)
+    closed = {row["name"]: row["state"] for row in stores if row["state"] in ("downtime", "off")}
     for kept in h.kept:
         if (file := h.files.get(file_of(kept.path))) and (kept.bytes, kept.adler32) == file.facts:
             sound[file.name].add((kept.store, kept.path))
@@ -91,4 +138,5 @@ def a_restore_loses_no_file(h):
         rows = call.answer if (call := answers.get(name)) and call.done else []
         listed = {(store, path) for row in rows for store, paths in row["rses"].items() for path in paths}
         hidden = sound[name] and not listed & sound[name]
-        yield "Restoring and recovering list each file", hidden and f"{call}, though it is at {sound[name]}"
+        why = hidden and _why_unlisted(in_all_states.get(name), closed, sound[name])
+        yield "Restoring and recovering list each file", why and f"{why}: {call}, though it is at {sound[name]}"

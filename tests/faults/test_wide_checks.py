@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.faults.checker import judge
+from tests.faults.history import History
 from tests.faults.record import BareEvent, Call, Fault, Kept, OnDisk
 from tests.faults.schedule import MENUS, WIDE, draw
 from tests.faults.test_checker import (
@@ -128,6 +130,7 @@ def clients_path(path, *events):
         written_off(intact=True, refused=True),
         written_off(intact=False),
         restored("A", "A"),
+        [call(58, "lost changes", {"OLD": {"draining": True}})],
         not_recovered("sole-1"),
         told_silent(1, ["TimeoutError"]),
         clients_path(CLIENTS_PATH),
@@ -173,6 +176,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P7", told_silent(2, ["TimeoutError"])),
         ("Restoring", not_recovered("sole-1", "f")),
         ("Restoring", [*not_recovered("sole-1"), OnDisk("A", "run/0/sole-1.3-a", SIZE, SUM, 0)]),
+        ("Restoring", [call(58, "lost changes", {"A": {"downtimes": []}})]),
         ("Restoring", restored("A", "")),
         ("Restoring", restored("", "A")),
         ("Restoring", restored("A", "B")),
@@ -181,6 +185,23 @@ def test_what_the_promises_allow_is_no_breach(extra):
 )
 def test_a_breach_is_found_and_named(promise, extra):
     assert breaches(extra) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("rows", "state", "cause"),
+    [
+        ([], "ok", "The catalogue does not know it"),
+        ([{"states": {}}], "downtime", "A has no replica of it"),
+        ([{"states": {"A": "TEMPORARY_UNAVAILABLE"}}], "downtime", "A is closed to readers (downtime)"),
+        ([{"states": {"A": "BAD"}}], "ok", "Its replica at A is BAD"),
+    ],
+)
+def test_the_cause_is_named_when_a_restored_file_is_not_listed(rows, state, cause):
+    asked = [call(69, "restored stores", [{"name": "A", "state": state}]), call(71, "restored states", rows, file="f")]
+    [complaint] = judge(History([*STORY, *restored("", "A"), *asked])).breaches[
+        "Restoring and recovering list each file"
+    ]
+    assert complaint.startswith(cause)
 
 
 @pytest.mark.parametrize("wide", [False, True])
