@@ -35,6 +35,8 @@ def start_users(machine, layout, config_file, record, *, k, seed, until, timed, 
             operator = OperatorStories(user, operator_rng, store_names(layout), roots, large_files=False)
             stories = [side.tell(until), operator.act(until, without)] if audits else []
             await asyncio.gather(workload.run(share / count, until, audits=audits), *stories)
+            if audits:
+                await workload.see_a_dark_file_go()
 
         _as_user(config_file, record, play, proxy="proxy" not in without)
 

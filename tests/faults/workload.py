@@ -19,6 +19,7 @@ SINGLE_TRIES_A_SECOND = 6  # For each process, whatever K.
 SIGN_INS_A_SECOND = 2  # Likewise.
 PAUSE_SECONDS = 135  # Deletions may go on landing until its `quiet_at`, which is 110 s away.
 DRAIN_SECONDS = 90  # A drain that takes longer is cancelled half way.
+AUDIT_RESTS = (7, 7, 15, 30, 60, 120)  # Seconds between the dumps after the last fault. A slow auditor catches up.
 MOST_AT_ONCE = 1000
 SMALL = (1024, 16384)
 LARGE = (2**20 + 1, 2_000_000)  # Over `verify.read_directly`, so that their stores check them.
@@ -35,6 +36,7 @@ class Workload:
         self._numbers, self._turns = itertools.count(), itertools.count()
         self._recent = deque(maxlen=2000)
         self._sizes = {}
+        self._dark, self._shown_once = [], set()
 
     async def run(self, k, until, *, audits):
         """Datasets that are still in hand 20 s after the end are dropped, as by a client that dies."""
@@ -278,18 +280,40 @@ class Workload:
 
     async def _audit(self, store, until):
         """Hands in stale dumps. Some dark files are left out of all but one of them, and so must stay."""
-        root, shown = self._roots[store], set()
         while time.time() < until:
             await asyncio.sleep(self._rng.uniform(0.5, 2.5) * GRACE)
-            dark = f"{SCOPE}/stray/{self._name(self._rng.choice(['dark', 'dark', 'darkonce']))}"
-            self._recorder.write(Damage(time.time(), store, dark, "dark"))
-            (root / dark).parent.mkdir(parents=True, exist_ok=True)
-            (root / dark).write_bytes(os.urandom(100))
-            taken = time.time()
-            paths = [path for path in await asyncio.to_thread(files_under, root) if path not in shown]
-            shown |= {path for path in paths if "darkonce" in path}
-            await asyncio.sleep(self._rng.uniform(0, GRACE))
-            await self._user.submit_dump(store, taken, paths)
+            await self._dump(store, self._rng.choice(["dark", "dark", "darkonce"]))
+
+    async def _dump(self, store, kind):
+        root, dark = self._roots[store], f"{SCOPE}/stray/{self._name(kind)}"
+        self._recorder.write(Damage(time.time(), store, dark, "dark"))
+        (root / dark).parent.mkdir(parents=True, exist_ok=True)
+        (root / dark).write_bytes(os.urandom(100))
+        self._dark.append(root / dark)
+        taken = time.time()
+        paths = [path for path in await asyncio.to_thread(files_under, root) if path not in self._shown_once]
+        self._shown_once |= {path for path in paths if "darkonce" in path}
+        await asyncio.sleep(self._rng.uniform(0, GRACE))
+        await self._user.submit_dump(store, taken, paths)
+
+    async def see_a_dark_file_go(self):
+        """On a starved machine none may have gone by the end, and P5 would have nothing to judge.
+
+        Each dump must show a new replica, or its dark files would wait for an operator.
+        """
+        store = min(self._roots)
+        for rest in AUDIT_RESTS:
+            if not self._all_dark_files_stay():
+                return
+            if await self._user.create(name := self._name("set")):
+                await self._upload(name, store)
+            await self._dump(store, "dark")
+            deadline = time.time() + rest
+            while self._all_dark_files_stay() and time.time() < deadline:
+                await asyncio.sleep(1)
+
+    def _all_dark_files_stay(self):
+        return all(path.exists() for path in self._dark)
 
 
 def files_under(root):
