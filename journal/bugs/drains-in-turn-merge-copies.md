@@ -8,7 +8,7 @@
 
 **Fix.** Every rule that leaves a draining store reads where other rules have, or have chosen, a separate copy (`policy/neighbours.py`), and such rules take turns. A rule that a drain reworded is marked, and is stuck rather than share.
 
-**Cost.** A drain makes copies that it used to save. Beyond 20,000 files, a sample of each dataset is read. Rules that 0.2 reworded have no mark, so they share if no other store fits.
+**Cost.** A drain makes copies that it used to save. Beyond 20,000 files, it [surveys them first](drain-samples-large-rule.md). Rules that 0.2 reworded have no mark, so they share if no other store fits.
 
 **Test.** `tests/transfers/test_drained_neighbours.py`, `test_drains_in_turn_never_merge_rules_that_named_two_stores`. Seen to fail without the fix. The script that showed it now passes.
 

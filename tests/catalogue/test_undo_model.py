@@ -317,10 +317,11 @@ async def test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_th
 
 async def as_of_the_last_release(rig):
     fields = "uuid", "account", "terms", "expires_at", "subscription", "by_upload", "clause_ends"
-    [(ended,)] = await sql(rig, "SELECT ended FROM erasures")
-    older = [{name: rule[name] for name in fields} for rule in ended]
-    await sql(rig, "UPDATE erasures SET ended = $1::text::jsonb", msgspec.json.encode(older).decode())
-    await sql(rig, "DELETE FROM former_locks")
+    for id_, ended in await sql(rig, "SELECT did, ended FROM erasures"):
+        older = msgspec.json.encode([{name: rule[name] for name in fields} for rule in ended]).decode()
+        await sql(rig, "UPDATE erasures SET ended = $2::text::jsonb WHERE did = $1", id_, older)
+    for table in ("former_locks", "former_rules", "ended_placements"):
+        await sql(rig, f"DELETE FROM {table}")
 
 
 @pytest.mark.parametrize("record", ["new", "of 0.2", "of 0.2, erased again"])

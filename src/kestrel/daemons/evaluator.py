@@ -9,12 +9,14 @@ from typing import cast
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import unrecorded
 from kestrel.catalogue.policy import (
     buffers,
     crowding,
     drift,
     evaluation,
     matching,
+    neighbours,
     pending,
     progress,
     revision,
@@ -52,14 +54,22 @@ async def _replace(db: Database, share: Share) -> None:
         await db.run(partial(share.leave, items=[share.item]))
 
 
-async def _follow(tx: Tx, share: Share) -> None:
-    await revision.replace(tx, rule := share.item[0])
-    await share.finish(tx)  # Its state changes with that.
-    tx.stirred.add(rule)
+async def _follow(db: Database, share: Share) -> None:
+    async def work(tx: Tx, *, surveyed: bool) -> None:
+        await revision.replace(tx, rule := share.item[0], surveyed=surveyed)
+        await share.finish(tx)  # Its state changes with that.
+        tx.stirred.add(rule)
+
+    try:
+        await db.run(partial(work, surveyed=False))
+    except neighbours.Unsurveyed as lacking:
+        await neighbours.survey(db, lacking.rule)
+        await db.run(partial(work, surveyed=True))
 
 
 REPLACING = Step("Placing a stuck rule again", "rule", _replace, limit=None)
-FOLLOWING = steps.in_transaction(drift.STEP, "rule", _follow)
+FOLLOWING = Step(drift.STEP, "rule", _follow, limit=None)
+RECORDING = steps.in_transaction("Finding the copies of an erased rule", "did", unrecorded.record)
 ANNOUNCE = steps.in_transaction(
     "Announcing a rule's state", "rule", lambda tx, share: progress.announce(tx, STIRRED_AT_ONCE, share)
 )
@@ -84,6 +94,8 @@ async def replace_all(db: Database, rules: Iterable[int], avoid: Mapping[int, Co
 
 
 async def follow_stores(db: Database) -> bool:
+    if await db.peek(unrecorded.any_left) and await steps.attempt(db, RECORDING):
+        return True
     pages = await db.read(drift.next_pages)
     for page in pages:
         await steps.each(db, FOLLOWING, [(rule, page.store) for rule in page.rules], at_once=REPLACED_AT_ONCE)
@@ -150,7 +162,7 @@ async def main(context: Context) -> None:
         await asyncio.sleep(RECOUNT_REST * (time.monotonic() - began))
 
     await together(
-        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, *MATCHING),
+        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, RECORDING, ANNOUNCE, *MATCHING),
         poll(small, every=1, woken_by=listen(pending.QUEUE)),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
         poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),

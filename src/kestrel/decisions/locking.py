@@ -114,6 +114,7 @@ class Relocking:
             self._old[lock.rule].append(lock)
         self._for_all: dict[int, list[Lock]] = {}  # The new locks of each rule that treated the files alike.
         self._for_one: dict[int, dict[int, list[Lock]]] = defaultdict(dict)  # Those of the others, by file and rule.
+        self._unalike: dict[int, list[Lock]] = {}  # Those others. A file keeps their old locks until its turn.
 
     def paid_at(self, rule: Rule) -> set[int]:
         """The stores at which the rule's account already pays for the files."""
@@ -176,7 +177,7 @@ class Relocking:
         if len(files) == len(self.files):
             self._for_all[rule.id] = new
         else:
-            self._for_all[rule.id] = []
+            self._unalike[rule.id] = []
             for file in files:
                 self._for_one[file.id][rule.id] = new
 
@@ -184,7 +185,7 @@ class Relocking:
         self._for_all[rule] = []
 
     def finish(self) -> None:
-        shared = frozenset(chain.from_iterable((self._old | self._for_all).values()))
+        shared = frozenset(chain.from_iterable((self._old | self._for_all | self._unalike).values()))
         for file in self.files:
             own = self._for_one.get(file.id)
             file.locks = shared.union(*own.values()) if own else shared

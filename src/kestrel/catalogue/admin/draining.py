@@ -175,7 +175,8 @@ async def _widen_sources(tx: Tx, drain: Drain) -> bool:
     for id_, _ in found:
         if (rule := await revision.take(tx, id_)) and (source := rule.terms.source_expression) and pinned(source):
             await revision.redirect_source(tx, rule, widened(source))
-    return await rule_sources.widen_subscriptions(tx, pinned, widened) or bool(found)
+    ended = await rule_sources.widen_ended(tx, pinned, widened, SOURCES_A_PASS)
+    return await rule_sources.widen_subscriptions(tx, pinned, widened) or bool(found) or ended
 
 
 async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:

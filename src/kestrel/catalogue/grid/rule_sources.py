@@ -1,4 +1,4 @@
-"""Finds the rules and subscriptions that name a source, for when its stores leave."""
+"""Finds the rules, subscriptions and undoable erasures that name a source, for when its stores leave."""
 
 from collections.abc import Callable
 from uuid import UUID
@@ -29,3 +29,16 @@ async def widen_subscriptions(tx: Tx, concerned: Callable[[str], bool], widened:
         await tx.execute(SQL.set_of_subscription, id_, position, source, widened(source))
         tx.events.append(Event("subscription.changed", detail=f"{name}: source {source} -> {widened(source)}"[:1000]))
     return bool(found)
+
+
+async def some_erasure(tx: Tx, concerned: Callable[[str], bool]) -> str | None:
+    """The DID of one whose undo would bring back a rule with such a source."""
+    did = next((did for source, did in await tx.rows(SQL.of_erasures) if concerned(source)), None)
+    return str(await tx.value(SQL.name_of, did)) if did else None
+
+
+async def widen_ended(tx: Tx, concerned: Callable[[str], bool], widened: Callable[[str], str], most: int) -> bool:
+    """For the rules that some erasures have ended. Returns whether there were any."""
+    if source := next(filter(concerned, await tx.column(SQL.of_erasures)), None):
+        await tx.execute(SQL.set_of_erasures, source, widened(source), most)
+    return bool(source)

@@ -76,3 +76,8 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
             f"Some rules may copy only from {store.name}, and could never make or replace a copy again. Drain it with "
             f"--move-rules, or give each another source, as in: kestrel rule update {rule.hex} --source STORES"
         )
+    if did := await rule_sources.some_erasure(tx, only_here):
+        raise UnsupportedOperation(
+            f"Undoing the erasure of {did} would bring back a rule that may copy only from {store.name}. Drain it with "
+            "--move-rules, or wait until that erasure is final."
+        )

@@ -15,11 +15,17 @@ PAGE = """SELECT dataset, file FROM unnest($1::bigint[]) WITH ORDINALITY given (
 
 async def pages(db: Database, datasets: Iterable[int], size: int) -> AsyncIterator[list[int]]:
     """A file that is in several of them comes once for each."""
+    async for rows in pairs(db, datasets, size):
+        yield [file for _, file in rows]
+
+
+async def pairs(db: Database, datasets: Iterable[int], size: int) -> AsyncIterator[list[tuple[int, int]]]:
+    """Of a dataset and a file, in that order."""
     ids = sorted(datasets)
     for start in range(0, len(ids), size):
         left, after = ids[start : start + size], 0
         while rows := await db.read(partial(_page, datasets=left, after=after, size=size)):
-            yield [file for _, file in rows]
+            yield rows
             last, after = rows[-1]
             left = left[left.index(last) :]
 

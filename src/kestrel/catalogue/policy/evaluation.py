@@ -65,6 +65,18 @@ async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, share:
     return size
 
 
+async def _covering(
+    tx: Tx, seeds: Collection[int], everything: Collection[int], named: Collection[int]
+) -> tuple[dict[int, Rule], dict[int, dict[int, Stores | None]]]:
+    found: dict[int, Rule] = {}
+    above: dict[int, dict[int, Stores | None]] = defaultdict(dict)
+    for row in await tx.rows(SQL.covering, list(seeds), list(everything), list(named)):
+        rule = found[row["id"]] = rules.from_row(row)
+        for did, stores in row["covered"]:
+            above[did][rule.id] = rule.stores if stores is None else tuple(stores)
+    return found, above
+
+
 class _Coverage:
     """The live rules above a set of held files, and the means to pay for their locks."""
 
@@ -89,6 +101,7 @@ class _Coverage:
         self._runs: dict[int, list[tuple[int, Stores]]] = {}
         self._shortfalls: dict[int, str] = {}
         self._departures: dict[int, draining.Departure] = {}
+        self._all_rules, self._all_above = found, above  # With those that were not asked about, if any rule moves.
         self._departing: set[tuple[int, int]] = set()  # Rules and draining stores.
 
     @classmethod
@@ -97,12 +110,7 @@ class _Coverage:
         everything.update(*(held[id_].datasets for id_ in for_every_rule if id_ in held))
         named = {piece.rule for piece in pieces if piece.rule is not None}
         seeds = everything.union(*{file.datasets for file in held.values()}, (piece.did for piece in pieces))
-        found: dict[int, Rule] = {}
-        above: dict[int, dict[int, Stores | None]] = defaultdict(dict)
-        for row in await tx.rows(SQL.covering, list(seeds), list(everything), list(named)):
-            rule = found[row["id"]] = rules.from_row(row)
-            for did, stores in row["covered"]:
-                above[did][rule.id] = rule.stores if stores is None else tuple(stores)
+        found, above = await _covering(tx, seeds, everything, named)
         tx.stirred.update(found)
         releasing, drains = bool(everything or named - found.keys()), neighbours.draining_stores(tx.grid)
         moving = any(rule.each_file_alone and (drains or rule.avoid) for rule in found.values())
@@ -110,6 +118,10 @@ class _Coverage:
         coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held), former)
         if drains and any(rule.each_file_alone or rule.came_back for rule in found.values()):
             coverage._departures = await neighbours.departures(tx, (file.locks for file in held.values()))
+        left = drains.union(*(rule.avoid for rule in found.values() if rule.redirected))
+        moves = moving and any(lock.store in left for file in held.values() for lock in file.locks)
+        if moves or any(rule.came_back and rule.stores is None for rule in found.values()):
+            coverage._all_rules, coverage._all_above = await _covering(tx, {*seeds, *held}, {*seeds, *held}, ())
         if any(rule.stores is None for rule in found.values()):
             await coverage._place_new_datasets(tx, held.values())
         return coverage
@@ -239,13 +251,19 @@ class _Coverage:
         """Where other rules have or had separate copies. `had` are the rule's own former stores."""
         own, taken = [Lock(rule.id, store, rule.account) for store in had], set[int]()
         for file, locks in found:
-            others = draining.beside([*locks, *own], rule.id, left, self._departures, draining.since_when(file))
+            known = [*locks, *own, *self._choices_of_others(file, rule)]
+            others = draining.beside(known, rule.id, left, self._departures, draining.since_when(file))
             taken.update((lock.store for lock in others or ()), self._former.of_others(file, rule, left))
-            for route in self._routes(file).values():  # Those that came back with it may have no locks yet.
-                for other, stores in ((self._rules[id_], stores) for id_, stores in route.items() if id_ != rule.id):
-                    if other.came_back and self._former.stores(file, other).isdisjoint(left):
-                        taken.update(stores or ())
         return taken
+
+    def _choices_of_others(self, file: File, rule: Rule) -> Iterable[Lock]:
+        """As locks, which those rules may not have yet. One that came back also has the stores that it had."""
+        for did in (file.id, *file.datasets):
+            for id_, stores in (self._all_above.get(did, {}) | self._above.get(did, {})).items():
+                if id_ != rule.id:
+                    other = self._rules.get(id_) or self._all_rules[id_]
+                    had = self._former.stores(file, other) if other.came_back else ()
+                    yield from (Lock(id_, store, other.account) for store in (*(stores or ()), *had))
 
     def is_all_of_its_rule(self, piece: pending.Piece) -> bool:
         return piece.whole and piece.rule in self._rules and self._rules[piece.rule].did == piece.did

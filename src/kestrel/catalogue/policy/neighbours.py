@@ -1,14 +1,19 @@
 """Finds where other rules keep copies of their own, so that a rule which must leave a store does not merge with one."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
+from datetime import datetime
+from functools import partial
 from uuid import UUID
 
 from kestrel.catalogue.copies import packing
-from kestrel.catalogue.db.statements import statements_beside
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
+from kestrel.catalogue.names import members
 from kestrel.decisions import draining
 from kestrel.decisions.draining import Departure
+from kestrel.decisions.placement import Unit
 from kestrel.model.errors import Lengthy
 from kestrel.model.files import Lock
 from kestrel.model.grid import Grid
@@ -16,9 +21,17 @@ from kestrel.model.rules import Rule
 
 SQL = statements_beside(__file__)
 
-MOST_READ = 20_000  # Files. Of a larger rule, the first few of each dataset stand for the rest.
+MOST_READ = 20_000  # Files. Of a larger rule, the first few of each dataset are read, and a survey has the rest.
+SURVEYED_AT_ONCE = 5000
 MOST_PAIRS = 50_000  # Of a unit and another rule on its files. They are looked up during the turn.
 MOVING = 100  # Among the singletons.
+
+
+class Unsurveyed(Exception):
+    """The rule cannot choose where to go before a `survey`."""
+
+    def __init__(self, rule: Rule) -> None:
+        self.rule = rule
 
 
 def draining_stores(grid: Grid) -> set[int]:
@@ -43,7 +56,46 @@ async def take_turns(tx: Tx) -> None:
 
 async def of_leaver(tx: Tx, rule: Rule, units: Collection[int]) -> dict[int, set[int]]:
     """`taken`, for all the stores that the rule must leave."""
-    return await taken(tx, rule, units, draining_stores(tx.grid).union(rule.avoid if rule.redirected else ()))
+    return await taken(tx, rule, units, _left(rule, tx.grid))
+
+
+def _left(rule: Rule, grid: Grid) -> set[int]:
+    return draining_stores(grid).union(rule.avoid if rule.redirected else ())
+
+
+def may_be_leaving(rule: Rule, grid: Grid) -> bool:
+    return bool(rule.came_back or _left(rule, grid) & grid.index.matching(rule.terms.expression))
+
+
+def _share_of(units: int) -> int:
+    return max(1, MOST_READ // max(1, units))
+
+
+def read_in_part(units: Collection[Unit]) -> set[int]:
+    """Those of which only some files are read, if these are asked about together."""
+    return {unit.id for unit in units if unit.files > _share_of(len(units))}
+
+
+async def survey(db: Database, rule: Rule) -> None:
+    """Reads all the rule's files, in many transactions, and records for each dataset what `taken` would find."""
+    began, found = await db.read(Tx.now), dict[int, set[int]]()
+    datasets = await db.read(lambda tx: tx.column(SQL.beneath, rule.did))
+    async for pairs in members.pairs(db, datasets, SURVEYED_AT_ONCE):
+        read = partial(_taken, id_=rule.id, uuid=rule.uuid, units=(), left=_left(rule, db.grid), files=pairs)
+        for dataset, stores in (await db.read(read)).items():
+            found.setdefault(dataset, set()).update(stores)
+    rows = [(dataset, array_text(stores)) for dataset, stores in found.items() if stores]
+    for start in range(0, len(rows), SURVEYED_AT_ONCE):
+        await db.run(partial(_note_survey, rule=rule.id, began=began, rows=rows[start : start + SURVEYED_AT_ONCE]))
+    await db.run(lambda tx: tx.execute(SQL.end_survey, rule.id, began))
+
+
+async def _note_survey(tx: Tx, rule: int, began: datetime, rows: Sequence[tuple[int, str]]) -> None:
+    await tx.execute(SQL.note_survey, rule, began, *zip(*rows, strict=True))
+
+
+async def surveyed_in_all(tx: Tx, rule: Rule) -> set[int]:
+    return set(await tx.column(SQL.surveyed_in_all, rule.id))
 
 
 async def taken(
@@ -58,7 +110,10 @@ async def taken(
         return {}
     if briefly and len(units) > MOST_READ:
         raise Lengthy("It has too many datasets.")
-    return await _taken(tx, rule.id, rule.uuid, units, left, briefly=briefly)
+    found = await _taken(tx, rule.id, rule.uuid, units, left, briefly=briefly)
+    for unit, stores in await tx.rows(SQL.surveyed, rule.id, list(units)):
+        found.setdefault(unit, set()).update(stores)
+    return found
 
 
 async def of_returning(
@@ -76,17 +131,22 @@ async def _taken(
     left: Collection[int],
     *,
     had: Collection[int] = (),
+    files: Sequence[tuple[int, int]] = (),
     briefly: bool = False,
 ) -> dict[int, set[int]]:
-    rows = await tx.rows(SQL.locks, list(units), max(1, MOST_READ // len(units)), bool(had))
+    """`files` are read besides the first of the `units`. Each comes after its dataset."""
+    named = [dataset for dataset, _ in files], [file for _, file in files]
+    rows = await tx.rows(SQL.locks, list(units), _share_of(len(units)), bool(had), *named)
     gone = await departures(tx, (packing.unpack_locks(row["locks"]) for row in rows))
     found: dict[int, set[int]] = {}
     pairs_found = 0
     others: dict[int, set[int]] = defaultdict(set)
     async for packed, older, former, ids in tx.paced(rows):
-        records = dict(map(tuple, former))
-        before = {*had, *records.pop(uuid, ())}
-        known = [*packing.unpack_locks(packed), *draining.as_locks(records.values())]
+        before = {*had, *(store for of, stores, _ in former if of == uuid for store in stores)}
+        known = [*packing.unpack_locks(packed)]
+        known += draining.as_locks(stores for of, stores, back in former if of != uuid and not back)
+        # One that is back may have chosen other stores, and have no locks to show it yet.
+        known += (Lock(back, store, 0) for of, stores, back in former if of != uuid and back for store in stores)
         known += (Lock(id_, store, 0) for store in before)
         closed = {*left, *(store for store in before if store not in tx.grid.stores)}
         if (locks := draining.beside(known, id_, closed, gone, dict.fromkeys(older))) is None:

@@ -1,14 +1,17 @@
 -- name: locks
--- The different sets of locks on the first $2 files of each unit, which is a dataset or a file.
+-- The different sets of locks on the first $2 files of each unit, which is a dataset or a file, and on the files $5 of
+-- the datasets $4.
 -- With each, the stores whose copies are older than the latest drain, and the former locks of rules that may return.
 -- With $3 it is those of all rules, for an undo that has yet to state its rules.
-SELECT locks, older, former, array_agg(DISTINCT unit) FROM unnest($1::bigint[]) unit,
-    LATERAL ((SELECT file FROM contents WHERE dataset = unit ORDER BY file LIMIT $2) UNION ALL SELECT unit) c,
+SELECT locks, older, former, array_agg(DISTINCT unit) FROM (
+        SELECT unit, file FROM unnest($1::bigint[]) unit,
+            LATERAL ((SELECT file FROM contents WHERE dataset = unit ORDER BY file LIMIT $2) UNION ALL SELECT unit) first
+        UNION ALL SELECT * FROM unnest($4::bigint[], $5::bigint[])) c,
     LATERAL (SELECT locks, ARRAY(
                  SELECT store FROM unpacked_replicas(replicas) WHERE state = 'available'
                      AND (verified_at >= (SELECT max(began) FROM drains)) IS NOT TRUE) AS older,
-                 ARRAY(SELECT (rule, stores) FROM former_locks WHERE file = c.file AND ($3 OR may_return(rule))
-                       ORDER BY rule) AS former
+                 ARRAY(SELECT (rule, stores, (SELECT id FROM rules WHERE uuid = rule AND came_back IS NOT NULL AND ended IS NOT TRUE))
+                       FROM former_locks WHERE file = c.file AND ($3 OR may_return(rule)) ORDER BY rule) AS former
              FROM file_states WHERE file = c.file OFFSET 0) f
 GROUP BY locks, older, former;
 
@@ -30,3 +33,19 @@ SELECT unit, coalesce(r.stores, CASE WHEN r.grouping = 'DATASET' THEN ARRAY(
         WHERE file = coalesce((SELECT file FROM contents WHERE dataset = unit ORDER BY file LIMIT 1), unit)))) END)
 FROM unnest($1::bigint[], $2::bigint[]) pair (unit, rule),
     LATERAL (SELECT stores, grouping FROM rules WHERE id = pair.rule AND ended IS NOT TRUE OFFSET 0) r;
+
+-- name: beneath
+SELECT did FROM beneath($1);
+
+-- name: note_survey
+INSERT INTO surveys AS s SELECT $1, dataset, stores::int[], $2 FROM unnest($3::bigint[], $4::text[]) new (dataset, stores) ORDER BY 2
+ON CONFLICT (rule, dataset) DO UPDATE SET stores = excluded.stores, began = greatest(s.began, excluded.began);
+
+-- name: end_survey
+DELETE FROM surveys WHERE rule = $1 AND began < $2;
+
+-- name: surveyed
+SELECT dataset, stores FROM surveys WHERE rule = $1 AND dataset = ANY($2::bigint[]);
+
+-- name: surveyed_in_all
+SELECT DISTINCT unnest(stores) FROM surveys WHERE rule = $1;

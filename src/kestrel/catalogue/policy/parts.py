@@ -18,7 +18,7 @@ from kestrel.model.rules import Rule
 SQL = statements_beside(__file__)
 
 MOVING = "moving"
-SAMPLED = 100  # Datasets that stand for all, where all go together.
+SAMPLED = 100  # Datasets that are read anew, where all go together. A survey has the rest.
 
 
 async def mark(tx: Tx, rule: Rule, state: str | None) -> None:
@@ -31,7 +31,7 @@ async def as_one(tx: Tx, rule: Rule) -> Unit:
     current = rule.stores or ()
     files, size = await _one_copy(tx, rule, rule.terms.copies - len(current))
     sample = await tx.column(SQL.some_datasets, rule.did, SAMPLED, planning.MOST_UNITS)
-    taken = set[int]().union(*(await neighbours.of_leaver(tx, rule, sample)).values())
+    taken = (await neighbours.surveyed_in_all(tx, rule)).union(*(await neighbours.of_leaver(tx, rule, sample)).values())
     present = {store: size for store in current if store not in rule.avoid}
     return Unit(rule.did, files, size, present, current, dict.fromkeys(current, size), taken=taken)
 

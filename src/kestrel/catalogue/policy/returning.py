@@ -12,6 +12,8 @@ from kestrel.decisions.plans import Plan
 from kestrel.decisions.returning import likeliest
 from kestrel.model.rules import CameBack, Grouping, RuleRequest
 
+DISPLACED = "It cannot go back to all of its stores, and has yet to be given others."
+
 
 async def plan(
     tx: Tx,
@@ -30,6 +32,11 @@ async def plan(
     async for unit in tx.paced(subject.units):
         if not placer.stores.keys() >= set(had := _had(request, unit.id)):
             displaced[had].append(unit.id)
+    by_id = {unit.id: unit for unit in subject.units}
+    if subject.grouping is not Grouping.NONE and any(
+        neighbours.read_in_part([by_id[id_] for id_ in ids]) for ids in displaced.values()
+    ):
+        return await _for_the_evaluator(tx, subject, budget, placer, request)
     taken: dict[int, set[int]] = {}
     for had, ids in displaced.items():
         left = set(had) - placer.stores.keys()
@@ -59,6 +66,16 @@ async def plan(
         }
         return Plan(budget, placements=made.placements | back) if back else made
     return made
+
+
+async def _for_the_evaluator(
+    tx: Tx, subject: planning.Subject, budget: Budget, placer: Placer, request: RuleRequest
+) -> Plan:
+    """It keeps the stores that it can go back to, and gets the rest at its next try, which reads all its files."""
+    if subject.grouping is Grouping.ALL:
+        return Plan(budget, placer.salvage(Unit(subject.did, 0, 0, current=request.stores or ())), shortfall=DISPLACED)
+    known = [replace(unit, current=had) async for unit in tx.paced(subject.units) if (had := _had(request, unit.id))]
+    return Plan(budget, placements={one.id: placer.salvage(one) async for one in tx.paced(known)}, shortfall=DISPLACED)
 
 
 def _had(request: RuleRequest, unit: int) -> Stores:

@@ -124,12 +124,15 @@ async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     return True
 
 
-async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: Counter = planning.count) -> bool:
+async def replace(
+    tx: Tx, id_: int, avoid: Collection[int] = (), counter: Counter = planning.count, *, surveyed: bool = True
+) -> bool:
     """Places the rule again under its own terms, as far as it can be. Returns whether any stores may change.
 
     What has left the expression moves, and so does what is not yet complete at a store in `avoid`, if there is
     another. What must move and cannot leaves the rule stuck with the reason, and its old copies stay.
     What has outgrown each of its stores goes on file by file.
+    Unless it has been `surveyed`, a large rule that must keep off other rules' copies raises Unsurveyed.
     """
     if not (rule := await take(tx, id_)):
         return False
@@ -137,7 +140,7 @@ async def replace(tx: Tx, id_: int, avoid: Collection[int] = (), counter: Counte
     if avoid and await crowding.must_divide(tx, new):
         await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
         await quotas.cancel_reservations(tx, [rule.id])
-    return await _place_again(tx, rule, new, best_effort=True, counter=counter) is not None
+    return await _place_again(tx, rule, new, best_effort=True, counter=counter, surveyed=surveyed) is not None
 
 
 async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_leisure: bool) -> None:
@@ -156,10 +159,15 @@ async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_
             raise Lengthy("Its files must be counted.")
         return groups
 
+    surveyed = False
     while True:  # It is counted again only if it was changed meanwhile.
         try:
-            await db.run(partial(replace, id_=id_, avoid=avoid, counter=counter))
+            await db.run(partial(replace, id_=id_, avoid=avoid, counter=counter, surveyed=surveyed))
             return
+        except neighbours.Unsurveyed as lacking:
+            await neighbours.survey(db, lacking.rule)
+            surveyed = True
+            continue
         except Lengthy:
             if not at_leisure:
                 raise
@@ -176,6 +184,7 @@ async def _place_again(
     by_drain: bool = False,
     inherited: bool = False,
     counter: Counter = planning.count,
+    surveyed: bool = True,
 ) -> Plan | None:
     kind = DidKind(await tx.value(SQL.kind, old.did))
     was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
@@ -183,8 +192,9 @@ async def _place_again(
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
     divisible = kind is DidKind.CONTAINER and was is grouping and (best_effort or by_drain)
+    in_parts = partial(_place_in_parts, tx, old, new, grouping, best_effort=best_effort, surveyed=surveyed)
     if divisible and await planning.wider_than(tx, [old.did], planning.MOST_REPLACED):
-        return await _place_in_parts(tx, old, new, grouping, best_effort=best_effort)
+        return await in_parts()
     placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
     if was is not Grouping.NONE:
@@ -193,7 +203,8 @@ async def _place_again(
     if best_effort or by_drain:
         draining = neighbours.draining_stores(tx.grid)
         leaves = draining.union(new.avoid)
-        ids = [one.id for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
+        moving = [one for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
+        ids = [one.id for one in moving]
         try:
             taken = await neighbours.taken(tx, old, ids, draining, briefly=divisible)
             left = new.avoid if new.redirected else ()
@@ -201,9 +212,11 @@ async def _place_again(
                 await neighbours.take_turns(tx)
             beside_avoided = await neighbours.taken(tx, old, ids, left, briefly=divisible)
         except Lengthy:
-            return await _place_in_parts(tx, old, new, grouping, best_effort=best_effort)
+            return await in_parts()
         forced = forced or bool(taken) or any(store in draining for unit in units for store in unit.current)
         taken = beside_avoided | taken
+        if not surveyed and taken.keys() & neighbours.read_in_part(moving):
+            _ask_for_survey(tx, new)
         units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
     stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)
     placer = await room.placer_for(tx, new, seed=None if best_effort else old.did, stays=stays)
@@ -234,7 +247,16 @@ async def _place_again(
     return plan if walks else None
 
 
-async def _place_in_parts(tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, best_effort: bool) -> Plan | None:
+def _ask_for_survey(tx: Tx, rule: Rule) -> None:
+    if len(planning.placer_for(rule.terms, tx.grid).stores) > 1 or rule.redirected:  # Else there is nothing to choose.
+        raise neighbours.Unsurveyed(rule)
+
+
+async def _place_in_parts(
+    tx: Tx, old: Rule, new: Rule, grouping: Grouping, *, best_effort: bool, surveyed: bool
+) -> Plan | None:
+    if not surveyed and neighbours.may_be_leaving(new, tx.grid):
+        _ask_for_survey(tx, new)
     budget = (await quotas.budgets(tx, [new.account]))[new.account]
     stores, shortfall = None, old.shortfall
     if grouping is Grouping.ALL:

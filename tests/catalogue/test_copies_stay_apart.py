@@ -1,0 +1,160 @@
+"""Two rules that had a copy each still have after a drain, whatever is known of them and whichever moves first."""
+
+from functools import partial
+from importlib.resources import files
+from itertools import product
+
+import pytest
+
+from kestrel.catalogue.admin import draining
+from kestrel.catalogue.grid import store_removal
+from kestrel.catalogue.policy import neighbours, parts, planning, revision
+from kestrel.daemons import evaluator
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.rules import Grouping
+from tests.catalogue.test_undo_model import TAPES, World, as_of_the_last_release, drain
+from tests.support.rule_steps import add_as, change_store, new_account, revising, settle, sql
+from tests.support.tapes import DATA, erase, rig_with_tapes, undo
+
+UPGRADE = files("kestrel.catalogue") / "migrations/0270_unrecorded_rules.sql"
+
+
+@pytest.fixture
+async def rig(database_url, tmp_path):
+    async with rig_with_tapes(database_url, tmp_path) as rig:
+        yield rig
+
+
+async def on_tapes(world):
+    return [stores & {*TAPES} for stores in await world.copies()]
+
+
+@pytest.mark.parametrize("leaver", ["live", "ended", "ended, store removed", "both ended"])
+@pytest.mark.parametrize("where", ["T", "type=tape"])
+async def test_a_drain_keeps_apart_from_a_rule_that_the_last_release_ended(rig, leaver, where):
+    worlds, bob = [], await new_account(rig, "bob", {"*": None})
+    at_t = bob if leaver == "live" else rig.author.account
+    at_u = bob if leaver.startswith("ended") else rig.author.account
+    for grouping, prefix in product(Grouping, ["", "box."]):
+        worlds.append(world := await World(rig, f"{grouping}{len(prefix)}").fill(2))
+        world.top = prefix + world.name
+        rule = await add_as(rig, at_t, world.top, "T", grouping=grouping)
+        other = await add_as(rig, at_u, world.top, "U", grouping=grouping)
+        await world.copy()
+        await rig.db.run(revising(rule, where=where))
+        await rig.db.run(revising(other, where="U|T|SLOW"))
+        await erase(rig, world.top)
+    world.ids = [id_ for one in worlds for id_ in one.ids]
+    await settle(rig)
+    await as_of_the_last_release(rig)
+    await sql(rig, "DROP TABLE unrecorded")
+    await rig.db.run(lambda tx: tx.connection.execute(UPGRADE.read_text()))
+    await settle(rig)
+    await drain(rig, world, "T")
+    if leaver.endswith("removed") and where != "T":
+        await world.forget_discarded()
+        await store_removal.remove(rig.db, "T", rig.db.run)
+        await rig.db.refresh_grid()
+    for one in worlds:
+        await undo(rig, one.top)
+    await world.retry_stuck()
+    await (drain(rig, world, "T") if where == "T" else world.copy())
+    assert await on_tapes(world) == [{"U", "SLOW"}] * 12
+
+
+@pytest.mark.parametrize("order", ["together", "last first", "first moved", "never erased"])
+async def test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart(rig, order):
+    worlds = {}
+    for groupings in product(Grouping, repeat=2):
+        worlds[groupings] = world = await World(rig, "-".join(groupings)).fill(2)
+        for top, store, grouping in zip(["box.", ""], "TU", groupings, strict=True):
+            rule = await rig.add_rule(top + world.name, store, grouping=grouping)
+            await world.copy()
+            await rig.db.run(revising(rule, where=f"{store}|SLOW|A"))
+    tops = [top + world.name for top in ("box.", "") for world in worlds.values() if order != "never erased"]
+    for top in tops:
+        await erase(rig, top)
+    await settle(rig)
+    for store in "TU":
+        await change_store(rig, store, draining=True)
+    if tops:
+        await settle(rig)
+    for top in tops:
+        await undo(rig, top)
+        if order == "first moved":
+            await rig.evaluate()
+    if not tops:
+        for (id_,) in await sql(rig, "SELECT id FROM rules"):
+            await rig.db.run(partial(revision.replace, id_=id_))
+    if order in ("last first", "never erased"):
+        await one_rule_at_a_time(rig)
+    for world in worlds.values():
+        await world.copy()
+        await world.reap()
+    found = {pair: await world.copies() for pair, world in worlds.items()}
+    assert found == {pair: [{"A", "SLOW"}] * 2 for pair in worlds}
+
+
+async def one_rule_at_a_time(rig):
+    """As happens to large rules. Those that place each file alone go first."""
+    waiting = "SELECT p.id FROM pending p JOIN rules r ON r.id = p.rule WHERE grouping <> 'NONE'"
+    await sql(rig, f"CREATE TABLE later AS SELECT * FROM pending WHERE id IN ({waiting})")
+    await sql(rig, "DELETE FROM pending WHERE id IN (SELECT id FROM later)")
+    await rig.evaluate()
+    await sql(rig, "INSERT INTO pending OVERRIDING SYSTEM VALUE TABLE later")
+    await sql(rig, "DROP TABLE later")
+
+
+@pytest.mark.parametrize(
+    ("grouping", "bound"),
+    [
+        (Grouping.ALL, "datasets"),
+        (Grouping.DATASET, "both"),
+        *product([Grouping.ALL, Grouping.DATASET], ["files", "undo"]),
+    ],
+)
+async def test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file(rig, monkeypatch, grouping, bound):
+    world = await World(rig).fill(2)
+    await rig.create("last")
+    await rig.attach("box.set", "last")
+    world.ids = [*world.ids, *[(await rig.upload(f"last.{n}", "A", DATA, "last")).id for n in range(3)]]
+    rule = await rig.add_rule("box.set", "T", grouping=grouping)
+    await rig.add_rule("last.2", "U")
+    await world.copy()
+    await rig.db.run(revising(rule, where="type=tape"))
+    await settle(rig)
+    if bound in ("datasets", "both"):
+        monkeypatch.setattr(planning, "MOST_REPLACED", 1)
+        monkeypatch.setattr(parts, "SAMPLED", 1)
+    if bound != "datasets":
+        monkeypatch.setattr(neighbours, "MOST_READ", 2)
+    await change_store(rig, "SLOW", capacity=5 * len(DATA))  # So U is the better home, whatever the luck.
+    if bound == "undo":
+        await erase(rig, "box.set")
+        await settle(rig)
+    await drain(rig, world, "T")
+    if bound == "undo":
+        await undo(rig, "box.set")
+        await settle(rig)
+        await evaluator.replace_all(
+            rig.db, [id_ for (id_,) in await sql(rig, "SELECT id FROM rules WHERE shortfall > ''")]
+        )
+        await world.copy()
+    assert (await on_tapes(world))[-1] == {"U", "SLOW"}
+    assert not await sql(rig, "SELECT FROM surveys")
+
+
+async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once_a_drain_has_widened_it(rig):
+    await World(rig).fill(1)
+    await rig.add_rule("set", "U")
+    await rig.add_rule("set", "T", source_expression="B")
+    await erase(rig, "set")
+    await settle(rig)
+    with pytest.raises(UnsupportedOperation, match="erasure of t:set"):
+        await store_removal.remove(rig.db, "B", rig.db.run)
+    await rig.db.run(lambda tx: draining.start(tx, "B", "A", move_rules=True, dead=False))
+    await rig.db.refresh_grid()
+    await draining.advance(rig.db)
+    await store_removal.remove(rig.db, "B", rig.db.run)
+    await undo(rig, "set")
+    assert await sql(rig, "SELECT source_expression FROM rules WHERE NOT ended ORDER BY 1") == [("B|(A)",), (None,)]
