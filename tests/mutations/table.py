@@ -58,9 +58,15 @@ MUTATIONS = {
         "rule in self._was",
         "catalogue/test_undo_model.py::test_an_undo_puts_each_rule_back_with_every_tape_copy_that_it_had",
     ),
+    "large-rule-surveyed": Mutation(
+        "catalogue/policy/revision.py",
+        "raise neighbours.Unsurveyed(rule)",
+        "pass",
+        "catalogue/test_copies_stay_apart.py::test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file",
+    ),
     "ended-rules-avoided": Mutation(
         "catalogue/policy/neighbours.py",
-        "draining.as_locks(records.values())",
+        "draining.as_locks(stores for of, stores, back in former if of != uuid and not back)",
         "draining.as_locks(())",
         "catalogue/test_undo_model.py::test_a_drain_between_an_erasure_and_its_undo_leaves_as_many_tape_copies",
     ),
