@@ -10,7 +10,8 @@ import pytest
 
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.policy import buffers, crowding, explanation, revision, rules
-from kestrel.catalogue.queues import health
+from kestrel.catalogue.queues import health, tasks
+from kestrel.catalogue.queues.tasks import Remainder
 from kestrel.catalogue.views import overview
 from kestrel.daemons import evaluator, mover, reaper
 from kestrel.decisions import leaving
@@ -230,6 +231,36 @@ async def test_files_that_fail_everywhere_are_not_soon_sent_back(start):
         await sql(rig, FAIL, attempts, "No.", timedelta(hours=hours))
         await move_the_stranded(rig)
         assert await locked_at(rig, "set-0") == store
+
+
+async def fail(rig, times, blamed, reason="No."):
+    """As a mover records it, with a minute between tries."""
+    [task] = await rig.db.read(lambda tx: tx.column("SELECT id FROM tasks WHERE job = 'copy'"))
+    left = Remainder(task, await rig.value("SELECT files FROM tasks WHERE id = $1", task), 60, 1, reason)
+    for _ in range(times):
+        await rig.db.run(lambda tx: tasks.settle(tx, 0, [left._replace(blamed=rig.store(blamed).id)]))
+        await wait(rig, timedelta(minutes=1))
+
+
+async def wait(rig, time):
+    await sql(rig, "UPDATE tasks SET since = since - $1::interval, due = due - $1", time)
+
+
+@pytest.mark.parametrize("past", ["source", "no room", "queue", "outage", "in turn"])
+async def test_a_store_answers_only_for_its_own_failures(start, past):
+    rig = await start()
+    await rig.fill("set", "A", 2)
+    await rig.set("transfer.relocate_after", "330s")
+    await chosen(rig, "set", "C", "B|C")
+    if past in ("source", "outage", "no room"):
+        await (fail(rig, 10, "B", f"B {NO_ROOM} 100 B more.") if past == "no room" else fail(rig, 10, "A"))
+    if past in ("queue", "outage"):
+        await wait(rig, timedelta(days=1))
+    for _ in range(6):
+        assert await rig.db.read(crowding.stranded) == {}
+        await fail(rig, past == "in turn", "A")
+        await fail(rig, 1, "B")
+    assert await rig.db.read(crowding.stranded)
 
 
 async def test_one_failure_at_a_cache_is_not_taken_for_a_lack_of_room(start):

@@ -186,3 +186,28 @@ async def test_a_destination_whose_queue_is_always_long_is_waited_for_in_the_end
         monkeypatch.setattr(Driver, "copy", queued)
         await rig.place("set", "B")
     assert len(holds) <= 5
+
+
+@pytest.mark.parametrize("tape", ["U", "T"])
+async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recalls(start, monkeypatch, tape):
+    monkeypatch.setattr(stalls, "PATIENCE", 1)
+    monkeypatch.setattr(stalls, "SHORTEST_PAUSE", 0.2)
+    quick = {"tape": TapeSpec(mount_delay=0.01)}
+    rig, copy = await start(T=quick, U=quick), Driver.copy
+
+    async def hanging(driver, source, path, *others):
+        if "bad-" in path:
+            await asyncio.sleep(600 if tape == "U" else 1.5)
+            raise StorageError("500", store=source.id, kind=Failure.BUSY)
+        await copy(driver, source, path, *others)
+
+    async with rig.running():
+        await archive(rig, "bad", 30)
+        await rig.fill("good", tape, 2)
+        await rig.place("good", tape)
+        monkeypatch.setattr(Driver, "copy", hanging)
+        await rig.add_rule("bad", "B", priority=5)
+        await rig.until("SELECT count(DISTINCT recall) > 0 FROM tasks")
+        first = await rig.value("SELECT min(recall::text) FROM tasks")
+        await rig.until("SELECT min(recall::text) <> $1 FROM tasks", first)  # The first trial.
+        await rig.place("good", "B")

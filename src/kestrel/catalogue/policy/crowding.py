@@ -19,7 +19,7 @@ from kestrel.net.clock import clock
 SQL = statements_beside(__file__)
 
 PATIENCE = timedelta(hours=1)
-RETRIED_WITHIN = timedelta(minutes=2)  # A task's age says nothing of how long it has been failing. Its attempts do.
+RETRIED_WITHIN = timedelta(minutes=2)  # A task that is seldom tried shows little of its store, however old it is.
 SECOND_CHANCE = 10  # Times `RELOCATE_AFTER`, before a rule goes back to a store that it left.
 
 

@@ -3,8 +3,9 @@ SELECT rule, store, sum(bytes)::bigint, min(since) < now() - $2::interval, bool_
 WHERE attempts > 0 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND blamed = ANY($1::int[]) GROUP BY 1, 2;
 
 -- name: failing
-SELECT rule, store, min(since) FROM tasks
-WHERE attempts > 0 AND attempts >= $1 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND strpos(error, $2) = 0
+SELECT rule, store, min(since + excused) FROM tasks
+WHERE attempts > 0 AND attempts - excused_attempts >= $1 AND rule IS NOT NULL AND job::text = 'copy'
+    AND blamed = store AND strpos(error, $2) = 0
 GROUP BY 1, 2;
 
 -- name: has_waited

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.model.tasks import Job, Queue, Task
+from kestrel.model.tasks import NO_ROOM, Job, Queue, Task
 
 SQL = statements_beside(__file__)
 
@@ -55,7 +55,7 @@ async def settle(tx: Tx, worker: int, remainders: list[Remainder]) -> list[None]
     """Copy tasks are not claimed, and are settled as worker 0."""
     if done := [remainder.task for remainder in remainders if not remainder.files]:
         await tx.execute(SQL.finish, worker, done)
-    rows = [(worker, left.task, array_text(left.files), *left[2:]) for left in remainders if left.files]
+    rows = [(worker, left.task, array_text(left.files), *left[2:], NO_ROOM) for left in remainders if left.files]
     postponed = await tx.for_all(SQL.postpone, rows)
     tx.stirred.update(row["rule"] for row in postponed if row["rule"] and row["attempts"])
     return [None] * len(remainders)

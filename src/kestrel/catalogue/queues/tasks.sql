@@ -31,14 +31,22 @@ RETURNING id, job, store, urgency, rule, account, files, bytes, since, attempts;
 DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::bigint;
 
 -- name: postpone
+-- A copy's destination answers for the waits that follow its own failures, and for the tries between two of those.
 UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due = now() + make_interval(secs => delay),
     bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
         ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids d WHERE d.id = ANY(new.files::bigint[])) END,
     attempts = attempts + failures,
     error = CASE WHEN failures <> 0 OR attempts = 0 THEN new.error ELSE t.error END,
-    blamed = CASE WHEN failures <> 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END
-FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::int[], $6::text[], $7::int[])
-    new (worker, id, files, delay, failures, error, blamed)
+    blamed = CASE WHEN failures <> 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END,
+    (excused, excused_attempts) = (
+        SELECT excused + CASE WHEN was AND stays THEN '0' ELSE now() - due END
+                + CASE WHEN stays THEN '0' ELSE make_interval(secs => delay) END,
+            excused_attempts + CASE WHEN stays THEN 0 ELSE failures END
+        FROM (SELECT (attempts > 0 AND t.blamed = store AND strpos(t.error, no_room) = 0) IS TRUE) earlier (was),
+            LATERAL (SELECT CASE WHEN failures = 0 THEN was
+                ELSE new.blamed = store AND strpos(new.error, no_room) = 0 END) latest (stays))
+FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::float8[], $5::int[], $6::text[], $7::int[], $8::text[])
+    new (worker, id, files, delay, failures, error, blamed, no_room)
 WHERE t.id = new.id AND coalesce(t.holder, 0) = new.worker
 RETURNING t.rule, t.attempts;
 

@@ -77,7 +77,7 @@ class Recalls:
             counts, passed_over = self._open_at(store), []
             while queue and counts.total() < most:
                 flow = queue.head()
-                stall = self._stalls.at.get(flow.key.store)
+                stall = self._stalls.at.get((store, flow.key.store))
                 if not (flow.waiting and flow.standing and _recalls_from(flow, store)):
                     queue.pop()
                 elif (stall and now < stall.next_trial) or not pacing.fits(
@@ -96,19 +96,19 @@ class Recalls:
     def _watch_destinations(self, now: float) -> None:
         """Invariant: a destination at which no copy gets on keeps only its trials pinned, whatever is wrong with it."""
         stalls, fruitless_since = self._stalls, self._scheduler.fruitless_since
-        for store in [store for store, stall in stalls.at.items() if fruitless_since(store) != stall.since]:
-            stalls.end(store, now)
+        for link in [link for link, stall in stalls.at.items() if fruitless_since(link[1]) != stall.since]:
+            stalls.end(link, now)
         for request, _, _ in self._running.values():
-            store = request.flow.key.store
+            _, store = link = request.link
             if (staged := request.staged_since) is None or (tried := fruitless_since(store)) is None:
                 continue
-            if request.trial and store in stalls.at:
-                stalls.at[store].waited = max(stalls.at[store].waited, now - staged)
-            elif store in stalls.at:
+            if request.trial and link in stalls.at:
+                stalls.at[link].waited = max(stalls.at[link].waited, now - staged)
+            elif link in stalls.at:
                 request.give_back()
-            elif now - max(staged, tried) > stalls.patience(store, now) and not self._is_checking(store):
-                log.warning("No copy gets on at store %d, so what was recalled for it is released.", store)
-                stalls.at[store] = Stall(tried)
+            elif now - max(staged, tried) > stalls.patience(link, now) and not self._is_checking(store):
+                log.warning("No copy gets on from store %d to store %d, so what was recalled is released.", *link)
+                stalls.at[link] = Stall(tried)
                 request.give_back()
 
     def _is_checking(self, store: int) -> bool:
@@ -118,8 +118,7 @@ class Recalls:
         """Files, by account. Requests that sit out an outage or a stall are left out, or all others would wait."""
         counts = Counter[int]()
         for request, account, size in self._running.values():
-            flow = request.flow
-            idle = flow.route.obstacle is Obstacle.CLOSED or flow.key.store in self._stalls.at
+            idle = request.flow.route.obstacle is Obstacle.CLOSED or request.link in self._stalls.at
             if request.store == store and not idle:
                 counts[account] += size
         return counts
@@ -128,15 +127,15 @@ class Recalls:
         def ended(task: asyncio.Task[None]) -> None:
             del self._running[task]
             if request.trial:
-                self._stalls.end_trial(flow.key.store, time.monotonic())
+                self._stalls.end_trial(request.link, time.monotonic())
             self.wake.set()
 
         shunned = tuple(sorted({*flow.key.shunned, *self._unproven(flow, store)}))
         flow = self._backlog.refile(flow, tickets, shunned, time.monotonic())
         request = _Request(self._context, self.stagings, self._backlog, flow, store)
-        if flow.key.store in self._stalls.at:
+        if request.link in self._stalls.at:
             request.trial = True
-            self._stalls.begin_trial(flow.key.store, time.monotonic())
+            self._stalls.begin_trial(request.link, time.monotonic())
         task = asyncio.create_task(self._recall(request, flow, tickets))
         self._running[task] = request, account, sum(ticket.size for ticket in tickets)
         task.add_done_callback(ended)
@@ -217,7 +216,7 @@ class _Request:
 
     def __init__(self, context: Context, stagings: Stagings, backlog: Backlog, flow: Flow, store: int) -> None:
         self._context, self._backlog, self.flow, self.store = context, backlog, flow, store
-        self.trial = False
+        self.link, self.trial = (store, flow.key.store), False
         self.staged_since: float | None = None  # Since when it has had files on disk without a break.
         self._tasks: set[OpenTask] = set()
         self._given_back = False

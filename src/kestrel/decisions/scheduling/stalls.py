@@ -1,7 +1,7 @@
-"""When a destination is taken not to be using what is recalled for it.
+"""When a destination is taken not to be using what is recalled for it at one tape store.
 
-Its requests then give back their pins and their part of `transfer.recalls`, and one file at a time is recalled as a
-trial, until some copy gets on there.
+Those requests then give back their pins and their part of `transfer.recalls`, and one file at a time is recalled as a
+trial, until some copy gets on there. The tape store may be what is at fault, so no other is judged by it.
 """
 
 from dataclasses import dataclass
@@ -10,6 +10,8 @@ PATIENCE = 30.0  # Seconds.
 GROWTH, REMEMBERED = 4, 6 * 3600.0  # Of a longer patience.
 LONGEST_TRIAL = 600.0  # Then another begins beside it, since its tape may be what is slow.
 SHORTEST_PAUSE, LONGEST_PAUSE = 2.0, 45.0  # Between trials. A breaker that none has tested for a minute resets.
+
+Link = tuple[int, int]  # A tape store and a destination.
 
 
 @dataclass(slots=True)
@@ -21,21 +23,21 @@ class Stall:
 
 class Stalls:
     def __init__(self) -> None:
-        self.at: dict[int, Stall] = {}  # By destination.
-        self._learnt: dict[int, tuple[float, float]] = {}  # A longer patience, and until when it holds.
+        self.at: dict[Link, Stall] = {}
+        self._learnt: dict[Link, tuple[float, float]] = {}  # A longer patience, and until when it holds.
 
-    def patience(self, store: int, now: float) -> float:
-        seconds, until = self._learnt.get(store, (0.0, 0.0))
+    def patience(self, link: Link, now: float) -> float:
+        seconds, until = self._learnt.get(link, (0.0, 0.0))
         return max(PATIENCE, seconds if now < until else 0)
 
-    def end(self, store: int, now: float) -> None:
+    def end(self, link: Link, now: float) -> None:
         """A store whose queue is always long must be waited for, or only trials would ever reach it."""
-        waited = self.at.pop(store).waited
-        self._learnt[store] = min(2 * waited, GROWTH * self.patience(store, now)), now + REMEMBERED
+        waited = self.at.pop(link).waited
+        self._learnt[link] = min(2 * waited, GROWTH * self.patience(link, now)), now + REMEMBERED
 
-    def begin_trial(self, store: int, now: float) -> None:
-        self.at[store].next_trial, self.at[store].waited = now + LONGEST_TRIAL, 0.0
+    def begin_trial(self, link: Link, now: float) -> None:
+        self.at[link].next_trial, self.at[link].waited = now + LONGEST_TRIAL, 0.0
 
-    def end_trial(self, store: int, now: float) -> None:
-        if stall := self.at.get(store):
+    def end_trial(self, link: Link, now: float) -> None:
+        if stall := self.at.get(link):
             stall.next_trial = now + min(LONGEST_PAUSE, max(SHORTEST_PAUSE, (now - stall.since) / 4))
