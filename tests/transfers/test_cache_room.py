@@ -6,8 +6,11 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.catalogue.copies import space
+from kestrel.catalogue.copies import files, space
+from kestrel.catalogue.policy import room
 from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.decisions import transitions
+from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.busy import Busy
 from kestrel.storage.errors import Failure, StorageError
@@ -168,3 +171,84 @@ async def test_nothing_is_recalled_for_a_store_that_has_no_room(start, stagings)
         assert sum(map(len, stagings)) == 2
         await rig.change("B", capacity=500)
         await rig.until_state(rule)
+
+
+@pytest.mark.parametrize("refused", [True, False])
+async def test_what_failed_copies_left_counts_for_no_more_room_than_it_takes(start, refused):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=400)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 3)
+    [file] = await rig.fill("wanted", "A", 1)
+
+    async def leave(tx):
+        async with files.hold(tx, [file.id]) as held:
+            attempt = transitions.begin(held[file.id], rig.store("B").id, ReplicaState.COPYING)
+            transitions.discard(held[file.id], attempt)
+
+    await rig.db.run(leave)
+    earlier = """
+        INSERT INTO tasks (job, store, urgency, files, bytes, error)
+        SELECT 'reap', $1, 1, ARRAY[$2::bigint], 100, 'It must be kept for now.' FROM generate_series(1, 5)"""
+    await sql(rig, earlier, rig.store("B").id, file.id)
+    assert await make_room(rig, 100, 100, refused=refused)
+    assert await rig.value(EVICTED) == (2 if refused else 1)
+
+
+async def test_an_eviction_that_is_put_off_for_a_moment_is_room(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=300)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 3)
+    for refused in (False, False, True):
+        assert await make_room(rig, 100, refused=refused)
+        await sql(rig, "UPDATE tasks SET error = 'Pending work may lock it.' WHERE job = 'reap'")
+    assert await rig.value(EVICTED) == 1
+
+
+async def test_replicas_that_a_cache_cannot_delete_neither_stop_it_nor_empty_it(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=2000)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 20)
+    fail = (
+        "UPDATE tasks SET error = '403', blamed = store, attempts = 3, since = since - $1::interval WHERE job = 'reap'"
+    )
+    for seconds, evicted in [(0, 1), (0, 1), (11, 2), (11, 3), (11, 3), (300, 4), (11, 4)]:
+        await sql(rig, fail, timedelta(seconds=seconds))
+        await make_room(rig, 100)
+        assert await rig.value(EVICTED) == evicted
+
+
+async def test_last_copies_are_no_room(start):
+    rig = await start()
+    await rig.fill("sole", "B", 2)
+    await rig.change("B", cache=True, capacity=400)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 2)
+        await keep(rig, "sole", "B")
+    assert await rig.value("SELECT count(cached_at) FROM replica_notes") == 4
+    assert not await make_room(rig, 201)
+    assert await rig.value(EVICTED) == 0
+    assert (
+        await rig.value(f"SELECT e FROM ({room.SQL.evictable.strip()[:-1]}) one (s, e)", [rig.store("B").id], 9) == 200
+    )
+
+
+async def test_a_cache_that_was_once_full_of_locked_files_is_not_called_full_again(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=200)
+    for dataset in ("locked", "first", "second"):
+        await rig.fill(dataset, "A", 2)
+        await rig.add_rule(dataset, "A")
+    async with rig.running(evaluator, mover):
+        await rig.until_state(pin := await rig.add_rule("locked", "B"))
+        await rig.until_state(first := await rig.add_rule("first", "B"), "STUCK")
+        for rule in (first, pin):
+            await rig.remove_rule(rule)
+        await rig.until("SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'copy')")
+        await rig.until("SELECT count(cached_at) = 2 FROM replica_notes")
+        await rig.add_rule("second", "B")
+        await rig.until(EVICTED)
+        await asyncio.sleep(1)
+        assert await rig.value("SELECT max(attempts) FROM tasks WHERE job = 'copy'") == 0

@@ -22,7 +22,9 @@ SQL = statements_beside(__file__)
 
 EVICTED_AT_ONCE = 500
 PUT_BACK_AFTER = timedelta(minutes=10)
-WAITED_FOR = timedelta(seconds=10)  # A witness that is busy or fails, before other replicas are given up instead.
+WAITED_FOR = timedelta(seconds=10)  # A store that is busy or fails, before other replicas are given up instead.
+SOON = timedelta(seconds=10)  # A deletion that is due by then is room.
+UNDELETABLE = 0.1  # Of what a cache holds. If it fails to delete more, the next replicas would probably fare no better.
 OVERDRAFT = 0.01  # Of a store's capacity.
 USE_PRECISION = timedelta(seconds=10)  # A popular file's last use is not written for each read.
 
@@ -73,17 +75,29 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
     if (cache.limit is None and not refused) or not await tx.try_lock(Gate.EVICTION, store):
         return True
     closed = _unreadable(tx) - {store}
-    [(going, failing)] = await tx.rows(SQL.evicting, store, list(closed), AS_SOURCE, refused, WAITED_FOR)
-    room = going + (0 if refused else (await free_at(tx, [store]))[store])
-    if sum(sizes) <= room:
+    bearable = int(UNDELETABLE * (await written(tx, [store]))[store])
+    [(going, put_off, failing)] = await tx.rows(SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON)
+    free = 0 if refused else (await free_at(tx, [store]))[store]
+    while put_off and free + going < sum(sizes):
+        page, put_off = put_off[:EVICTED_AT_ONCE], put_off[EVICTED_AT_ONCE:]
+        going += sum(_freed(file, store, on_disk=refused) for file in (await files.look(tx, page)).values())
+    if sum(sizes) <= (room := free + going):
         return True
     if tx.grid[DELETION_PAUSED] or not cache.can_delete:
         return False
+    if store in failing:
+        return bool(going)
     if max(sizes) > room and not refused:  # Nothing is given up for a file that would not fit even then.
-        reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room)
+        reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room, list(closed))
         if not (sizes := [size for size in sizes if size <= reach]):
             return False
     return sum(sizes) <= room or await _evict(tx, store, sum(sizes) - room, closed.union(failing)) or bool(going)
+
+
+def _freed(file: File, store: int, *, on_disk: bool) -> int:
+    """By its deletions that are near. What a failed copy left takes its size in the books, but maybe none on disk."""
+    near = (r for r in spare(file) if r.store == store and not (r.keep_until and r.keep_until > file.seen_at + SOON))
+    return file.bytes * sum(bool(r.verified_at or (r.read_at and not on_disk)) for r in near)
 
 
 async def _evict(tx: Tx, store: int, short: int, closed: set[int]) -> bool:

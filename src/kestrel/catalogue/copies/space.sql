@@ -17,30 +17,31 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'store
      WHERE coalesce(blamed, 0) <> ALL($2::int[])) AS going;
 
 -- name: evicting
--- The bytes that a cache is about to delete, and the stores that fail to bear witness for its other deletions.
+-- What a cache is about to delete: the bytes of new tasks, and the files of those that were put off, which may hold less.
+-- Then the stores that fail its other deletions: witnesses, and the cache itself once it has failed over $4 bytes.
 -- Such a store is tried with more replicas at growing intervals, since it may fail for only a few files.
 -- One that is busy makes no failed attempt, and is known only after a request has been repeated for 2 minutes.
--- With $4, what was queued for later is left out: the refused copies themselves have left it.
 WITH queued AS (
-    SELECT * FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL
-        AND (error IS NOT NULL OR due <= CASE WHEN $4 THEN since ELSE now() + '10s' END)
-    UNION ALL SELECT * FROM tasks WHERE holder IS NOT NULL AND job = 'reap' AND store = $1
-        AND (error IS NOT NULL OR due <= since OR NOT $4)),
+    SELECT * FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL AND (error IS NOT NULL OR due <= now() + $6::interval)
+    UNION ALL SELECT * FROM tasks WHERE holder IS NOT NULL AND job = 'reap' AND store = $1),
 judged AS (
-    SELECT bytes, blamed, since, attempts, CASE
-        WHEN error IS NULL OR blamed = store THEN true
+    SELECT files, bytes, blamed, since, attempts, error IS NULL AND due <= since AS new, CASE
+        WHEN error IS NULL THEN true
         WHEN blamed IS NOT NULL THEN blamed <> ALL($2::int[]) AND since > now() - $5::interval
         ELSE error <> $3 AND since > now() - '10min'::interval AND due < now() + '2min' END AS going
     FROM queued)
-SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE going), ARRAY(
+SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE new),
+    ARRAY(SELECT DISTINCT unnest(files) FROM judged WHERE going AND NOT new), ARRAY(
     SELECT blamed FROM judged WHERE NOT going AND blamed IS NOT NULL GROUP BY blamed
-    HAVING now() - max(since) < CASE WHEN min(attempts) = 0 THEN '5min'
+    HAVING (blamed <> $1 OR sum(bytes) > $4::bigint) AND now() - max(since) < CASE WHEN min(attempts) = 0 THEN '5min'
         ELSE least('5min', 3 * $5::interval * count(*) FILTER (WHERE since > now() - '1h'::interval)) END);
 
 -- name: cached_bytes
--- It stops counting at $2.
+-- Of the replicas that have a copy at another store, not among $3. It stops counting at $2.
 WITH cached AS NOT MATERIALIZED (
-    SELECT (SELECT bytes FROM dids WHERE id = file) AS bytes FROM replica_notes WHERE store = $1 AND cached_at IS NOT NULL)
+    SELECT (SELECT bytes FROM dids WHERE id = file) AS bytes FROM replica_notes n WHERE store = $1 AND cached_at IS NOT NULL
+        AND EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
+                    WHERE f.file = n.file AND r.state = 'available' AND r.store <> $1 AND r.store <> ALL($3::int[]) OFFSET 0))
 SELECT coalesce(
     (SELECT total FROM (SELECT sum(bytes) OVER (ROWS UNBOUNDED PRECEDING) AS total FROM cached) running
      WHERE total >= $2::bigint LIMIT 1),

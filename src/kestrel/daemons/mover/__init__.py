@@ -98,7 +98,7 @@ class Mover:
                 repeat(intake.fetch_files, every=1, woken_by=intake.hunger),
                 repeat(intake.refresh_standings, every=1),
                 repeat(self._reviews.review, every=1, woken_by=self._reviews.wake),
-                repeat(self._room.make, every=1, woken_by=self._room.wake),
+                repeat(self._room.mark_full, every=1),
                 repeat(self._recalls.admit, every=1, woken_by=self._recalls.wake),
                 repeat(self._recalls.stagings.sweep, every=SWEEP_EVERY),
                 repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),

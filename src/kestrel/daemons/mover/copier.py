@@ -64,7 +64,9 @@ class Copier:
         while transfer := await self._writer.begin(copy):
             self._scheduler.answered(copy)
             if isinstance(transfer, NoRoom):
-                later = self._room.ask(copy.task.ticket, copy.file, transfer.bytes)
+                self._scheduler.turned_away(copy, time.monotonic(), room.WAIT, briefly=False)
+                self._scheduler.release(copy)
+                later = await self._room.ask(copy.task.ticket, copy.file, transfer.bytes)
                 self._scheduler.turned_away(
                     copy, time.monotonic(), room.WAIT, briefly=not isinstance(later, Obstructed)
                 )
@@ -168,7 +170,7 @@ class Copier:
                 return Mishap(str(error), side, suspect=True)
             if error.store == destination.id and error.kind in SILENT:
                 return Mishap(str(error), Side.DESTINATION)
-            if error.kind is Failure.FULL and self._room.refused(copy.task.ticket, file.id, file.bytes):
+            if error.kind is Failure.FULL and await self._room.refused(copy.task.ticket, file.id, file.bytes):
                 return Mishap(f"{destination.name} is making room. {error}", Side.BUSY)
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)

@@ -5,6 +5,7 @@ import logging
 import random
 import time
 from collections import Counter, defaultdict
+from collections.abc import Awaitable
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.lifecycle import replicas, transfers
@@ -188,6 +189,7 @@ class Recalls:
         free = {} if store.limit is None else await self._context.db.read(lambda tx: space.free_at(tx, [id_]))
         if request.trial:
             random.shuffle(wanted)  # So that one bad file does not fail every trial.
+        asked: dict[int, Awaitable[Later]] = {}
         for position, (ticket, file) in enumerate(wanted):
             if request.trial and position > len(refused):
                 refused[file.id] = UNUSED
@@ -197,9 +199,10 @@ class Recalls:
                 refused[file.id] = resting
             elif id_ in free and space.fits(file, store, free[id_]):
                 free[id_] -= file.bytes
-            elif id_ in free and isinstance(later := self._room.ask(ticket, file.id, file.bytes), Obstructed):
-                refused[file.id] = later
-        return refused
+            elif id_ in free and file.id not in asked:
+                asked[file.id] = self._room.ask(ticket, file.id, file.bytes)
+        answers = zip(asked, await asyncio.gather(*asked.values()), strict=True)
+        return refused | {file: later for file, later in answers if isinstance(later, Obstructed)}
 
     def close(self) -> None:
         self.stagings.close()

@@ -1,17 +1,17 @@
 """What is done about copies that do not fit: a cache gives up old replicas, and any other store is reported as full."""
 
-import asyncio
-import math
 import time
 from functools import partial
 
 from kestrel.catalogue.copies import space
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import health
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import NO_ROOM, STUCK_AFTER, Later, Obstructed
 from kestrel.model.transfers import Ticket
 from kestrel.model.units import format_size
 from kestrel.net.clock import clock
+from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 
 WAIT, LONGEST_WAIT = 0.5, 30.0
@@ -21,27 +21,21 @@ NOTICEABLY = 1.01  # Each change to a store has every process load them all agai
 class Room:
     def __init__(self, context: Context) -> None:
         self._db = context.db
-        self._wanted: dict[int, dict[int, int]] = {}  # By cache: the files that did not fit, and their sizes.
-        self._unwritten: dict[int, dict[int, int]] = {}  # Likewise, those that the cache itself refused.
+        self._askers: dict[tuple[int, bool], Batcher[tuple[int, int], bool]] = {}  # By cache, and whether it refused.
         self._tight_until: dict[int, float] = {}  # Caches whose disks are full before their books are.
-        self._hopeless: dict[int, int] = {}  # By cache: the least size for which it could make no room.
         self._refusing: set[int] = set()  # Stores that are to be marked as full.
         self._marked: set[int] = set()
-        self.wake = asyncio.Event()
 
-    def ask(self, ticket: Ticket, file: int, size: int) -> Later:
+    async def ask(self, ticket: Ticket, file: int, size: int) -> Later:
         store = self._db.grid.stores[ticket.store]
-        if store.cache and size <= (store.limit or 0):
-            self._wanted.setdefault(store.id, {})[file] = size
-            self.wake.set()
-            if size < self._hopeless.get(store.id, math.inf):
-                return Later(f"{store.name} is making room.", delay=WAIT, blamed=store.id)
+        if store.cache and size <= (store.limit or 0) and await self._evicts(store.id, file, size, refused=False):
+            return Later(f"{store.name} is making room.", delay=WAIT, blamed=store.id)
         reason = f"{store.name} {NO_ROOM} {format_size(size)} more."
         if store.cache and self._db.grid[DELETION_PAUSED]:
             reason += " It evicts nothing while deletion is paused."
         return Obstructed(reason, delay=min(LONGEST_WAIT, 1 + ticket.attempts / 3), blamed=store.id)
 
-    def refused(self, ticket: Ticket, file: int, size: int) -> bool:
+    async def refused(self, ticket: Ticket, file: int, size: int) -> bool:
         """The store itself says that it has no room. Returns whether some is being made.
 
         Once may be a matter of one of its servers.
@@ -52,15 +46,23 @@ class Room:
             return False
         if store.cache:
             self._tight_until[store.id] = now + health.FULL_FOR.total_seconds()
-            self._unwritten.setdefault(store.id, {})[file] = size
-            self.wake.set()
-            if size < self._hopeless.get(store.id, math.inf):
+            if await self._evicts(store.id, file, size, refused=True):
                 return True
         if not store.is_full(clock.now() + health.FULL_FOR / 2):
             self._refusing.add(store.id)
         return False
 
-    async def make(self) -> None:
+    async def _evicts(self, store: int, file: int, size: int, *, refused: bool) -> bool:
+        """Whether room is on its way. No answer is remembered, since any lock may end."""
+
+        async def make(tx: Tx, wanted: list[tuple[int, int]]) -> list[bool]:
+            return [await space.make_room(tx, store, list(dict(wanted).values()), refused=refused)] * len(wanted)
+
+        if (store, refused) not in self._askers:
+            self._askers[store, refused] = batched_writes(self._db, make)
+        return await self._askers[store, refused]((file, size))
+
+    async def mark_full(self) -> None:
         for store in list(self._refusing):
             held = await self._db.peek(partial(space.written, stores=[store]))
             await self._db.run(partial(health.mark_full, id_=store, held=held[store]))
@@ -68,14 +70,6 @@ class Room:
             self._refusing.remove(store)
             self._marked.add(store)
         await self._follow_marked()
-        asked, self._wanted, self._unwritten = ((self._wanted, False), (self._unwritten, True)), {}, {}
-        for wanted, refused in asked:
-            for store, sizes in wanted.items():
-                make = partial(space.make_room, store=store, sizes=list(sizes.values()), refused=refused)
-                if not await self._db.run(make):
-                    self._hopeless[store] = min(sizes.values())
-                elif max(sizes.values()) >= self._hopeless.get(store, math.inf):
-                    del self._hopeless[store]
 
     async def _follow_marked(self) -> None:
         """The copies that filled a store may be recorded only after it has refused others."""
