@@ -15,7 +15,7 @@ from kestrel.model.files import DidKind
 from kestrel.model.metadata import condition
 from kestrel.model.subscriptions import Template
 from tests.catalogue.test_quota_promise import container_of
-from tests.support.rig import did
+from tests.support.rig import did, eventually
 from tests.support.rule_steps import locked_at, sql
 
 
@@ -253,6 +253,6 @@ async def test_a_rule_that_is_quick_to_plan_does_not_take_the_quota_of_one_befor
     templates = [Template(copies=1, rse_expression=where) for where in ("B", "B|C")]
     await subscribe(rig, filter={"pattern": "top"}, rules=templates, retroactive=True)
     async with rig.running(evaluator):
-        await rig.until("SELECT count(*) = 1 FROM matches WHERE attempts > 0")
+        await eventually(partial(sql, rig, "SELECT 1 FROM matches WHERE attempts > 0"))
     made = await sql(rig, "SELECT clauses->0->>'expression' FROM rules ORDER BY id")
     assert [row[0] for row in made] == ["B", "B|C"]
