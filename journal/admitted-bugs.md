@@ -38,7 +38,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KH11, KH12 | Stalls beside a flood, and of look-ups | Matters of speed. Not worked on |
 | KH13 | Work that kills the evaluator | [Fixed](bugs/work-set-aside.md) |
 | KH14, KH16, KH18 | Retries of stuck rules; a clock put back; very large calls | See their pages: [one](bugs/KH14-stuck-rules-planned-again.md), [two](bugs/KH16-clock-put-back-delays-lifetimes.md), [three](bugs/KH18-listing-huge-container.md) |
-| KH15 | A queued copy outlives its token | Refuted: it is put off ten minutes before that. A source whose data alone hangs was not tried |
+| KH15 | A queued copy outlives its token | Refuted: it is put off ten minutes before that. So is one whose source hangs (`test_a_copy_whose_source_hangs_does_not_outwait_its_token`) |
 | KH17 | Writes stop while two nodes are away | Limit: the alternative is to lose acknowledged writes |
 | KS2 | EOS's upload token can modify | [Fixed](bugs/KS2-eos-upload-token-can-modify.md) |
 | KS3, KS4 | Signed URLs and cached keys outlive a revocation | Limit: stores check tokens by themselves |
@@ -48,7 +48,8 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KP1 | Twice the quota | [Fixed](bugs/kp1-twice-the-quota.md) |
 | KP2, KP3 | Rooms that add up; a rule that fits is refused | Partly fixed: [one](bugs/kp2-rooms-add-up.md), [two](bugs/kp3-fitting-rule-refused.md) |
 | KP4 | A deletion decided just before a rule | No fix exists: a DELETE that was sent cannot be called back |
-| KP5, KP6, KP8 | A late copy; capacity; a bare data server | Partly fixed: [one](bugs/KP5-late-copy-of-a-dead-mover.md), [two](bugs/KP6-store-holds-more-than-capacity.md), [three](bugs/KP8-bare-data-server.md) |
+| KP5 | A late copy | [Fixed](bugs/KP5-late-copy-of-a-dead-mover.md) |
+| KP6, KP8 | Capacity; a bare data server | Partly fixed: [one](bugs/KP6-store-holds-more-than-capacity.md), [two](bugs/KP8-bare-data-server.md) |
 | KP7 | `rucio upload` is refused at some stores | Limit of that client |
 | KP9 | A failed first upload leaves its rule replicating | Only until the upload's window ends, which a test now shows |
 | KP10 | Some plain sentences are refused | By design: the refusal says what to write |

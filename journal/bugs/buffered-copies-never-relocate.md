@@ -8,6 +8,6 @@
 
 **Fix.** The evaluator counts such copies by rule while a tape store is down (`policy/buffers.py`). The state, the explanation, the status and relocation read that count. A file's own rule no longer takes a buffered copy for a whole one.
 
-**Cost.** A table. The count lags by some seconds, and by more for a large buffer. A tape store that answers and never archives is still not left.
+**Cost.** A table. The count lags by some seconds, and by more for a large buffer. For one that answers, see [tape-never-archives](tape-never-archives.md).
 
 **Test.** `tests/transfers/test_leaving_stores.py`, `test_a_rule_whose_copies_lie_in_a_dead_tapes_buffer_is_stuck_and_then_leaves`. Seen to fail without the fix. The script that showed it now passes.

@@ -10,4 +10,5 @@
 
 **Cost:** Each replica that is counted has its file's state read.
 
-**Test:** `tests/transfers/test_cache_room.py`, `test_last_copies_are_no_room`. It failed without the fix.
+**Test:** `tests/transfers/test_cache_room.py`, `test_last_copies_are_no_room`. It failed without the fix. A test of moving to a full cache had
+filled that with last copies, and expected the move. It now has both cases.

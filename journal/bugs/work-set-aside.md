@@ -16,12 +16,12 @@ loop that fails with no item in hand is shown too, and a batch of writes that is
 
 **Cost:** Two small writes for each batch in a process's first minute, and a fence a second during a long try. A task at a store that has outlasted five
 verifiers or reapers in a row rests, for a random time that doubles from 10 s to an hour, and so parts from the sound ones. The other
-files of that task rest with it, and restarts count as deaths. Not covered: a copy that kills its mover. Movers hold stores and not
-tasks, so nothing says which copies a dead one had begun.
+files of that task rest with it, and restarts count as deaths. Movers hold stores and not tasks, but a dead one leaves its attempts open. So a
+copy's task notes each mover that finds one of them cut short, and from the fifth on such a file rests likewise, with its rule STUCK.
 
 **Test:** `tests/catalogue/test_set_aside.py`. Its first test fails for a new loop that is not run so.
-The test of a process's death was seen to fail with its part taken out. `tests/known/test_deadly_task.py` shows what is
-not covered, as an expected failure: a planted copy ends ten movers in a row. The rest of tasks is in `tests/catalogue/test_tasks.py`,
+The test of a process's death was seen to fail with its part taken out. For copies it is `tests/transfers/test_failed_copies.py`,
+`test_a_copy_rests_once_five_movers_have_ended_with_it`, which failed without the fix. The rest of tasks is in `tests/catalogue/test_tasks.py`,
 `test_a_task_rests_once_five_workers_in_a_row_have_ended_with_it`, which failed without it.
 
 **Tried and failed:** Judging deaths in a fenced transaction: while no standby answered, every daemon queued for its row. And a look at the

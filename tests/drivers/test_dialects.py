@@ -135,6 +135,16 @@ async def test_a_copy_that_outwaits_its_token_is_put_off_as_busy(issuer, sites, 
     assert raised.value.kind is Failure.BUSY
 
 
+async def test_a_copy_whose_source_hangs_does_not_outwait_its_token(issuer, sites, path, monkeypatch):
+    monkeypatch.setattr("kestrel.storage.third_party.LONGEST_QUEUE", 0)
+    source, driver = sites["plain"], issuer.driver(stall=6)
+    set_fault(source.state, "hang")
+    with pytest.raises(StorageError, match="while its token lasted"):
+        await driver.copy(source.store, path, sites["dcache"].store, path)
+    set_fault(source.state, "ok")
+    await driver.close()
+
+
 async def test_a_store_that_is_too_busy_does_not_fail_its_test(issuer, sites):
     driver = issuer.driver(busy=0)
     set_fault(sites["plain"].state, "busy")

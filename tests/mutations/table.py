@@ -584,6 +584,11 @@ MUTATIONS = {
         "pass",
         "drivers/test_dialects.py::test_an_eos_where_writers_can_overwrite_fails_and_is_readied_for_no_upload",
     ),
+    "late-copy": skipping(
+        "storage/third_party.py",
+        "clock.seconds() > self.not_after",
+        "transfers/test_loose_paths.py::test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path",
+    ),
     "token-without-tls": Mutation(
         "net/client.py",
         'if name != "Authorization"',

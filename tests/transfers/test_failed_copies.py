@@ -2,6 +2,7 @@
 
 import asyncio
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
@@ -11,6 +12,7 @@ from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from tests.support.rig import eventually
 from tests.support.standins import speaking
 
 
@@ -103,3 +105,28 @@ async def test_a_copy_that_waits_in_a_queue_turns_to_another_source_when_its_own
         await rig.change("C", can_read=True)
         async with asyncio.timeout(25):
             await rig.until_state(rule)
+
+
+async def test_a_copy_rests_once_five_movers_have_ended_with_it(start, monkeypatch):
+    rig, begun = await start(), []
+
+    async def deadly(*arguments):
+        begun.append(arguments)
+        await asyncio.Event().wait()
+
+    await rig.upload("f", "A")
+    rule = await rig.add_rule("f", "B")
+    await rig.evaluate()
+    with monkeypatch.context() as patch:
+        patch.setattr(Driver, "copy", deadly)
+        patch.setattr(transitions, "FREE_TRIES", 100)  # No reaper runs.
+        for lives in range(1, 7):
+            async with rig.running(mover):
+                await eventually(partial(begun_or_resting, rig, begun, lives))
+    assert len(begun) == 5
+    async with rig.running():
+        await rig.until_state(rule)
+
+
+async def begun_or_resting(rig, begun, lives):
+    return len(begun) == lives or await rig.value("SELECT error LIKE 'Several movers%' FROM tasks WHERE job = 'copy'")

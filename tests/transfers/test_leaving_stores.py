@@ -5,6 +5,7 @@ import os
 import random
 from dataclasses import replace
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
@@ -85,6 +86,42 @@ async def test_a_rule_whose_copies_lie_in_a_dead_tapes_buffer_is_stuck_and_then_
     assert await locked_at(rig, "set-0") == "AU"
     await buffers.recount(rig.db)
     assert await sql(rig, "SELECT * FROM buffered") == []
+
+
+async def test_a_rule_leaves_a_tape_store_that_takes_its_files_and_never_archives_them(start):
+    rig = await start(T=TAPE, U={"tape": TapeSpec(archive_delay=0)})
+    await rig.fill("set", "A", 2)
+    await rig.add_rule("set", "A")
+    rule = await chosen(rig, "set", "U", "T|U")
+    await rig.set("verify.archive_deadline", "1s")
+    async with rig.running():
+        await rig.until("SELECT count(*) FROM rules WHERE announced = 'STUCK'")
+        await rig.until("SELECT sum(files) = 2 FROM buffered")
+        assert "T has twice failed" in (await rig.progress(rule)).error
+        assert [(one.cause, one.store) for one in await rig.db.read(overview.stuck)] == [("failing", "T")]
+        stated = await read(rig, rule)
+        [group] = (await rig.db.read(lambda tx: explanation.of(tx, stated))).groups
+        assert (group.stuck, group.at_fault, group.who_can_act) == (True, "T", "the operators of T")
+        assert await rig.db.read(crowding.stranded) == {}
+        await rig.set("verify.archive_deadline", "1h")
+        await rig.set("transfer.relocate_after", "1s")
+        await rig.until_state(rule)
+        await rig.until("SELECT NOT EXISTS (SELECT FROM buffered UNION SELECT FROM unarchived)")
+    assert await locked_at(rig, "set-0") == "AU"
+
+
+async def test_one_failed_archival_moves_no_rule(start):
+    rig = await start(T=TAPE, U=TAPE)
+    await rig.fill("set", "A", 1)
+    await rig.add_rule("set", "A")
+    await chosen(rig, "set", "U", "T|U")
+    async with rig.running(evaluator, mover):
+        file = await rig.until("SELECT min(file) FROM replicas WHERE state = 'archiving'")
+    for incarnation, moves in [(1, False), (1, False), (2, True)]:
+        await rig.db.run(partial(buffers.note_failures, failures=[(file, rig.store("T").id, incarnation)]))
+        await sql(rig, "UPDATE unarchived SET since = since - interval '1 day'")
+        await buffers.recount(rig.db)
+        assert bool(await rig.db.read(crowding.stranded)) == moves
 
 
 @pytest.mark.parametrize("tapes", ["T", "T|U"])
@@ -275,10 +312,14 @@ async def test_one_failure_at_a_cache_is_not_taken_for_a_lack_of_room(start):
     assert await rig.db.read(crowding.stranded)
 
 
-async def test_a_rule_moves_to_a_full_cache_only_if_that_can_evict_enough(start):
+@pytest.mark.parametrize("last_copies", [False, True])
+async def test_a_rule_moves_to_a_full_cache_only_if_that_can_evict_enough(start, last_copies):
     rig = await start()
     await rig.fill("set", "A", 2)
     await rig.fill("old", "C", 4)
+    if not last_copies:
+        async with rig.running(evaluator, mover):
+            await rig.place("old", "A")
     await rig.change("C", cache=True, capacity=400)
     pin = await rig.add_rule("old", "C")
     rule = await chosen(rig, "set", "C", "B|C")
@@ -287,7 +328,7 @@ async def test_a_rule_moves_to_a_full_cache_only_if_that_can_evict_enough(start)
     await rig.remove_rule(pin)
     await rig.evaluate()
     await leave(rig, rule, "B")
-    assert await locked_at(rig, "set-0") == "C"
+    assert await locked_at(rig, "set-0") == ("B" if last_copies else "C")
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("KESTREL_LEAVING_SEEDS", "2"))))

@@ -1,17 +1,22 @@
 """Bytes that land at a path after it was deleted and forgotten, from a writer that nobody waits for any more."""
 
 import asyncio
+from contextlib import suppress
 from datetime import timedelta
+from unittest.mock import Mock
 
 import pytest
 
-from kestrel.catalogue.copies import loose_paths
+from kestrel.catalogue.copies import files, loose_paths
 from kestrel.catalogue.lifecycle import early_paths, uploads
-from kestrel.daemons import reaper
+from kestrel.daemons import mover, reaper
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
+from kestrel.net.clock import clock
+from kestrel.storage import third_party
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.session import TOKEN_LIFE
 from kestrel.verification.sweeper import sweep
 from tests.support.rig import did
 
@@ -94,17 +99,33 @@ async def test_a_store_without_its_mount_does_not_end_the_watch(start):
     assert await rig.value("SELECT count(*) FROM loose_paths") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KP5-late-copy-of-a-dead-mover")
-async def test_a_copy_that_a_dying_mover_sends_after_its_path_is_off_the_record_is_deleted(start):
+async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch):
+    """It is paused once it has its path, which is then given up and watched to the end. It dies after the request."""
     rig = await start()
-    file = await rig.upload("f", "A")
-    attempt = transitions.begin(file, rig.store("B").id, ReplicaState.COPYING)
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "B")
+    await rig.evaluate()
+    copy, done = Driver.copy, asyncio.Event()
+
+    async def paused(*arguments):
+        await rig.db.run(give_up)
+        pause = (await rig.value("SELECT until - now() FROM loose_paths")).total_seconds() - TOKEN_LIFE + 30
+        await sweep_now(rig, tokens_over=True)
+        monkeypatch.setattr(third_party, "clock", Mock(seconds=lambda: clock.seconds() + pause))
+        with suppress(StorageError):
+            await copy(*arguments)
+        done.set()
+        await asyncio.Event().wait()
 
     async def give_up(tx):
-        loose_paths.watch_copy(tx, file, attempt)
+        async with files.hold(tx, await tx.column("SELECT file FROM replicas")) as held:
+            [file] = held.values()
+            [attempt] = file.at(rig.store("B").id, ReplicaState.COPYING)
+            loose_paths.watch_copy(tx, file, attempt)
+            file.forget(attempt)
 
-    await rig.db.run(give_up)
-    await sweep_now(rig, tokens_over=True)
-    await rig.context.driver.copy(rig.store("A"), file.path(*file.available), rig.store("B"), file.path(attempt))
+    monkeypatch.setattr(Driver, "copy", paused)
+    async with rig.running(mover):
+        await rig.until_true(done.is_set)
     await sweep_now(rig)
     assert not rig.files_at("B")

@@ -6,6 +6,7 @@ from functools import partial
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
+from kestrel.catalogue.policy import buffers
 from kestrel.decisions import upload_copies
 from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
@@ -48,6 +49,7 @@ class Verifier:
         self._sifter = Sifter(context)
         self._scratches = Scratches(context)
         self.recalls = SingleRecalls(context)
+        self._note_unarchived = batched_writes(context.db, buffers.note_failures)
         self._replace = batched_writes(context.db, replicas.replace_in_buffer)
         self._unhurried: Counter[int] = Counter()
 
@@ -128,6 +130,7 @@ class Verifier:
         if store.draining and file.available:
             await self._record(Observation(file.id, replica, Verdict.FAULTY, cause))
             return
+        await self._note_unarchived((file.id, store.id, replica.incarnation))
         _rest_between_writes(file, replica, f"It will be written again, since {cause}.")
         if not store.can_write or store.in_downtime(file.seen_at):  # A drain can move a sole copy only from tape.
             raise Later(f"It must be written again, since {cause}, and {store.name} is not open for that.", delay=30)

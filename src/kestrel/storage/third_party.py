@@ -45,6 +45,7 @@ class Pull:
     progress: Callable[[int], None] | None
     stall: float
     token: SharedToken | None
+    not_after: float | None
     root: str = ""  # The destination's at one of its data servers, if the copy is sent straight there.
 
     async def attempt(self) -> Answer | None:
@@ -75,6 +76,9 @@ class Pull:
             "Credential": "none",
             "RequireChecksumVerification": "false",
         }
+        # Only now, so that a process which is paused after this has tokens that were signed in time.
+        if self.not_after is not None and clock.seconds() > self.not_after:
+            raise self._error("it was held up for so long that it needs a new path", self.destination, Failure.BUSY)
         try:
             with await self.session.http.send("COPY", url, headers, self.stall) as reply:
                 if reply.status >= 300:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.store_kinds import trust_in
-from kestrel.decisions.transitions import COPY_TOKEN_LIFE, STRAGGLING
+from kestrel.decisions.transitions import COPY_TOKEN_LIFE, SENT_WITHIN, STRAGGLING
 from kestrel.model.files import File, Replica
 from kestrel.model.settings import UPLOAD_WINDOW
 
@@ -31,7 +31,8 @@ def watch(tx: Tx, store: int, path: str, token_end: datetime, first_look: dateti
 
 def watch_copy(tx: Tx, file: File, attempt: Replica) -> None:
     """For a copy that was given up. Its store may still be waiting for the source, or for the request itself."""
-    watch(tx, attempt.store, file.path(attempt), file.seen_at + COPY_TOKEN_LIFE, file.seen_at + 2 * STRAGGLING)
+    token_end = file.seen_at + SENT_WITHIN + COPY_TOKEN_LIFE
+    watch(tx, attempt.store, file.path(attempt), token_end, file.seen_at + 2 * STRAGGLING)
 
 
 def watch_forgotten(tx: Tx, file: File, replica: Replica, at_least: timedelta) -> None:

@@ -224,3 +224,9 @@ def _with_others(ours: Remainder, portion: Portion, listed: Collection[int]) -> 
 async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) -> None:
     """For their rule's explanation."""
     await tx.execute(SQL.note_recall, list(ids), store, request)
+
+
+async def note_cut(tx: Tx, mover: int, ids: list[int]) -> list[int]:
+    """An earlier mover left a copy of each of these tasks unfinished. Returns how many have found it so, up to 20."""
+    counts = dict(map(tuple, await tx.rows(SQL.note_cut, mover, ids)))
+    return [counts.get(id_, 0) for id_ in ids]

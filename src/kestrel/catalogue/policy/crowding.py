@@ -64,9 +64,10 @@ async def _failing(tx: Tx) -> list[tuple[int, int, bool]]:
     grid, now = tx.grid, clock.now()
     if (patience := grid[RELOCATE_AFTER]) is None:
         return []
+    copying = await tx.rows(SQL.failing, max(STUCK_AFTER, patience // RETRIED_WITHIN), NO_ROOM)
     return [
         (rule, id_, leaving.out_of_patience(grid, store, since, now, SECOND_CHANCE))
-        for rule, id_, since in await tx.rows(SQL.failing, max(STUCK_AFTER, patience // RETRIED_WITHIN), NO_ROOM)
+        for rule, id_, since in [*map(tuple, copying), *await buffers.failing(tx)]
         if (store := grid.stores.get(id_)) and leaving.out_of_patience(grid, store, since, now)
     ]
 

@@ -8,6 +8,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import progress
+from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
 from kestrel.decisions.closures import closures
 from kestrel.decisions.explaining import Explanation, Queued, explain
 from kestrel.decisions.fairness import BYTES_LIKE_A_FILE
@@ -50,7 +51,7 @@ async def of(tx: Tx, rule: Rule) -> Explanation:
     locks = {LockStatus(part): (count, size) for part, count, size in await tx.rows(SQL.locks, rule.id)}
     queued = [Queued(*row) for row in await tx.rows(SQL.queued, rule.id, STUCK_AFTER)]
     stores = list({group.store for group in queued})
-    queued += [Queued(*row) for row in await tx.rows(SQL.buffered, rule.id, list(tx.grid.down))]
+    queued += [Queued(*row) for row in await tx.rows(SQL.buffered, rule.id, list(tx.grid.down), NOT_ARCHIVED)]
     left = await tx.rows(SQL.work_left, rule.id, stores, BYTES_LIKE_A_FILE)
     rates = dict(map(tuple, await tx.rows(SQL.rates, stores, BYTES_LIKE_A_FILE)))
     seconds = [work / rates[store] if store in rates else None for store, work in left]

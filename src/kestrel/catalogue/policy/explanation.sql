@@ -8,8 +8,9 @@ FROM tasks WHERE rule = $1 GROUP BY 1, 2, 3, 4, 5, 6;
 
 -- name: buffered
 -- As `queued` gives them.
-SELECT store, '{}'::int[], NULL::int, false, false, false, files, bytes, coalesce(sick_writing_since, now()), now(), 0, NULL
-FROM buffered b JOIN stores s ON s.id = b.store WHERE rule = $1 AND store = ANY($2::int[]);
+SELECT store, '{}'::int[], store, true, true, false, files, bytes, coalesce(failing_since, sick_writing_since, now()), now(),
+    CASE WHEN failing_since IS NULL THEN 0 ELSE 2 END, s.name || ' ' || $3::text
+FROM buffered b JOIN stores s ON s.id = b.store WHERE rule = $1 AND (store = ANY($2::int[]) OR failing_since IS NOT NULL);
 
 -- name: work_left
 -- At each store: the work that is done before ours ends, if rules share equally.

@@ -8,6 +8,7 @@ import asyncpg
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Retry, Tx
 from kestrel.catalogue.policy import drift, parts
+from kestrel.catalogue.policy.buffers import NOT_ARCHIVED
 from kestrel.catalogue.policy.drift import Drift
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.closures import Closures, closures
@@ -56,6 +57,8 @@ def _progress(row: asyncpg.Record, grid: Grid, closed: Closures) -> Progress:
     elif failing:
         error = closed.cause(row["hindered_at"], row["hindered_from"]) or row["failure"]
         error = error or closed.cause(row["buffered_at"], ())
+        if not error and (tape := grid.stores.get(row["buffered_at"])):
+            error = f"{tape.name} {NOT_ARCHIVED}"
     elif row["unfollowed"]:
         error = f"It could not be placed again after a change to a store, and is being tried again. {row['unfollowed']}"
     stuck = lost + unplaced + failing

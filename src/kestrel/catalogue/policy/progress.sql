@@ -29,7 +29,7 @@ FROM rules r,
                  coalesce(min(store) FILTER (WHERE store = ANY($3)), min(store)) AS store
              FROM hindered_tasks(r.id, $3, $4) WHERE $3::int[] <> '{}' OR $4::int[] <> '{}') hindered,
     LATERAL (SELECT sum(files)::bigint AS files, min(store) AS store FROM buffered
-             WHERE rule = r.id AND store = ANY($3) AND $3::int[] <> '{}') buffered
+             WHERE rule = r.id AND (store = ANY($3) OR failing_since IS NOT NULL)) buffered
 WHERE r.id = ANY($1::bigint[]);
 
 -- name: oldest_stirred

@@ -8,7 +8,7 @@ causes AS (
         WHERE rule = r.id AND attempts > 0 AND attempts >= $1 GROUP BY 2
         UNION ALL SELECT DISTINCT 'failing', CASE WHEN store = ANY($2) THEN store ELSE sources[1] END, NULL
         FROM hindered_tasks(r.id, $2, $3)
-        UNION ALL SELECT 'failing', store, NULL FROM buffered WHERE rule = r.id AND store = ANY($2)
+        UNION ALL SELECT 'failing', store, NULL FROM buffered WHERE rule = r.id AND (store = ANY($2) OR failing_since IS NOT NULL)
         UNION ALL SELECT 'unplaced', NULL, r.shortfall WHERE r.shortfall IS NOT NULL
         UNION ALL SELECT 'lost', NULL, 'No good copy of some of their files is left.' FROM counters
         WHERE kind = 'rule' AND subject = r.id AND part = $4 HAVING sum(files) > 0) why)

@@ -1,21 +1,24 @@
 """Drives one copy: commits its path, has the destination pull the file, checks it there, and records the result."""
 
 import asyncio
+import random
 import time
 from collections.abc import Iterable
 from functools import partial
 
-from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.lifecycle.transfers import Ending, NoRoom
 from kestrel.daemons.mover import room, strays
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
+from kestrel.decisions.transitions import SENT_WITHIN
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.model.tasks import STUCK_AFTER, Later, Obstructed
-from kestrel.runner.batcher import batched_writes
+from kestrel.model.tasks import LONGEST_RETRY, STUCK_AFTER, Later, Obstructed
+from kestrel.net.clock import clock
+from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
 from kestrel.storage.errors import Failure, StorageError
@@ -26,6 +29,7 @@ from kestrel.verification.checks import MISSING, fault_of
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 SPOILT = "checksum mismatch"  # The words of a destination that has had all the bytes, and checks them itself.
 LOOK_FOR = 2.0  # Seconds that a store is given to say what a failed copy has left.
+DEADLY, FIRST_REST = 5, 10.0  # Movers that found a task cut short, and the seconds for which it then rests.
 
 
 class Copier:
@@ -35,6 +39,9 @@ class Copier:
         self._context, self._scheduler, self._writer = context, scheduler, writer
         self._outcomes, self._room = outcomes, space
         self._suspect = batched_writes(context.db, replicas.suspect)
+        self._found_cut: Batcher[int, int] = batched_writes(
+            context.db, lambda tx, ids: transfers.note_cut(tx, context.worker, ids)
+        )
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
         self._talking: set[Copy] = set()  # To stores. Only these can be stopped.
@@ -61,6 +68,7 @@ class Copier:
         del self._tasks[copy]
 
     async def _move(self, copy: Copy) -> None:
+        copy.not_after = clock.seconds() + SENT_WITHIN.total_seconds()
         while transfer := await self._writer.begin(copy):
             self._scheduler.answered(copy)
             if isinstance(transfer, NoRoom):
@@ -87,6 +95,9 @@ class Copier:
                 await self._writer.record(copy, replica, Ending.FAILED)
             raise
         await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.ADOPTED, "adopted")
+        if fault and (beyond := await self._found_cut(copy.task.ticket.id) - DEADLY) >= 0:
+            rest = min(LONGEST_RETRY, FIRST_REST * 2**beyond) * random.uniform(0.5, 1)  # It may be what ends them.
+            raise Obstructed("Several movers ended while they made this copy.", delay=rest)
 
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
         has_slot = self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic())
@@ -161,7 +172,8 @@ class Copier:
         origin, destination = stores[source.store], stores[replica.store]
         driver, path, complaint = self._context.driver, file.path(replica), None
         try:
-            await driver.copy(origin, file.path(source), destination, path, partial(self._progress, copy), token)
+            progress = partial(self._progress, copy)
+            await driver.copy(origin, file.path(source), destination, path, progress, token, copy.not_after)
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 return Mishap(str(error), Side.BUSY, unsent=error.store == destination.id)

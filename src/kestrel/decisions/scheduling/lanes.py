@@ -117,6 +117,7 @@ class Copy:
     commit_slots: CommitSlots | None  # None once the catalogue has answered.
     booking: float = 0  # The part of a slot that it counts as, until it leaves its lane.
     since: float = 0.0  # When it began to wait for its path or a slot, or to run.
+    not_after: float = math.inf  # By the calendar. If it is not sent by then, its path may be off the record too soon.
     running: bool = False
     idle: bool = False  # It runs and has moved no byte for long, as in its destination's queue.
     withdrawn: bool = False  # It got no slot, and nothing was sent to its path.
