@@ -20,7 +20,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KW1, KS1 | An uploader hides or replaces a file at a cluster | Fixed: [one](bugs/kw1-repeated-put-hides-file.md), [two](bugs/ks1-redirector-refuses-scout.md) |
 | KW2 | A late write of Rucio's client | No fix exists: its requests carry no id and no time |
 | KW3 | Rucio's commands exit with 0 when they fail | Limit of that client |
-| KW4 | A resent attach fails an upload | [Open](bugs/KW4-resent-attach-fails-upload.md) |
+| KW4 | A resent attach fails an upload | [Fixed](bugs/KW4-resent-attach-fails-upload.md) |
 | KW5 | A lost replica is listed until noticed | Limit: stores report no losses |
 | KW6 | Sentences are misread | Four more were found and fixed. Then none of 110 new ones, by a model that had not seen the grammar, was misread |
 | KW7 | Event ids repeat after two restores | True only above a mean of 7,800 batches a second between two restores. Not run |

@@ -10,8 +10,18 @@
 without sending a byte.
 
 **Fix:** In part: whatever Kestrel itself writes of an upload now counts, uploads that start at once cannot overdraw, and nor can
-one that a lock pays for. See [upload-passes-capacity](upload-passes-capacity.md). What a client writes beyond one attempt is
-bounded only in time, since no token can bound a PUT.
+one that a lock pays for. See [upload-passes-capacity](upload-passes-capacity.md). Repeats beside a verified copy stop once the store is overdrawn:
+see [repeat-passes-room-and-quota](repeat-passes-room-and-quota.md).
+
+**Why the rest stays:** A client writes to the store directly, and [no URL bounds how much](KS5-unpaid-bytes-at-signed-paths.md). So no count in the
+catalogue can keep a store within its capacity, and only the store can. For clients that write what they announce, there are three ways, each worse:
+
+- Book every attempt. A retry then [takes a file's room three times](retried-upload-takes-room-thrice.md), mostly for bytes that were never sent,
+  and an account can fill the books with 50 times its quota.
+- Allow one attempt at a time. After a cut PUT the file is then [locked out](upload-retries-lock-out.md) until its URL expires.
+- Delete the earlier attempt first. Its URL cannot be revoked, so it can be written again, and its writer may be another job that is about to finish.
+
+A repair overdraws because the bad replica may go only after it.
 
 **Cost:** None.
 

@@ -7,11 +7,16 @@
 **Cause:** An early path's record was dropped with no DELETE, and a URL could be signed to outlast it.
 
 **Fix:** Signing makes it a loose path, so whatever lies at or beneath it goes when its record ends, after a day. A URL ends with
-the record. An ordinary upload's path is watched until its token ends. This bounds the time and not the size: no token can bound a
-PUT, so a cap on the number of paths would bound nothing, and there is none.
+the record. An ordinary upload's path is watched until its token ends. One that went on growing used to be waited for without end,
+and now only until it passes its file's size.
+
+**Why the size stays unbounded:** The bytes go from the client to the store, which knows only the token. A WLCG token has a path, an operation and
+a time, and no size. Kestrel can learn of bytes only by a look after they have landed, and after a deletion the same URL writes them again. So looks
+and a cap on the number of paths would bound nothing. The only bound is to carry every upload through Kestrel, which gives up direct writes.
 
 **Cost:** A row and a look-up for each early path.
 
 **Test:** `tests/transfers/test_loose_paths.py`, `test_what_is_written_early_and_never_registered_goes_when_its_record_ends` and
 `test_a_clients_path_is_watched_until_its_token_has_ended`. The table that it looks at is new, so it cannot run without the fix.
+`test_upload_safety.py`, `test_an_upload_that_has_outgrown_its_file_is_not_waited_for`, failed without its fix.
 `test_unbooked_bytes.py` shows that the size is not bounded, as an expected failure.

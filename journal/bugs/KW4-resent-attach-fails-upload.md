@@ -1,16 +1,15 @@
 # Rucio's client reports a whole upload as failed if the answer to its attach is lost
 
-**Open.**
-
 **Found by:** the project's own tests
 
 **How it showed:** The client resends the attach, gets `FileAlreadyExists`, and counts the file as failed. Nothing is lost.
 
 **Cause:** A repeated attach is an error, as in Rucio.
 
-**Fix:** None exists that keeps that error. The resent request is byte for byte that of a script which attaches the file again
-after its upload, on a new connection, and `tests/rucio/test_daily_work.py` requires the error for that one.
+**Fix:** The record of signed URLs has the file's datasets at its upload. An attach of one file by that account succeeds again if that dataset
+is the only one that the file has joined since. Any other repeated attach is still an error.
 
-**Cost:** None.
+**Cost:** For a day, a script that repeats that very attach gets a success, where Rucio gives `FileAlreadyExists`. Its request is the same, byte for byte.
 
-**Test:** `tests/rucio/test_lost_answers.py`, as an expected failure.
+**Test:** `tests/rucio/test_lost_answers.py`, `test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost`. It failed without the fix.
+It uses the Python class, since the command logs the cut connection as an error whatever the server does.

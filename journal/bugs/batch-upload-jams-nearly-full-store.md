@@ -10,6 +10,11 @@
 `pending`, and is its file's only copy, is never deleted. It waits for room, or for an upload elsewhere, and shows as lost after
 `verify.patience`.
 
+**Why that stays:** With no room for a second copy at the store, such an upload can end in three ways. Its own bytes can be listed, in place or
+renamed, but a PUT that is held open [goes on writing them](open-put-changes-verified-file.md), however long ago its token expired. They can be deleted,
+but they are the only ones of a file that Kestrel has undertaken to finish. Or they can be copied to another store, which need not exist, and for
+which nobody has asked or has quota. That was not tried. A true `capacity` prevents the wait, since an upload then has room for its copy from its start.
+
 **Cost:** Files that 0.2 would have taken are refused. At a `--no-delete` store the client's path stays for good: the only other
 way is to list a path that a client can still write.
 

@@ -8,6 +8,6 @@
 
 **Fix:** `early_paths.start` writes that record.
 
-**Cost:** As without the option, the repeat writes the file again, and the record lasts a day.
+**Cost:** As without the option, the repeat writes the file again.
 
 **Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_to_tape_sends_the_rest`. It failed without the fix. The find's script exited 0 afterwards.

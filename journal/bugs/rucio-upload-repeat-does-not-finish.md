@@ -8,13 +8,19 @@
 states a file's rule only in the run that registers the file.
 
 **Fix:** Each URL that is signed for that client is recorded for a day, with the file's datasets. A signed path is never handed
-out again, and its writer gets a new one until the file joins a dataset or is locked there. **The missing rule is open.** The
-repeat sends nothing that tells it from an upload that wants no rule, and only a false "no such file" from `get_metadata` would
-make it state one, which would break programs that register a file and then ask for it. The file is kept as a held copy.
-With `--register-after-upload`, that gap includes the wait for the file's settling.
+out again, and its writer gets a new one until the file joins a dataset or is locked there. It also does while the only copy has yet to settle,
+so that the repeat waits and does not say that the file exists.
 
-**Cost:** One more write and two more reads for each `rucio upload`. For a day, that account must pass `operation="read"` to
-`lfns2pfns` for such a file.
+Only "no such file" from `get_metadata` makes the client state a rule, and only the client knows that rule's lifetime. So that is the answer
+to an upload's own look at its account's upload with no dataset, rule or erasure (`api/rucio_repeats.py`). The registration that follows still refuses
+other bytes. Other callers find the file. The command names itself in a header, and the Python class has just listed its account's scopes on the
+same connection.
 
-**Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it`. It failed
-without the fix. Its script finds both files in their datasets, and still exits 1 for the missing rule.
+**What is left:** Behind a proxy that does not keep connections, the Python class and `rucio -v upload` show neither sign. Hiding the file
+from every caller would break programs that register a file and then ask for it. The file is kept as a held copy.
+
+**Cost:** One more write and three more reads for each `rucio upload`. For a day, that account must pass `operation="read"` to
+`lfns2pfns` for such a file. A script that lists its scopes and at once asks for such a file does not find it.
+
+**Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it`, and `tests/rucio/test_repeats.py`.
+They failed without the fix, and the find's script exits 0. For what is left: `tests/known/clients/rucio-upload-repeat-does-not-finish.py`.

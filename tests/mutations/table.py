@@ -239,6 +239,17 @@ MUTATIONS = {
         "not fault and buffer_reading_due(file, replica, store)",
         "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
     ),
+    "rucios-attach-waits": skipping(
+        "api/routes/names/dids.py",
+        "is_upload_command(call)",
+        "rucio/test_repeats.py::test_the_command_attaches_its_file_first_and_still_ends_only_when_that_is_safe",
+    ),
+    "rucios-claim-waits-after-a-rule": Mutation(
+        "api/rucio_attachments.py",
+        " and not await rules.history(tx, file.id)",
+        "",
+        "rucio/test_repeats.py::test_the_command_waits_for_a_file_with_no_dataset",
+    ),
     "upload-open-at-a-restore": skipping(
         "catalogue/lifecycle/uploads.py",
         "replica.incarnation in restored",
@@ -433,8 +444,8 @@ MUTATIONS = {
     ),
     "upload-confirmed-under-lock": Mutation(
         "catalogue/lifecycle/uploads.py",
-        "room.charged, with_held=True",
-        "()",
+        "room.charged, with_held=True)\n    return [outcomes",
+        "())\n    return [outcomes",
         "catalogue/test_payers.py::test_an_upload_is_refused_if_its_room_went_between_its_plan_and_its_commit",
     ),
     "limits-at-commit": Mutation(

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from tests.rucio.test_daily_work import item
 from tests.support.rucio import Rucio
 
 
@@ -55,7 +56,6 @@ def test_a_repeated_attachment_does_not_override_anothers_detachment(cluster, pe
     assert detached and not cluster.sql("SELECT FROM links")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KW4-resent-attach-fails-upload")
 def test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost(cluster, people, tmp_path, new_file):
     lost = []
 
@@ -69,5 +69,5 @@ def test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost(cluste
         losing_answers(cluster, lose_once) as url,
         Rucio(tmp_path / "home", url, cluster.ca_file, "mei", password="mei-secret") as mei,
     ):
-        mei.cli("upload", "--rse", "GENEVA_DISK", "--scope", "mei", "mei:uploaded", new_file())
+        mei.upload([item(new_file(), "uploaded")])  # The command would log the cut connection as an error.
     assert lost

@@ -2,22 +2,23 @@
 
 import asyncio
 from datetime import timedelta
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from kestrel.catalogue.erasure import restore
-from kestrel.catalogue.lifecycle import replicas
+from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.daemons import verifier
 from kestrel.decisions.transitions import left_to_settle
+from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 from kestrel.verification.tape import Localities
 from tests.support.rig import eventually
-from tests.transfers.test_upload_copies import DATA, rot
+from tests.transfers.test_upload_copies import DATA, rot, written
 from tests.transfers.test_upload_troubles import unclaimed
 
 
@@ -78,3 +79,51 @@ async def test_a_new_window_does_not_change_which_uploads_were_open_at_a_restore
     await asyncio.sleep(2.1)
     await unclaimed(rig, file)
     assert await rig.value("SELECT state::text FROM dids") == ("registered" if open_then else "abandoned")
+
+
+async def redo(rig, file, store="A"):
+    return await rig.db.run(lambda tx: uploads.redo(tx, file.id, rig.store(store).id))
+
+
+async def test_a_file_is_not_written_once_more_at_a_store_that_is_overdrawn(start):
+    rig = await start()
+    await rig.change("A", capacity=len(DATA) * 2, can_delete=False)
+    file = await rig.upload("f", "A", DATA)
+    with pytest.raises(UnsupportedOperation, match="free"):
+        for _ in range(10):
+            file, again = await redo(rig, file)
+            rig.sites["A"].plant(file.path(again), DATA)
+            await rig.checker.claimed(file, again, None)
+    assert len(rig.files_at("A")) == 3
+
+
+async def test_a_file_is_written_once_more_without_quota_only_where_it_is_paid_for(start):
+    rig = await start()
+    file = await rig.upload("f", "A", DATA)
+    await rig.upload("f", "B", DATA)
+    rule = await rig.add_rule("f", "A|B", copies=2)
+    await rig.evaluate()
+    await rig.remove_rule(rule)
+    await rig.evaluate()
+    await rig.set_quota("*", len(DATA))
+    assert (await redo(rig, file, "A")).is_to_be_written  # That copy is held.
+    with pytest.raises(InsufficientAccountLimit):
+        await redo(rig, file, "B")
+
+
+async def test_writing_a_file_once_more_counts_among_its_open_attempts(start, monkeypatch):
+    monkeypatch.setattr(uploads, "MOST_OPEN", 1)
+    rig = await start()
+    await redo(rig, file := await rig.upload("f", "A", DATA))
+    with pytest.raises(UnsupportedOperation, match="unfinished uploads"):
+        await redo(rig, file)
+
+
+async def test_an_upload_that_has_outgrown_its_file_is_not_waited_for(start):
+    rig = await start()
+    await rig.set("upload.window", "1s")
+    file, _, _ = await written(rig, data=DATA * 2)
+    rig.checker._is_growing = AsyncMock(return_value=True)
+    await asyncio.sleep(1.1)
+    await unclaimed(rig, file)
+    assert await rig.value("SELECT state::text FROM dids") == "abandoned"

@@ -111,12 +111,11 @@ async def test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file(start, mon
     assert (await rig.file("f")).lost and not await rig.value("SELECT count(*) FROM whole_uploads")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upload-lost-before-any-copy")
 async def test_a_pending_upload_that_is_taken_before_it_was_ever_seen_is_a_lost_file(start):
     rig = await start()
     await rig.set("upload.window", "1s")
     file, replica, own = await written(rig)
-    await answered_pending(rig, file, replica)
+    await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)]))
     own.unlink()
     await asyncio.sleep(1.1)
     await unclaimed(rig, file)
@@ -330,12 +329,12 @@ async def test_an_attempt_that_was_open_at_the_upgrade_keeps_its_store(start):
 
 async def claim_by_rucio(rig, monkeypatch, file, check):
     async def note(_, claim):
-        return only(await rig.db.run(lambda tx: uploads.note_pending(tx, [claim])))
+        return only(await rig.db.run(lambda tx: uploads.note_written(tx, [claim])))
 
     async def look(*_):
         return await rig.file("f")
 
-    monkeypatch.setattr(rucio_uploads, "PENDING", Mock(one=note))
+    monkeypatch.setattr(rucio_uploads, "WRITTEN", Mock(one=note))
     monkeypatch.setattr(rucio_uploads, "FILES", Mock(one=look))
     call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read_at=time.monotonic())
     await rucio_uploads._await_safety(call, rig.store("A"), await rucio_uploads._checked(call, rig.store("A"), file))

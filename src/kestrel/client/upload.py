@@ -151,7 +151,8 @@ class Upload:
     def _finish(self, attempts: Mapping[Any, Did]) -> dict[Did, str]:
         """Has Kestrel check the files at the store, and returns those that failed the check."""
         failures = {}
-        for outcome in self._api.post("/v1/uploads/finish", {"attempts": list(attempts)}) if attempts else ():
+        finishing = {"attempts": list(attempts), "written": True}
+        for outcome in self._api.post("/v1/uploads/finish", finishing) if attempts else ():
             did = attempts[outcome["attempt"]]
             (self._in_work.add if outcome.get("working") else self._in_work.discard)(did)
             if outcome["state"] == "available":

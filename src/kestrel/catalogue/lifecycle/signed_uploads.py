@@ -6,10 +6,12 @@ That client skips a file that it finds at its URL, and then never attaches it.
 from datetime import timedelta
 from typing import NamedTuple
 
+from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.policy import windows
-from kestrel.model.files import DidState, File, Replica
+from kestrel.model.files import DISCARDED, DidState, File, Replica
 
 SQL = statements_beside(__file__)
 
@@ -32,3 +34,19 @@ async def note(tx: Tx, file: File, replica: Replica, account: int) -> None:
 
 async def at(tx: Tx, file: int, store: int) -> list[Signed]:
     return [Signed(*row) for row in await tx.rows(SQL.at, file, store)]
+
+
+async def joined_since(tx: Tx, id_: int, account: int) -> frozenset[int]:
+    """The datasets that the file has joined since the account was last allowed to write it."""
+    before, file = await tx.value(SQL.last_datasets, id_, account), (await files.look(tx, [id_])).get(id_)
+    return file.datasets.difference(before) if file and before is not None else frozenset()
+
+
+async def lacks_rule(tx: Tx, id_: int, account: int) -> bool:
+    """Whether it is an upload of the account's that no lock has taken over, with no dataset or rule that would."""
+    file = (await files.look(tx, [id_])).get(id_)
+    if not file or file.owner != account or file.datasets or file.locks:
+        return False
+    uploaded = any(one.keep_until and one.state not in DISCARDED for one in file.replicas)
+    # An upload calls an erasure off, which brings back the rules that it ended.
+    return uploaded and not await tx.value(SQL.has_rule, id_) and not await orders.has_begun(tx, id_)

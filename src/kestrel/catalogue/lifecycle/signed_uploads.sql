@@ -8,3 +8,10 @@ DELETE FROM signed_uploads WHERE (file, incarnation) IN (
 
 -- name: at
 SELECT incarnation, account, datasets FROM signed_uploads WHERE file = $1 AND store = $2 AND now() - expires_at < '0';
+
+-- name: last_datasets
+SELECT datasets FROM signed_uploads WHERE file = $1 AND account = $2 AND now() - expires_at < '0'
+ORDER BY expires_at + '0' DESC LIMIT 1;
+
+-- name: has_rule
+SELECT EXISTS (SELECT FROM rules WHERE did = $1 AND NOT ended);

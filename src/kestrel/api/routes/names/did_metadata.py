@@ -10,6 +10,7 @@ from kestrel.api.call import Call
 from kestrel.api.inputs import refuse_options
 from kestrel.api.merging import Merged, without_refusals
 from kestrel.api.rucio_forms import Names, rucio_adler32, rucio_date
+from kestrel.api.rucio_repeats import hide_unfinished
 from kestrel.api.subjects import DESCRIPTIONS
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
@@ -97,7 +98,9 @@ async def _shown(call: Call, described: list[listings.Description], plugin: Plug
 
 @route("GET", "/dids/{scope}/{name}/meta", Who.USER)
 async def show_metadata(call: Call, scope: str, name: str, query: PluginChoice) -> Metadata:
-    return (await _shown(call, [await DESCRIPTIONS.one(call, Did(scope, name))], query.plugin))[0]
+    described = await DESCRIPTIONS.one(call, did := Did(scope, name))
+    await hide_unfinished(call, described.id, did)
+    return (await _shown(call, [described], query.plugin))[0]
 
 
 @route("POST", "/dids/bulkmeta", Who.USER)

@@ -1,0 +1,38 @@
+"""Tells repeats by Rucio's upload client, which numbers no call and keeps no record of an earlier run."""
+
+from urllib.parse import unquote
+
+from kestrel.api.call import Call
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import signed_uploads
+from kestrel.catalogue.names import dids
+from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.names import Did
+
+
+def is_upload_command(call: Call) -> bool:
+    """The client sends the first two words of its command line, without `--legacy`."""
+    return call.request.headers.get(b"x-rucio-script", b"").rpartition(b"/")[2] == b"rucio::upload"
+
+
+def _is_from_an_upload(call: Call) -> bool:
+    """The Python class does not name itself, but has just listed its account's scopes, on the same connection."""
+    scopes = f"/accounts/{call.caller.account}/scopes"
+    return is_upload_command(call) or unquote(call.request.follows).rstrip("/") == scopes
+
+
+async def hide_unfinished(call: Call, id_: int, did: Did) -> None:
+    """An upload states the rule of a file with no dataset only if it hears that the file is new."""
+    if _is_from_an_upload(call) and await call.read(lambda tx: signed_uploads.lacks_rule(tx, id_, call.caller.id)):
+        raise DataIdentifierNotFound(f"The upload of {did} was never finished, so it is to be registered again.")
+
+
+async def repeats_uploads_attachment(call: Call, dataset: Did, members: list[Did]) -> bool:
+    """The client sends it again if its answer is lost, and a refusal would fail a file that is whole and attached."""
+
+    async def look(tx: Tx) -> bool:
+        found = await dids.find(tx, [dataset, *members])
+        joined = await signed_uploads.joined_since(tx, found[members[0]].id, call.caller.id)
+        return joined == {found[dataset].id}
+
+    return len(members) == 1 and not call.numbered_try and await call.read(look)
