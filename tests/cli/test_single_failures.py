@@ -5,6 +5,7 @@ import os
 import threading
 from pathlib import Path
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
@@ -227,6 +228,15 @@ def test_a_download_of_a_file_that_is_still_settling_asks_for_a_repeat(cluster, 
     cluster.client.upload(run.folder, to="UNSYNCED", dataset=run.did, patience=0)
     result = cluster.cli("download", run.did, "--to", run.out, check=False)
     assert (result.returncode, "UNSYNCED has yet to confirm" in result.stderr) == (75, True)
+
+
+def test_a_file_that_ends_after_it_was_listed_stops_no_other(cluster, run, monkeypatch):
+    cluster.client.upload(run.folder, to="HOME", dataset=run.did)
+    sound = list(cluster.client.files(run.did))
+    gone = msgspec.structs.replace(sound[0], did=f"demo:{run.tag}-gone", bytes=2**30)  # So it is a batch of its own.
+    monkeypatch.setattr(Client, "files", lambda *_, **__: iter([gone, *sound]))
+    result = cluster.client.download(run.did, to=run.out)
+    assert [str(did) for did in result.failed] == [gone.did] and len(result.fetched) == len(sound)
 
 
 def test_a_subscription_is_added_once_after_a_lost_answer(cluster, monkeypatch):

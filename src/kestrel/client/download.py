@@ -18,7 +18,7 @@ from kestrel.client.private_files import sync
 from kestrel.client.records import Downloaded, File
 from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, sum_up
 from kestrel.client.transport import Transport
-from kestrel.model.errors import KestrelError
+from kestrel.model.errors import DataIdentifierNotFound, KestrelError
 from kestrel.model.names import Did
 
 TRIES = 3
@@ -122,7 +122,10 @@ class Download:
 
     def _try(self, wanted: list[Did]) -> list[Did]:
         """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""
-        listed = self._api.post("/v1/downloads", {"dids": [str(did) for did in wanted], **self._preference})
+        try:
+            listed = self._api.post("/v1/downloads", {"dids": [str(did) for did in wanted], **self._preference})
+        except DataIdentifierNotFound:  # All have ended since they were listed.
+            listed = []
         found = {entry["did"]: msgspec.convert(entry["sources"], list[Source]) for entry in listed}
         away = {entry["did"]: entry.get("away", []) for entry in listed}
         self._result.unanswered.difference_update(wanted)
