@@ -1,5 +1,7 @@
 """An operator's change stays as it was made, and is made whole."""
 
+import secrets
+
 import pytest
 
 ADDRESS = {"scheme": "https", "hostname": "127.0.0.1", "port": 1}
@@ -56,3 +58,27 @@ def test_a_late_try_does_not_remove_a_store_that_was_added_again(root):
         assert apply(root, grid).ok
         statuses.append(root("DELETE", "/rses/AGAIN", headers={"X-Kestrel-Try": f"{call}/{number}"}).status_code)
     assert statuses == [200, 409] and root.ok("GET", "/rses/AGAIN")["availability_write"]
+
+
+def twice(root, method, path, body, between):
+    """A call whose first answer is lost, and which is repeated after someone else's change."""
+    call, answers = secrets.token_hex(16), []
+    for number in (0, 1):
+        answers.append(root(method, path, body, headers={"X-Kestrel-Try": f"{call}/{number}"}).json())
+        if not number:
+            between()
+    assert answers[0] == answers[1]
+
+
+def test_a_repeated_apply_gives_no_right_back(root):
+    grid = {"grid": "[accounts.omar]\nadmin = true"}
+    twice(root, "POST", "/v1/apply", grid, lambda: root.ok("DELETE", "/accounts/omar/attr/admin"))
+    assert not root.ok("GET", "/accounts/omar")["admin"]
+
+
+def test_a_repeat_brings_back_no_downtime_or_pause(root):
+    assert apply(root, '[stores.DOWN]\nurl = "https://127.0.0.1:1/down"').ok
+    twice(root, "PUT", path := "/v1/stores/DOWN/downtime", {}, lambda: root.ok("DELETE", path))
+    assert root.ok("GET", path)["start"] is None
+    twice(root, "POST", "/v1/deletion/pause", {}, lambda: root.ok("POST", "/v1/deletion/resume"))
+    assert not root.ok("GET", "/v1/deletion")["paused"]

@@ -130,6 +130,10 @@ class Call:
         self.committed = True
         return result
 
+    async def write_once(self, work: Work[T], *, long: bool = False) -> T:
+        """For work that gives the route's answer. A repeat gets that again, and so undoes nobody's later change."""
+        return await self.write(tries.once(self.numbered_try, self.route.reply, work), long=long)
+
     async def shut_out_earlier_tries(self) -> None:
         """Call it before a final answer leaves. A refusal takes the number that its transaction entered with it."""
         if self.committed or not (self.signed_in and self.request.awaited):

@@ -48,7 +48,7 @@ async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
             )
         return found
 
-    return await call.write(work, long=True)
+    return await call.write_once(work, long=True)
 
 
 @route("GET", "/v1/settings", Who.USER)

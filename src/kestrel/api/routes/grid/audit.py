@@ -101,10 +101,12 @@ async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
     """Takes lost files out of their datasets for good, so that their rules can be satisfied."""
     names = [parse_did(did) for did in body.dids]
     remains = await remains_of(call.context, await call.read(lambda tx: lost_files.look_at(tx, names, call.author)))
-    outcomes = await call.write(lambda tx: lost_files.write_off(tx, names, call.author, remains))
-    return [
-        WrittenOff(did, Failure.of(error) if error else None) for did, error in zip(body.dids, outcomes, strict=True)
-    ]
+
+    async def work(tx: Tx) -> list[WrittenOff]:
+        outcomes = zip(body.dids, await lost_files.write_off(tx, names, call.author, remains), strict=True)
+        return [WrittenOff(did, Failure.of(error) if error else None) for did, error in outcomes]
+
+    return await call.write_once(work)
 
 
 @route("POST", "/v1/audit/{store}/approve", Who.ADMIN)
@@ -147,4 +149,4 @@ async def declare_lost(call: Call, store: str, body: Declaring) -> Declaration:
         copies = [SoleCopy(str(file.did), owners[file.owner], file.bytes) for file in sole]
         return Declaration(len(gone), sum(file.bytes for file in gone), copies, unknown, following, before)
 
-    return await call.write(work)
+    return await call.write_once(work)

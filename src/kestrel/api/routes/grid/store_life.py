@@ -8,6 +8,7 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import drain_reports, draining
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
 from kestrel.net.clock import clock
 
@@ -43,7 +44,11 @@ async def show_downtime(call: Call, name: str) -> Downtimes:
 @route("PUT", "/v1/stores/{name}/downtime", Who.ADMIN)
 async def schedule_downtime(call: Call, name: str, body: Downtime) -> Downtime:
     """Adds one, or corrects one that it overlaps. Meanwhile the store is not read, written or deleted from."""
-    return Downtime(*await call.write(lambda tx: stores.schedule_downtime(tx, name, body.start, body.end)))
+
+    async def work(tx: Tx) -> Downtime:
+        return Downtime(*await stores.schedule_downtime(tx, name, body.start, body.end))
+
+    return await call.write_once(work)
 
 
 @route("DELETE", "/v1/stores/{name}/downtime", Who.ADMIN)

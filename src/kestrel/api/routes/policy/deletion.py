@@ -7,6 +7,7 @@ import msgspec
 
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import pausing
 
 
@@ -25,7 +26,10 @@ async def show_deletion(call: Call) -> pausing.Deletion:
 
 @route("POST", "/v1/deletion/pause", Who.ADMIN)
 async def pause_deletion(call: Call, body: Pausing) -> Paused:
-    return Paused(await call.write(lambda tx: pausing.pause(tx, body.reason)))
+    async def work(tx: Tx) -> Paused:
+        return Paused(await pausing.pause(tx, body.reason))
+
+    return await call.write_once(work)
 
 
 @route("POST", "/v1/deletion/resume", Who.ADMIN)
