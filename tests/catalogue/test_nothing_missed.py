@@ -5,9 +5,12 @@ from functools import partial
 
 import pytest
 
+from kestrel.api.routes.names.did_metadata import change_metadata
 from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.lifecycle.collections import NewCollection
+from kestrel.catalogue.policy import subscriptions
 from kestrel.catalogue.views import history
 from kestrel.model.files import DidKind
 from kestrel.model.subscriptions import Template
@@ -104,3 +107,79 @@ async def test_a_match_that_waited_at_the_upgrade_does_not_remake_a_removed_rule
     await ruled(rig)
     await rig.evaluate()
     assert await locked_at(rig, "f") == ("BC" if asked_anew else "C")
+
+
+async def update(rig, **fields):
+    await rig.db.run(lambda tx: _update(tx, fields))
+
+
+async def _update(tx, fields):
+    await subscriptions.change(tx, await subscriptions.take(tx, 1, "raw"), **fields)
+
+
+async def rules_of(rig):
+    """Where each live rule is, and whether it has an end."""
+    await ruled(rig)
+    live = "SELECT clauses->0->>'expression', expires_at IS NOT NULL FROM rules WHERE NOT ended ORDER BY id"
+    return [tuple(row) for row in await sql(rig, live)]
+
+
+@pytest.mark.parametrize("concluded_by", ["today", "0.2"])
+async def test_applying_a_changed_subscription_gives_its_old_matches_the_new_rules_only(rig, concluded_by):
+    removed, brief = Template(copies=1, rse_expression="A"), Template(copies=1, rse_expression="B", lifetime=3600)
+    await subscribe(rig, rules=[removed, brief])
+    await rig.create("raw1")
+    assert await rules_of(rig) == [("A", False), ("B", True)]
+    await rig.remove_rule(*(await sql(rig, "SELECT uuid FROM rules WHERE expires_at IS NULL"))[0])
+    if concluded_by == "0.2":
+        await sql(rig, "UPDATE matches SET made = '{}'")
+    await update(rig, rules=[removed, brief, Template(copies=1, rse_expression="C")])
+    await describe(rig, stage="raw")
+    assert await rules_of(rig) == [("B", True)]
+    for _ in range(2):
+        await update(rig, retroactive=True)
+        assert await rules_of(rig) == [("B", True), ("C", False)]
+    await update(rig, rules=[Template(copies=1, rse_expression="B")], retroactive=True)
+    assert (await rules_of(rig))[2:] == [("B&*", False)]
+
+
+async def test_a_waiting_match_is_dropped_if_the_filter_no_longer_takes_it(rig):
+    await rig.set_quota("B", 1)
+    await subscribe(rig)
+    for name in ("raw1", "raw2"):
+        await rig.create(name)
+        await rig.upload(f"{name}.f", "A", dataset=name)
+    assert await ruled(rig) == {}
+    await update(rig, filter={"pattern": "raw2"})
+    await rig.set_quota("B", 100)
+    await sql(rig, "UPDATE matches SET due = now()")
+    assert list(await ruled(rig)) == ["raw2"]
+    assert [one.waiting for one in await rig.db.read(subscriptions.listed)] == [0]
+    await update(rig, filter={"pattern": "raw"})
+    await describe(rig, stage="raw")
+    assert sorted(await ruled(rig)) == ["raw1", "raw2"]
+
+
+async def describe(rig, **values):
+    await rig.db.run(lambda tx: change_metadata(tx, did("raw1"), values, rig.author))
+
+
+@pytest.mark.parametrize("wanted", ["validated", None])
+async def test_metadata_that_moved_on_while_no_evaluator_ran_is_matched(rig, wanted):
+    await subscribe(rig, filter={"stage": wanted})
+    await rig.create("raw1")
+    for stage in ("validated", "published"):
+        await describe(rig, stage=stage)
+    assert list(await ruled(rig)) == ["raw1"]
+
+
+async def test_a_collection_that_is_made_with_its_metadata_was_never_without(rig):
+    await subscribe(rig, filter={"stage": None})
+    made = NewCollection(did("raw1"), DidKind.DATASET, rig.author, described=True)
+
+    async def create(tx):
+        await collections.create_each(tx, [made])
+        await change_metadata(tx, made.did, {"stage": "test"}, rig.author)
+
+    await rig.db.run(create)
+    assert await ruled(rig) == {}

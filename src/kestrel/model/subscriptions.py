@@ -60,6 +60,7 @@ class Subscription:
     account: int
     name: str
     filter: dict[str, Any]
+    filter_version: int
     rules: list[Template]
     comment: str | None
     priority: int  # 1 is served first.

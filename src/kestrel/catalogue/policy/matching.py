@@ -1,15 +1,16 @@
 """Applies subscriptions.
 
 A collection is queued in the transaction that makes it or changes its metadata, also while there is no subscription,
-since the first may be committing. The evaluator turns that into a match, and the match into rules, so no crash
-loses one. The rules of a match that are refused are tried again, and so are those of a subscription that is inactive.
+since the first may be committing. It is matched with its metadata of then, and of now. The evaluator turns that into a
+match, and the match into rules, so no crash loses one. The rules of a match that are refused are tried again, and so
+are those of a subscription that is inactive.
 """
 
 import asyncio
 import json
 import time
-from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache
 
@@ -23,6 +24,7 @@ from kestrel.model.filters import Candidate, Filter, Matcher
 from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
 from kestrel.model.sentences import Sentence
+from kestrel.model.subscriptions import Subscription
 
 SQL = statements_beside(__file__)
 
@@ -36,6 +38,7 @@ STAGGER = 0.05  # For each that came with it. It is well above what a match take
 EXISTING_BEHIND = 600.0
 
 Match = tuple[int, int]  # A subscription and a collection.
+Offer = tuple[int, int | None]  # A collection, and its row in the queue.
 
 
 async def has_work(tx: Tx) -> bool:
@@ -62,21 +65,20 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     anew = {did for did, _, is_anew in offered if is_anew}
     matches: dict[Match, bool] = {}
     accounts: dict[int, str] = {}
-    seen = set()
-    async for did, candidate in _candidates(tx, list(dict.fromkeys(row["did"] for row in offered)), matcher):
-        seen.add(did)
-        if candidate:
+    passed = []
+    async for (did, offer), states in _candidates(tx, [(row["did"], row["id"]) for row in offered], matcher):
+        passed.append(offer)
+        for candidate in states:
             accounts[did] = candidate.account
             due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
             matches |= {(id_, did): did in anew for id_ in due}
         if len(matches) >= MOST_MATCHES:
             break
-    passed = [offer for did, offer, _ in offered if did in seen]
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
     rows = []
     for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
         crowd = live[id_]["account"], accounts[did]
-        rows.append((id_, did, matches[id_, did], ahead[crowd] * STAGGER))
+        rows.append((id_, did, matches[id_, did], ahead[crowd] * STAGGER, live[id_]["filter_version"]))
         ahead[crowd] += 1
     await tx.for_all(SQL.match, sorted(rows))
     await tx.execute(SQL.pass_offered, passed)
@@ -87,30 +89,60 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     """An item is a collection and a subscription."""
     if not (row := await (tx.row(SQL.catching_up, share.alone[1]) if share.alone else tx.row(SQL.take_retroactive))):
         return False
-    matcher = _matcher([(row["id"], json.dumps(row["filter"]))])
+    subscription = subscriptions.from_row(row)
     if share.alone:
         page = ids = [share.alone[0]]
     else:
         page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
-    seen = {did: one and matcher.matching(one) async for did, one in _candidates(tx, ids, matcher)}
-    await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND) for did, matched in seen.items() if matched])
+    seen = await _taken_by(tx, subscription, ids)
+    matched, digests = [did for did in seen if seen[did]], [one.digest for one in subscription.rules]
+    await tx.execute(SQL.reopen, row["id"], matched, digests, EXISTING_BEHIND)
+    await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND, row["filter_version"]) for did in matched])
     if not share.alone:
         next_page = page[-1] + 1 if len(page) == MATCHED_AT_ONCE else None
         await tx.execute(SQL.advance, row["id"], ids[len(seen)] if len(seen) < len(ids) else next_page)
     return True
 
 
-async def _candidates(tx: Tx, ids: Sequence[int], matcher: Matcher) -> AsyncIterator[tuple[int, Candidate | None]]:
-    """In order, for as long as there is time. None stands for one that has gone."""
+async def _taken_by(tx: Tx, subscription: Subscription, ids: Sequence[int]) -> dict[int, bool]:
+    """Whether each matches it now, for as many as there is time."""
+    matcher = _matcher([(subscription.id, json.dumps(subscription.filter))])
+    found = _candidates(tx, [(id_, None) for id_ in ids], matcher)
+    return {did: any(map(matcher.matching, states)) async for (did, _), states in found}
+
+
+async def _candidates(
+    tx: Tx, offers: Sequence[Offer], matcher: Matcher
+) -> AsyncIterator[tuple[Offer, list[Candidate]]]:
+    """Each as it is, and as it was offered, unless it has gone. In order, for as long as there is time."""
     keys, until = matcher.metadata_keys, time.monotonic() + MATCHING_TIME
-    rows = {row["id"]: row for row in await tx.rows(SQL.candidates, ids)}
-    for start in range(0, len(ids), at_once := max(1, VALUES_AT_ONCE // max(1, len(keys)))):
-        values = await metadata.of(tx, part := ids[start : start + at_once], keys)
-        async for id_ in tx.paced(part):
-            yield id_, Candidate._make((*rows[id_], values[id_])) if id_ in rows else None
+    rows = {row["id"]: row for row in await tx.rows(SQL.candidates, [did for did, _ in offers])}
+    for start in range(0, len(offers), at_once := max(1, VALUES_AT_ONCE // max(1, len(keys)))):
+        part = offers[start : start + at_once]
+        now = await metadata.of(tx, [did for did, _ in part], keys)
+        noted = await tx.rows(SQL.as_offered, [id_ for _, id_ in part], list(keys)) if keys else ()
+        then = {row[0]: row[1] for row in noted}
+        async for did, id_ in tx.paced(part):
+            states = [now[did]] if then.get(id_, now[did]) == now[did] else [then[id_], now[did]]
+            yield (did, id_), [Candidate._make((*rows[did], values)) for values in states if did in rows]
         if time.monotonic() > until:
             return
+
+
+async def _still_taken(tx: Tx, live: Mapping[int, Subscription], versions: Mapping[Match, int]) -> dict[Match, bool]:
+    """Whether each match stands under today's filter. One is left out if there was no time to tell."""
+    stale, verdicts = defaultdict(list), {}
+    for (id_, did), version in versions.items():
+        if id_ in live and version != live[id_].filter_version:
+            stale[id_].append(did)
+        else:
+            verdicts[id_, did] = True
+    for id_, ids in stale.items():
+        seen = await _taken_by(tx, live[id_], ids)
+        await tx.execute(SQL.note_filter, id_, [did for did in seen if seen[did]], live[id_].filter_version)
+        verdicts |= {(id_, did): taken for did, taken in seen.items()}
+    return verdicts
 
 
 async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
@@ -119,7 +151,8 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     if not (due := [(id_, did, *rest) for did, id_, *rest in taken]):
         return False
     live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
-    now = await tx.now()
+    standing = await _still_taken(tx, live, {(row[0], row[1]): row[-1] for row in due})
+    due, now = [row[:-1] for row in due if row[:2] in standing], await tx.now()
 
     @cache
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
@@ -130,8 +163,9 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     inactive = set(await tx.column(SQL.unexpired, others) if others else ())
     errors |= {(row[0], row[1]): "The subscription is inactive." for row in due if row[0] in inactive}
     made = {(row[0], row[1]): set[int](row[-1]) for row in due if row[0] in live or row[0] in inactive}
+    made = {match: digests for match, digests in made.items() if digests or standing[match]}
     requests: list[tuple[Match, int, RuleRequest]] = []
-    served = sorted((row for row in due if row[0] in live), key=lambda row: live[row[0]].priority)
+    served = sorted((row for row in due if row[0] in live and standing[row[:2]]), key=lambda row: live[row[0]].priority)
     for id_, did, scope, name, stated, _ in served:
         for position, template in enumerate(live[id_].rules):
             if template.digest in made[id_, did]:  # Its rule may have been removed since, and must not come back.
@@ -141,7 +175,8 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
             except KestrelError as refusal:
                 errors[id_, did] = refusal.message
                 continue
-            if terms.wish in stated:  # Likewise, but version 0.1 made it.
+            if terms.wish in stated:  # Likewise, but an earlier version made it.
+                made[id_, did].add(template.digest)
                 continue
             request = RuleRequest(
                 Did(scope, name),
@@ -172,7 +207,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     await share.leave(tx, ((did, id_) for id_, did in lengthy))
     await tx.for_all(
         SQL.conclude,
-        ((*one, errors.get(one), array_text(made[one] if one in errors else ())) for one in made.keys() - lengthy),
+        ((*one, errors.get(one), array_text(made[one])) for one in made.keys() - lengthy),
     )
     await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if (row[0], row[1]) not in made))
-    return len(due) == APPLIED_AT_ONCE
+    return len(taken) == APPLIED_AT_ONCE

@@ -3,7 +3,7 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, filter::text, first_did, account, priority FROM live_subscriptions ORDER BY id;
+SELECT id, filter::text, filter_version, first_did, account, priority FROM live_subscriptions ORDER BY id;
 
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
@@ -21,12 +21,28 @@ DELETE FROM unmatched WHERE id = ANY($1::bigint[]);
 SELECT d.id, d.scope, d.name, d.kind::text, a.name FROM names d JOIN accounts a ON a.id = d.owner
 WHERE d.id = ANY($1::bigint[]);
 
+-- name: as_offered
+SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(metadata) WHERE key = ANY($2::text[]))
+FROM unmatched WHERE id = ANY($1::bigint[]) AND metadata IS NOT NULL;
+
 -- name: match
 WITH new AS (
-    SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::float8[]) new (subscription, did, anew, behind))
-INSERT INTO matches AS m (subscription, did, turn) SELECT subscription, did, now() + make_interval(secs => behind) FROM new
-ON CONFLICT (subscription, did) DO UPDATE SET due = now(), turn = excluded.turn, made = '{}', stated = '{}'
+    SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::float8[], $5::int[])
+        new (subscription, did, anew, behind, filter_version))
+INSERT INTO matches AS m (subscription, did, turn, filter_version)
+SELECT subscription, did, now() + make_interval(secs => behind), filter_version FROM new
+ON CONFLICT (subscription, did) DO UPDATE
+SET due = now(), turn = excluded.turn, filter_version = excluded.filter_version, made = '{}', stated = '{}'
 WHERE (m.subscription, m.did, true) IN (SELECT subscription, did, anew FROM new);
+
+-- name: reopen
+-- Version 0.2 forgot what a finished match had made. The history has the rules of it that must not come back.
+UPDATE matches m SET due = coalesce(due, now()), turn = now() + make_interval(secs => $4),
+    stated = CASE WHEN due IS NOT NULL OR made <> '{}' THEN stated ELSE ARRAY(
+        SELECT substring(detail FROM '^(.*) for ') FROM events_of(m.did) e
+        WHERE kind = 'rule.added' AND actor = 'subscription ' || (SELECT name FROM subscriptions WHERE id = $1)
+            AND NOT EXISTS (SELECT FROM rules WHERE uuid = e.rule AND NOT ended)) END
+WHERE subscription = $1 AND did = ANY($2::bigint[]) AND NOT made @> $3::bigint[];
 
 -- name: take_retroactive
 SELECT * FROM subscriptions WHERE id IN (SELECT id FROM live_subscriptions) AND next_did IS NOT NULL
@@ -43,17 +59,21 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
-SELECT m.did, m.subscription, d.scope, d.name, m.stated, m.made
+SELECT m.did, m.subscription, d.scope, d.name, m.stated, m.made, m.filter_version
 FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[],
+    stated = CASE WHEN new.error IS NULL THEN '{}' ELSE stated END,
     due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
     turn = now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[]) new (subscription, did, error, made)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
+
+-- name: note_filter
+UPDATE matches SET filter_version = $3 WHERE subscription = $1 AND did = ANY($2::bigint[]);
 
 -- name: note_made
 UPDATE matches SET made = $3 WHERE (subscription, did) = ($1, $2);

@@ -12,7 +12,7 @@ Outcomes = list[rules.Accepted | KestrelError]
 
 
 async def add_unless_met(tx: Tx, requests: list[RuleRequest], *, briefly: bool = False) -> Outcomes:
-    """DuplicateRule is then the outcome only where the twin is as good, or is of the same subscription.
+    """DuplicateRule is then the outcome only where the twin is as good, or was when the same subscription made it.
 
     Their expressions were accepted earlier, and may name stores that have gone since.
     """
@@ -35,8 +35,10 @@ async def _add(
         found, now = await rules.get(tx, twins.values()), await tx.now()
 
         def meets(twin: Rule | None, request: RuleRequest) -> bool:
-            own = twin and twin.subscription and twin.subscription == request.subscription
-            return bool(own or (twin and twin.stands_in_for(request, now)))
+            if not twin:
+                return False
+            own = twin.subscription and twin.subscription == request.subscription
+            return twin.stands_in_for(request, twin.created_at if own else now)
 
         twins = {n: uuid for n, uuid in twins.items() if not meets(found.get(uuid), requests[n])}
     again = [replace(requests[n], terms=requests[n].terms.reworded()) for n in twins]
