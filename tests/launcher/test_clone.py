@@ -48,7 +48,7 @@ def test_a_clone_under_way_confirms_no_commit(tmp_path):
 
 @pytest.mark.parametrize("killed", ["Patroni", "the script"])
 def test_a_clone_is_the_data_folder_only_when_it_is_whole_and_one_left_behind_harms_no_other(tmp_path, killed):
-    (data := tmp_path / "node" / "postgres").parent.mkdir()
+    (data := tmp_path / "catalogue-1" / "postgres").parent.mkdir()
     with running_server(tmp_path) as server:
         script = [sys.executable, "-m", clone.__name__, *patroni.clone_command(), f"--pgdata={data}", *AS_PATRONI]
         script.append(f"--dbname={server.url()}")
@@ -86,14 +86,14 @@ def test_a_tablespaces_folder_that_is_in_use_is_left_alone_and_stops_no_clone(tm
         db.execute("CREATE TABLE kept TABLESPACE fast AS SELECT 1")
         [(file,)] = db.execute("SELECT pg_relation_filepath('kept')")
         for _ in range(3):
-            clone_from(server, data := tmp_path / "node" / "postgres")
+            clone_from(server, data := tmp_path / "catalogue-1" / "postgres")
             aside = half_rewound.set_aside(data)
             assert (aside / file).exists() and not (aside / file).samefile(server.data / file)
         assert len(list(space.iterdir())) == 2  # The server's, and that of the last disk that was set aside.
 
 
 def test_a_disk_that_was_set_aside_makes_room_only_if_it_must_and_two_nodes_hold_all(tmp_path, monkeypatch):
-    (aside := (data := tmp_path / "node" / "postgres").with_suffix(".old")).mkdir(parents=True)
+    (aside := (data := tmp_path / "catalogue-1" / "postgres").with_suffix(".old")).mkdir(parents=True)
 
     def is_kept(free):
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free))
@@ -114,3 +114,19 @@ def test_a_disk_that_was_set_aside_makes_room_only_if_it_must_and_two_nodes_hold
         finally:
             standby.kill()
             standby.wait()
+
+
+@pytest.mark.parametrize("name", ["pg", "postgres"])
+def test_the_neighbours_of_a_folder_that_is_linked_to_are_left_alone(tmp_path, name):
+    data = tmp_path / "larger" / name
+    theirs = [data.with_name(each) / "kept" for each in (f"{name}.old", f"{name}.new-year", "wal.kept", "since")]
+    for file in theirs:
+        file.parent.mkdir(parents=True)
+        file.touch()
+    with running_server(tmp_path) as server:
+        for _ in range(2):
+            clone_from(server, data)
+            aside = half_rewound.set_aside(data)
+    assert all(file.exists() for file in theirs)
+    assert set(data.parent.iterdir()) == {aside, *(file.parent for file in theirs)}
+    assert not any(data_folder.beside(data, each).exists() for each in ("wal.kept", "since"))

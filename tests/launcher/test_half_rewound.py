@@ -15,9 +15,9 @@ BEGIN = "print('pg_rewind: rewinding from last common checkpoint at 0/1 on timel
 
 @pytest.fixture
 def data(tmp_path):
-    (tmp_path / "postgres" / "pg_wal").mkdir(parents=True)
-    (tmp_path / "postgres" / "PG_VERSION").write_text("18")
-    return tmp_path / "postgres"
+    ((data := tmp_path / "catalogue-1" / "postgres") / "pg_wal").mkdir(parents=True)
+    (data / "PG_VERSION").write_text("18")
+    return data
 
 
 @pytest.mark.parametrize(

@@ -29,8 +29,17 @@ class WalEnd(NamedTuple):
 
 
 def beside(data: Path, name: str) -> Path:
-    """For what belongs to a data folder and must not be in it. One that is linked to may have neighbours."""
-    return data.with_name(name if data.name == "postgres" else f"{data.name}.{name}")
+    """For what belongs to a data folder and must not be in it."""
+    return data.with_name(name) if _is_in_nodes_folder(data) else namesake(data, name)
+
+
+def namesake(data: Path, suffix: str) -> Path:
+    """For its drafts and former disks. One that is linked to has neighbours, whose names Kestrel must not take."""
+    return data.with_name(f"{data.name}.{suffix}" if _is_in_nodes_folder(data) else f"{data.name}.kestrel.{suffix}")
+
+
+def _is_in_nodes_folder(data: Path) -> bool:
+    return data.name == "postgres" and bool(re.fullmatch(r"catalogue(-\d)?", data.parent.name))
 
 
 def is_empty(data: Path) -> bool:

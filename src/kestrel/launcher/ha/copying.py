@@ -8,6 +8,8 @@ import psutil
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
+from kestrel.launcher.data_folder import namesake
+
 DRAFT = ".new-"
 _PROGRAMS = ("pg_basebackup", "pg_rewind")
 
@@ -19,7 +21,7 @@ class Copy(NamedTuple):
 
 
 def draft_prefix(data: Path) -> str:
-    return data.name + DRAFT
+    return namesake(data, DRAFT.lstrip(".")).name
 
 
 def watchful(source: str) -> str:

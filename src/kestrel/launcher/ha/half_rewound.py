@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from kestrel.client.private_files import sync
-from kestrel.launcher.data_folder import beside
+from kestrel.launcher.data_folder import beside, namesake
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.copying import draft_prefix
 
@@ -54,7 +54,7 @@ def set_aside(data: Path, suffix: str = "old") -> Path:
 
 
 def aside_of(data: Path, suffix: str = "old") -> Path:
-    return data.with_name(f"{data.name}.{suffix}")
+    return namesake(data, suffix)
 
 
 def discard(data: Path, suffix: str = "old") -> None:
