@@ -11,7 +11,7 @@ earlier release counts as founded if its roster has an API process. The file als
 one that was dropped, or an empty one at `--database-url`, is refused before anything is written to it.
 
 **Cost.** After a lost disk, a move to another server, or a restart with the database dropped, the operator removes that file before
-restoring. A machine with a new folder cannot know, and founds a catalogue if it finds no database.
+restoring. A machine with a new folder [asks the server](new-folder-founds-over-dropped-database.md).
 
 **Test.** `tests/launcher/test_belonging.py`, `test_a_single_server_starts_only_on_its_own_folder_until_that_is_given_up`, seen to
 fail without the comparison of identifiers. `test_last_release.py` covers old folders. The find's script is clean.

@@ -1,5 +1,6 @@
 """A machine founds no second catalogue, serves no other than its own, and ends no process but its own."""
 
+import asyncio
 import os
 import subprocess
 from urllib.parse import urlsplit
@@ -19,6 +20,7 @@ from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.node import NodeConfig
 from kestrel.runner.context import Context
 from tests.support.backups import as_admin
+from tests.support.cluster import wait_until
 from tests.support.database import fresh_database, running_server
 
 
@@ -67,6 +69,32 @@ def test_a_database_that_was_dropped_is_not_founded_anew_unasked(start_cluster, 
     cluster.start()
     cluster.cli("restore", tmp_path / "backup", "--yes")
     assert cluster.sql("SELECT name FROM accounts WHERE name = 'kept'")
+
+
+def test_a_new_machine_folder_founds_nothing_over_a_dropped_database(start_cluster):
+    cluster = start_cluster(grid="[stores.ONE]")
+    as_admin(cluster, "DROP DATABASE kestrel WITH (FORCE)")
+    cluster.stop()
+    for file in (*cluster.dir.glob("catalogue.*"), cluster.directory.roster):
+        file.unlink()
+    assert all("missing or empty" in refusal(cluster) for _ in range(2))
+    cluster.directory.catalogue_id.unlink()
+    cluster.start()
+
+
+async def test_a_database_that_is_being_swapped_is_not_taken_for_missing(database_url, postgres_server):
+    waiting = "SELECT FROM pg_locks WHERE NOT granted AND classid = 'pg_database'::regclass AND objid = %s"
+    with fresh_database(postgres_server) as staged_url, psycopg.connect(postgres_server.url()) as admin:
+        with psycopg.connect(staged_url) as db:
+            db.execute("CREATE TABLE signing_keys AS SELECT 1")
+        live, staged = (urlsplit(url).path[1:] for url in (database_url, staged_url))
+        [(old,)] = admin.execute("SELECT oid FROM pg_database WHERE datname = %s", [live])
+        for name, new_name in ((live, f"{live}_until"), (staged, live), (f"{live}_until", staged)):
+            admin.execute(f'ALTER DATABASE "{name}" RENAME TO "{new_name}"')
+        asking = asyncio.create_task(founding.is_founded(database_url, None))
+        await asyncio.to_thread(wait_until, lambda: admin.execute(waiting, [old]).rowcount)
+        admin.commit()
+        assert await asking
 
 
 def test_an_empty_database_at_another_url_is_not_founded(start_cluster, database_url, postgres_server):

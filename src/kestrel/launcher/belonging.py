@@ -29,6 +29,13 @@ def was_founded(directory: Directory) -> bool:
 def note_founded(directory: Directory) -> None:
     if not was_founded(directory):
         write_private(directory.catalogue_id, f"{recorded(directory) or ''}\n{_FOUNDED}\n")
+    if not directory.knew_catalogue.exists():
+        write_private(directory.knew_catalogue, "")
+
+
+def was_told_to_forget(directory: Directory) -> bool:
+    """The operator has removed the record. A new folder lacks it too, but nobody has decided that."""
+    return directory.knew_catalogue.exists() and not was_founded(directory)
 
 
 def gone(directory: Directory) -> LaunchError:

@@ -46,6 +46,11 @@ class Directory:
         return self.root / "catalogue.id"
 
     @property
+    def knew_catalogue(self) -> Path:
+        """It stays when `catalogue_id` is removed."""
+        return self.root / "catalogue.known"
+
+    @property
     def lock(self) -> Path:
         return self.root / "supervisor.lock"
 

@@ -22,6 +22,8 @@ from kestrel.model.stores import Store
 from kestrel.storage.tokens import new_signing_key
 
 _FOUNDED = "SELECT EXISTS (SELECT FROM signing_keys)"
+_NOTE = "Has had a catalogue."
+_NOTE_ON_OWNER = "SELECT shobj_description(oid, 'pg_authid') FROM pg_roles WHERE rolname = $1"
 
 
 async def system_of(url: str) -> str:
@@ -37,10 +39,23 @@ async def is_founded(url: str, admin_url: str | None) -> bool:
     """It waits for a server that is ours."""
     if admin_url:
         await (await connect_when_accepting(admin_url)).close()
-    with suppress(asyncpg.InvalidCatalogNameError, asyncpg.UndefinedTableError):
-        async with connected(url) as connection:
-            return bool(await connection.fetchval(_FOUNDED))
+    for _ in range(2):  # A connection that waited for a restore's swap is told that its database does not exist.
+        with suppress(asyncpg.InvalidCatalogNameError, asyncpg.UndefinedTableError):
+            async with connected(url) as connection:
+                return bool(await connection.fetchval(_FOUNDED))
     return False
+
+
+async def was_ever_founded(admin_url: str) -> bool:
+    """The server's own note, which outlives the database, and which a machine with a new folder can read."""
+    await (await connect_when_accepting(admin_url)).close()
+    async with connected(admin_url) as connection:
+        return bool(await connection.fetchval(_NOTE_ON_OWNER, OWNER) == _NOTE)
+
+
+async def note_founded(admin_url: str) -> None:
+    async with connected(admin_url) as connection:
+        await connection.execute(f"COMMENT ON ROLE {OWNER} IS '{_NOTE}'")
 
 
 async def create_database(admin_url: str, url: str) -> None:

@@ -103,12 +103,13 @@ class Machine:
             return False
         while True:
             try:
-                if belonging.was_founded(self._directory) and not await founding.is_founded(url, admin_url):
-                    raise belonging.gone(self._directory)
+                await self._refuse_to_found_again(url, admin_url)
                 if admin_url:
                     await founding.create_database(admin_url, url)  # Until this commit, a founding may begin again.
                     belonging.require(self._directory, await founding.system_of(url), "the one that answers")
                 await founding.fill(url, self._plan.founding, self._changes)
+                if admin_url:
+                    await founding.note_founded(admin_url)
                 belonging.note_founded(self._directory)
                 return await upkeep.declare(self._plan, self._directory)
             except (*CONNECTION_ERRORS, ServiceUnavailable) as error:
@@ -116,6 +117,13 @@ class Machine:
                     raise LaunchError(f"The catalogue at the given URL cannot be reached: {error}") from None
                 log.warning("The catalogue went away while it was being prepared: %s", error)
                 await asyncio.sleep(1)
+
+    async def _refuse_to_found_again(self, url: str, admin_url: str | None) -> None:
+        directory = self._directory
+        if admin_url and not belonging.was_told_to_forget(directory) and await founding.was_ever_founded(admin_url):
+            belonging.note_founded(directory)
+        if belonging.was_founded(directory) and not await founding.is_founded(url, admin_url):
+            raise belonging.gone(directory)
 
 
 async def _until_stopped(stop: asyncio.Event, owner: Running | None) -> None:
