@@ -13,7 +13,7 @@ cuts that it read, beside those that the server made, and a series with any othe
 are looked for in every catalogue that was replaced since.
 
 **Cost.** A series that was inherited under 0.2, or whose end cannot be read, counts as unseen: a restore into it says so, and is
-as wary as in a new cluster. Dumps have no cuts, so a newer one with neither a new name nor a new account is still not noticed.
+as wary as in a new cluster. Dumps have no cuts, but [marks](newer-dump-passes-for-seen.md).
 
 **Test.** `tests/launcher/test_restoring_further.py`, `test_an_older_copy_that_was_restored_first_hides_nothing` and
 `test_a_newer_dump_than_any_catalogue_here_revives_no_account`. Both seen to fail without the fix. The find's script is clean.

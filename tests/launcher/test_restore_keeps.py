@@ -10,6 +10,7 @@ import requests
 
 from kestrel.model.errors import CannotAuthenticate
 from tests.launcher.test_after_restore import GRID, cluster, upload  # noqa: F401
+from tests.launcher.test_restoring_again import listed
 
 
 def restore(cluster, folder):  # noqa: F811
@@ -32,6 +33,16 @@ def test_protections_stay_and_other_changes_are_listed(cluster, tmp_path):  # no
     assert cluster.client.get("/dids/demo/growing")["monotonic"]
     assert lost.keys() == {("store change", "B"), ("subscription change", "raw"), ("closing", "demo:closed")}
     assert json.loads(lost["store change", "B"]).keys() == {"attributes"}
+
+
+def test_a_newer_store_is_listed_with_its_terms(cluster, tmp_path):  # noqa: F811
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.cli("store", "add", "NEW", "--url", url := "https://127.0.0.1:1/new/")
+    cluster.cli("store", "set", "NEW", "--no-delete")
+    restored = cluster.json("restore", tmp_path / "backup", "--yes")
+    [terms] = [json.loads(row[3]) for row in listed(restored) if row[:2] == ("store setup", "NEW")]
+    assert (terms["url"], terms["can_delete"]) == (url, False)
+    assert any("NEW" in note and "--no-delete" in note for note in restored["notes"])
 
 
 def test_someone_who_came_and_was_shut_out_since_stays_out(cluster, tmp_path):  # noqa: F811

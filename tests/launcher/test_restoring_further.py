@@ -4,12 +4,14 @@ import asyncio
 import shutil
 import subprocess
 from contextlib import asynccontextmanager
+from functools import partial
 
 import pytest
 
-from kestrel.launcher import restore
+from kestrel.launcher import backup, restore
 from kestrel.launcher.archive import restoring
 from kestrel.launcher.archive.folder import series_in
+from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.plan import Plan
 from kestrel.model.errors import ServiceUnavailable
 from tests.launcher.test_after_restore import SETTINGS
@@ -53,6 +55,41 @@ def test_a_newer_dump_than_any_catalogue_here_revives_no_account(start_cluster, 
     new.cli("restore", tmp_path / "older", "--yes")
     new.cli("restore", tmp_path / "newer", "--yes")
     assert status(new, "mallory") == "suspended"
+
+
+def test_a_newer_dump_with_no_new_name_or_account_is_not_taken_for_seen(start_cluster, tmp_path):
+    old, new = start_cluster(grid=GRID + "[accounts.mallory]"), start_cluster(grid=GRID)
+    upload(old, tmp_path, "spared")
+    old.cli("erase", "demo:spared-set")
+    old.cli("backup", tmp_path / "older")
+    old.cli("quota", "set", "mallory", "*", "1TB")
+    old.cli("backup", tmp_path / "newer")
+    old.cli("erase", "demo:spared-set", "--undo")
+    old.cli("account", "suspend", "mallory")
+    new.cli("restore", tmp_path / "older", "--yes", "--trust-backup")
+    new.cli("restore", tmp_path / "older", "--yes")
+    assert status(new, "mallory") == "active"  # It has been that far.
+    new.cli("restore", tmp_path / "newer", "--yes")
+    assert status(new, "mallory") == "suspended" and new.json("erase", "--list") == []
+
+
+def test_a_latest_moment_that_could_not_be_loaded_is_read_again(backed_up, start_cluster, tmp_path, monkeypatch):  # noqa: F811
+    old = backed_up({"backup.to": (folder := tmp_path / "backup")})
+    moment = now(old)
+    upload(old, tmp_path, "newer")
+    wait_until_backed_up(old)
+    old.stop()
+    new, load = start_cluster(grid=GRID), backup.load
+
+    async def with_no_room_for_the_second(dump, url):
+        if dump.name == "later":
+            raise LaunchError("No space left on device")
+        await load(dump, url)
+
+    monkeypatch.setattr(backup, "load", with_no_room_for_the_second)
+    first = asyncio.run(restoring.restore(Plan.load(new.directory), new.directory, folder, moment, print, True))
+    assert new.json("restore", folder, "--to", moment.isoformat(), "--yes")["lost"].get("file") == 1
+    assert "No space left" in first.comparison.notes[0]
 
 
 def test_a_disk_that_was_put_back_is_noticed_when_an_earlier_series_is_named(backed_up, start_cluster, tmp_path):  # noqa: F811
@@ -114,3 +151,24 @@ def test_a_new_cluster_takes_downtimes_from_the_latest_moment_that_it_reads(back
     assert new.client.get("/v1/stores/A/downtime")["start"]
     new.cli("restore", folder, "--to", moment, "--yes")
     assert not new.client.get("/v1/stores/A/downtime")["start"]
+
+
+def test_a_second_restore_that_dies_keeps_the_password_of_a_first_that_died(start_cluster, tmp_path, monkeypatch):
+    cluster, swapping = start_cluster(SETTINGS, grid=GRID), restore.swapping
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.sql("UPDATE identities SET password_hash = NULL")  # So root gets a new password.
+
+    @asynccontextmanager
+    async def dying(swaps, *arguments):
+        async with swapping(*arguments):
+            yield
+            if not swaps:
+                raise ServiceUnavailable("The machine has lost its power.")
+        raise ServiceUnavailable("The machine has lost its power.")
+
+    for swaps in (True, False):
+        monkeypatch.setattr(restore, "swapping", partial(dying, swaps))
+        with pytest.raises(ServiceUnavailable, match="power"):
+            asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
+    assert "new password" in cluster.cli("recover").stderr
+    cluster.cli("account", "list")

@@ -5,7 +5,10 @@ import os
 import re
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
+
+import asyncpg
 
 from kestrel.catalogue.db import migrate
 from kestrel.client.private_files import move_durably, write_private
@@ -18,18 +21,30 @@ _JOBS = "--jobs=4"
 _TABLESPACES = "SELECT quote_ident(spcname) FROM pg_tablespace WHERE has_tablespace_privilege(oid, 'CREATE')"
 
 
-async def back_up(url: str, folder: Path) -> None:
+async def back_up(url: str, folder: Path, *, live: bool = True) -> None:
     """One consistent view, taken while the cluster works. The folder appears only when it is complete."""
     if folder.exists():
         raise LaunchError(f"{folder} exists, and a backup is never overwritten. Name a new folder.")
     draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
     try:
         async with migrate.held_off(url):
+            if live:
+                await _mark(url)
             await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
         write_private(draft / _CHECKSUMS, _checksums(draft))
         move_durably(draft, folder)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+
+
+async def _mark(url: str) -> None:
+    """So that a restore can tell whether a catalogue has been as far as this dump, whatever else has changed.
+
+    It waits for no standby. A catalogue of an earlier release, or one that takes no writes, is dumped without.
+    """
+    with suppress(asyncpg.UndefinedTableError, asyncpg.DiskFullError, asyncpg.ReadOnlySQLTransactionError):
+        async with connected(url) as connection:
+            await connection.execute("SET synchronous_commit = local; INSERT INTO dump_marks DEFAULT VALUES")
 
 
 def verify(folder: Path) -> None:

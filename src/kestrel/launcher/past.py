@@ -19,6 +19,7 @@ from kestrel.storage.tokens import new_signing_key
 
 _NEWEST_NAME = "SELECT id, created_at FROM dids WHERE state = 'registered' ORDER BY id DESC LIMIT 1"
 _NEWEST_ACCOUNT = "SELECT id, created_at FROM accounts ORDER BY id DESC LIMIT 1"
+_NEWEST_MARK = "SELECT id, created_at FROM dump_marks ORDER BY id DESC LIMIT 1"
 _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
 
 
@@ -34,11 +35,13 @@ class Past:
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
         self._fresh: doubts.Keys = []
 
-    async def add_later_moment(self, url: str, entry: Earlier) -> None:
+    async def add_later_moment(self, url: str, entry: Earlier) -> bool:
+        """Returns whether it says who had access."""
         async with replaced.opened(url) as catalogue:
             self._later = await attempt(catalogue, revocations.read)
             await attempt(catalogue, self._read_downtimes)
         self._earlier[entry.name] = entry
+        return self._later is not None
 
     async def read_earlier(self, live_url: str, staged_url: str) -> None:
         """Those that were replaced since the backup. They can no longer change, so the cluster need not wait."""
@@ -62,6 +65,7 @@ class Past:
                 # It may have had the name, and orders on what nobody knows are called off. An account has no such net.
                 if not any(name.endswith(MISSING) for name in found.keys() - done):
                     unknown.pop("dids", None)
+                    unknown.pop("dump_marks", None)
         self._unseen |= live_answers and bool(unknown)
         key = await asyncio.to_thread(new_signing_key)
         self._fresh = [(key.id, key.private_pem, datetime.fromtimestamp(0, UTC))]
@@ -102,8 +106,8 @@ class Past:
 
 async def _newest(tx: Tx) -> dict[str, asyncpg.Record]:
     """By table. If no catalogue here has one of them, none has been as far as the backup."""
-    rows = {"dids": await tx.row(_NEWEST_NAME), "accounts": await tx.row(_NEWEST_ACCOUNT)}
-    return {table: row for table, row in rows.items() if row}
+    newest = {"dids": _NEWEST_NAME, "accounts": _NEWEST_ACCOUNT, "dump_marks": _NEWEST_MARK}
+    return {table: row for table, statement in newest.items() if (row := await tx.row(statement))}
 
 
 async def _lacked(tx: Tx, rows: dict[str, asyncpg.Record]) -> dict[str, asyncpg.Record]:

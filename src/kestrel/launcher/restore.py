@@ -1,5 +1,6 @@
 """Restores a backup under a cluster that may be running."""
 
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, closing, suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -31,7 +32,7 @@ from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.past import Past
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected, quoted, with_database
-from kestrel.launcher.swap import Record, swapping
+from kestrel.launcher.swap import swapping
 from kestrel.model.accounts import ROOT
 from kestrel.model.errors import KestrelError
 from kestrel.model.settings import DELETE_TOKEN_LIFE, TOKEN_ISSUER
@@ -47,7 +48,8 @@ class Circumstances(NamedTuple):
     trusted: bool = False  # The operator says that nothing was undone or revoked unknown to the catalogues here.
     unseen: bool = False  # The backup goes further than this server has ever been.
     later: Path | None = None  # A dump of a later moment, to compare with.
-    record: Record | None = None  # For the server's administrator's database.
+    # For the server's administrator's database. It is told whether all that was given could be read.
+    record: Callable[[bool, asyncpg.Connection], Awaitable[None]] | None = None
 
 
 async def restore(
@@ -78,14 +80,13 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
                 await admin.execute(f"CREATE DATABASE {quoted(name)} OWNER {owner} {_ANY_TEXT}")
             await _load(folder, staged_url := with_database(url, staged), plan)
             past = Past(retired, await _kept_databases(admin, live), given.trusted, given.unseen)
+            unread = None
             if given.later:
-                later_url = with_database(url, f"{staged}_b")
-                with suppress(KestrelError, asyncpg.PostgresError):  # It may hold the very damage that is being undone.
-                    await backup.load(given.later, later_url)
-                    await migrate(later_url)
-                await past.add_later_moment(later_url, Earlier(f"{retired}_backup", now, covered=True))
+                entry = Earlier(f"{retired}_backup", now, covered=True)
+                unread = await _load_later(given.later, with_database(url, f"{staged}_b"), past, entry)
+            record = partial(given.record, not unread) if given.record else None
             await past.read_earlier(url, staged_url)
-            async with swapping(admin_url, url, live, retired, names, given.record), AsyncExitStack() as stack:
+            async with swapping(admin_url, url, live, retired, names, record), AsyncExitStack() as stack:
                 old = None
                 with suppress(Unreadable):
                     old = await stack.enter_async_context(replaced.opened(url))
@@ -97,7 +98,20 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
             with suppress(asyncpg.InterfaceError):
                 for name in names:
                     await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
+    if unread:
+        notes.insert(0, f"The backup's latest moment could not be loaded whole, so not all losses are known: {unread}")
     return retired if old else None, notes + await hand_over_password(directory)
+
+
+async def _load_later(folder: Path, url: str, past: Past, entry: Earlier) -> str | None:
+    """Returns why not all of it could be read. It may hold the very damage that is being undone."""
+    failure = None
+    try:
+        await backup.load(folder, url)
+        await migrate(url)
+    except (KestrelError, asyncpg.PostgresError) as error:
+        failure = str(error).splitlines()[-1]
+    return failure if await past.add_later_moment(url, entry) else failure or "It does not say who had access."
 
 
 async def hand_over_password(directory: Directory) -> list[str]:
@@ -185,7 +199,10 @@ async def _password_among(tx: Tx, plan: Plan, directory: Directory) -> str | Non
     """The password in the cluster's folder that is root's in this catalogue."""
     assert plan.founding
     current = await tx.value(_ROOT_HASH, ROOT)
-    for password in filter(None, (plan.founding.root_password, read_rucio_config(directory.client_config).password)):
+    known = [plan.founding.root_password, read_rucio_config(directory.client_config).password]
+    with suppress(FileNotFoundError):  # That of a restore which was cut short, and the only record of it.
+        known.append(directory.next_password.read_text())
+    for password in filter(None, known):
         if await passwords.matches(current, password.encode()):
             return password
     return None

@@ -24,7 +24,7 @@ _PAGED = (
 )
 _STATED = [  # Of a store.
     *("url", "tape", "attributes", "capacity", "cache", "settling", "max_inbound", "max_outbound", "can_read"),
-    *("can_write", "draining", "downtimes", "read_urls", "space_report", "kind", "token_base"),
+    *("can_write", "can_delete", "draining", "downtimes", "read_urls", "space_report", "kind", "token_base"),
 ]
 
 
@@ -32,6 +32,10 @@ async def protect(db: Database, replaced: Replaced) -> list[str]:
     """Keeps what has been closed to deletion or made monotonic. Returns what it has changed, in words."""
     undeletable = await replaced.read(lambda tx: tx.column(SQL.undeletable))
     notes = [f"{name} stays closed to deletion." for name in await db.run(partial(_forbid_deletion, names=undeletable))]
+    notes += [
+        f"{name} is newer than the backup, and was closed to deletion. If you add it again, set it to --no-delete."
+        for name in sorted(set(undeletable) - set(await db.read(lambda tx: tx.column(SQL.store_names))))
+    ]
     count = await keep_monotonic(db, replaced)
     return notes + [f"Collections that stay monotonic: {count:,}."] * bool(count)
 
@@ -65,6 +69,9 @@ async def lost(db: Database, replaced: Replaced) -> AsyncIterator[Lost]:
         changed = {key: value for key, value in stated[thing].items() if restored[thing][key] != value}
         if changed and changed != {"kind": None}:  # A restore states the kinds of stand-ins.
             yield Lost(*thing, json.dumps(changed, ensure_ascii=False))
+    for thing in sorted(stated.keys() - restored.keys()):
+        if thing[0] == "store change":  # It is listed as lost, and must not be added again on laxer terms.
+            yield Lost("store setup", *thing[1:], json.dumps(stated[thing], ensure_ascii=False))
     for kind, name, owner in sorted(restored.keys() - stated.keys()):
         yield Lost(kind.replace("change", "removal"), name, owner)
     async for name, owner, rule, _ in _differing(db, replaced, SQL.older_rules, (0, 0), SQL.other_without_rule):

@@ -46,6 +46,9 @@ WHERE NOT EXISTS (SELECT FROM rules r WHERE r.uuid = w.uuid AND NOT r.ended);
 -- name: undeletable
 SELECT name FROM stores WHERE NOT can_delete;
 
+-- name: store_names
+SELECT name FROM stores;
+
 -- name: monotonic
 SELECT d.id, 0, d.scope, d.name FROM collections c JOIN names d USING (id)
 WHERE (c.id, 0) > ($1, $2) AND c.monotonic ORDER BY c.id LIMIT $3;

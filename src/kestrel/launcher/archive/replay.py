@@ -145,7 +145,7 @@ async def _replay(ways: list[Choice], target: Path, sizing: Sizing, say: Callabl
             if not await _opens(server, url := f"postgresql://{ADMIN}@/{OWNER}?host={quote(sockets)}"):
                 raise _why_not(data, log)
             say("Reading the catalogue out ...")
-            await backup.back_up(url, target)
+            await backup.back_up(url, target, live=False)
         finally:
             if postmaster := roster.find_postmaster(data):
                 family = roster.family(postmaster)

@@ -8,6 +8,8 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import asyncpg
+
 from kestrel.decisions.backups import Cut
 from kestrel.launcher.archive import replay
 from kestrel.launcher.archive.folder import Series, series_in
@@ -68,11 +70,16 @@ async def restore(
             except KestrelError as error:
                 notes = [f"The backup's latest moment could not be read, so what was lost is not known: {error}"]
         say("Loading it beside the running catalogue ...")
-        given = Circumstances(trusted, bool(unseen), later, partial(follow_on, read) if admin_url else None)
+        given = Circumstances(trusted, bool(unseen), later, partial(_note_read, read) if admin_url else None)
         replaced, more = await swap_in(plan, directory, work / "dump", given)
     comparison = await compare_after_swap(plan.database_url(directory), directory)
     comparison.notes[:0] = notes + more
     return Restored(moment, replaced, comparison)
+
+
+async def _note_read(read: dict[Series, list[Cut]], loaded: bool, admin: asyncpg.Connection) -> None:
+    """Cuts that were replayed, but reached no database here, stay unseen."""
+    await follow_on({series: cuts if loaded else () for series, cuts in read.items()}, admin)
 
 
 async def _unseen(admin_url: str | None, ends: dict[Series, list[Cut]]) -> list[Series]:
