@@ -72,10 +72,7 @@ async def test_a_spare_copy_stays_if_another_files_replica_may_be_a_link_to_it(r
     assert other.read_bytes() == DATA and target.exists() == linked
 
 
-TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="recovered-files-taken-for-links")
-
-
-@pytest.mark.parametrize(("named", "most"), [("g", 100), ("link", 100), pytest.param("g", 1, marks=TOO_MANY)])
+@pytest.mark.parametrize(("named", "most"), [("g", 100), ("link", 100), ("g", 1)])
 async def test_paths_that_kestrel_wrote_before_a_restore_are_not_taken_for_links(rig, audit, monkeypatch, named, most):
     monkeypatch.setattr(twins, "MOST", most)
     paths = {"f": replica_path("t", "f", 9001, 1), "g": replica_path("t", named, 9002, 2)}

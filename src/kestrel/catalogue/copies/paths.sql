@@ -19,13 +19,14 @@ WITH new AS (
     SELECT *, md5(path)::uuid AS key
     FROM unnest($1::int[], $2::text[], $3::bigint[]) new (store, path, file)),
 won AS (
-    INSERT INTO claimed_paths (store, key, file, bytes, adler32)
-    SELECT store, key, file, f.bytes, f.adler32 FROM new LEFT JOIN dids f ON f.id = new.file
+    INSERT INTO claimed_paths (store, key, file, bytes, adler32, own_suffix)
+    SELECT store, key, file, f.bytes, f.adler32, suffix_if_own(path, f.name) FROM new LEFT JOIN dids f ON f.id = new.file
     ON CONFLICT DO NOTHING RETURNING key)
 SELECT path FROM new WHERE (key IN (SELECT key FROM won)) IS TRUE;
 
 -- name: reassign
-UPDATE claimed_paths c SET file = new.file, (bytes, adler32) = (SELECT bytes, adler32 FROM dids WHERE id = new.file)
+UPDATE claimed_paths c SET file = new.file, (bytes, adler32) = (SELECT bytes, adler32 FROM dids WHERE id = new.file),
+    own_suffix = suffix_if_own(new.path, (SELECT name FROM dids WHERE id = new.file))
 FROM unnest($1::int[], $2::text[], $3::bigint[]) new (store, path, file)
 WHERE (c.store, c.key) = (new.store, md5(new.path)::uuid);
 

@@ -12,7 +12,7 @@ from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.files import DISCARDED, DidState, File, Replica
-from kestrel.model.names import incarnation_of, replica_path
+from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of, replica_path
 
 SQL = statements_beside(__file__)
 
@@ -32,7 +32,8 @@ class Twins(NamedTuple):
 
 
 async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
-    alike = [row[0] for row in await tx.for_all(SQL.same_content, [(*one, MOST) for one in doomed])]
+    wanted = [(*one, _suffix(one.path), MOST) for one in doomed]
+    alike = [row[0] for row in await tx.for_all(SQL.same_content, wanted)]
     complete = [len(ids) < MOST for ids in alike]
     for one, ids in zip(doomed, alike, strict=True):
         ids += [suffix[0]] if (suffix := incarnation_of(one.path)) else []
@@ -44,6 +45,10 @@ async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
             listed |= await paths.in_use(tx, one.store, [decoded])
         found.append(Twins(listed, whole))
     return found
+
+
+def _suffix(path: str) -> str | None:
+    return found[0] if (found := INCARNATION_SUFFIX.search(path)) else None
 
 
 def _paths_like(file: File, doomed: Doomed) -> set[str]:
