@@ -11,7 +11,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KL3 | A power cut after the checksum | [Fixed](bugs/kl3-power-loss-after-checksum.md) |
 | KL4 | A data server away for over a day | [Fixed for uploads](bugs/known-KL4-pending-upload-in-downtime.md). Nobody can tell "away" from "gone", and the rest leaves only dark files |
 | KL5 | A write-off at a silent store | [Fixed](bugs/KL5-write-off-at-silent-store.md), unless an administrator declares it dead |
-| KL6 | A disk that steps back a little | [Fixed for PostgreSQL](bugs/kl6-short-step-back.md), open for etcd |
+| KL6 | A disk that steps back a little | [Fixed for PostgreSQL](bugs/kl6-short-step-back.md) and for etcd's disk. Open for a whole machine that is put back |
 | KL7 | Two lost disks cost the last seconds | Limit of a backup that commits do not wait for |
 | KL8 | A restore drops changes unlisted | [Fixed](bugs/KL8-restore-without-replaced-catalogue.md) |
 | KL9 | A backup folder that fails for long | [Open](bugs/KL9-long-failure-leaves-gap.md) |

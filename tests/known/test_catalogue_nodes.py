@@ -1,17 +1,12 @@
 """Open bugs of the replicated catalogue and its backup."""
 
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
-import psutil
 import psycopg
 import pytest
 
-from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.roster import Roster, family, postmaster_pid, wait_until_gone
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
-from tests.launcher.test_full_disk import full, on_small_disks
-from tests.support.backups import as_admin, backup_problems, now, wait_until_backed_up, write_wal
+from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
 from tests.support.nodes import Nodes
 
@@ -31,51 +26,25 @@ def takes_writes(cluster, patience=60):
 
 
 @pytest.mark.xfail(raises=FAILS, reason="kl6-short-step-back")
-def test_an_old_disk_and_a_node_that_was_away_since_do_not_serve_without_the_third(cluster):
+def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without_the_third(cluster):
     primary, standby, spare = (nodes := Nodes(cluster)).settle()
     with ExitStack() as away, ExitStack() as dead:
         with cluster.paused(f"{standby}-patroni"):
             cluster.cli("stop", primary)
             away.enter_context(nodes.down(spare))
-            nodes.copy_disk(primary)
+            with cluster.held(f"{primary}-etcd"):
+                count = (record := cluster.dir / f"{primary}.etcd-count").read_bytes()
+                nodes.copy_disk(primary)
             cluster.cli("start", primary)
         assert takes_writes(cluster)
         cluster.sql("CREATE TABLE acknowledged ()")
         dead.enter_context(nodes.down(standby))
         with nodes.down(primary):
             nodes.put_back_old_disk(primary)
+            record.write_bytes(count)  # The machine's folder goes back with it.
         away.close()
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
-
-
-@pytest.mark.xfail(raises=FAILS, reason="full-primary-keeps-standby-waiting")
-def test_the_standby_leads_after_a_power_loss_although_the_primarys_disk_is_full(tmp_path):
-    with on_small_disks(tmp_path, NODE_NAMES, "700m", "--ha") as cluster, ExitStack() as no_room:
-        primary, standby, _ = Nodes(cluster).settle()
-        root = Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}")
-
-        def power_lost(name):
-            server = family(psutil.Process(postmaster_pid(root / name / "postgres")))  # `held` cannot see in there.
-            down.enter_context(cluster.held(f"{name}-patroni", f"{name}-watchdog"))
-            for process in server:
-                with suppress(psutil.Error):
-                    process.kill()
-            wait_until_gone(server)
-
-        with ExitStack() as down:
-            down.enter_context(cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"))
-            power_lost(standby)
-            as_admin(cluster, "SET synchronous_commit = local", "CREATE TABLE unconfirmed ()")
-            power_lost(primary)
-            (root / primary / "postgres/postmaster.pid").unlink()  # Its room would be just enough for a start.
-            no_room.enter_context(cluster.held(f"{primary}-etcd"))  # It would die anyway, and free some room by that.
-            no_room.enter_context(full(cluster, primary))
-        served = takes_writes(cluster, 90)
-        no_room.close()
-        assert takes_writes(cluster)
-        if not served:
-            pytest.fail("The catalogue was down until room was made.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="KL9-long-failure-leaves-gap")

@@ -2,16 +2,18 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 
 from kestrel.client import Client
 from kestrel.launcher.ha.node import NODE_NAMES
-from kestrel.launcher.roster import Roster
+from kestrel.launcher.roster import Roster, family, postmaster_pid, wait_until_gone
 from kestrel.model.errors import ServiceUnavailable
+from tests.support.backups import as_admin
 from tests.support.cluster import Cluster
 from tests.support.nodes import Nodes
 from tests.support.probe import Probe
@@ -161,3 +163,36 @@ def test_an_etcd_member_with_a_full_disk_keeps_it_although_the_others_could_repl
         Nodes(cluster).grow_etcd()
         cluster.wait_until(lambda: endings() > before + 1 or "joins afresh" in cluster.log("supervisor"), 120)
         assert "no space" in cluster.log(f"{name}-etcd") and "joins afresh" not in cluster.log("supervisor")
+
+
+def test_the_standby_leads_with_all_writes_after_a_power_loss_although_the_primarys_disk_is_full(tmp_path):
+    with on_small_disks(tmp_path, NODE_NAMES, "700m", "--ha") as cluster, ExitStack() as no_room:
+        primary, standby, spare = (nodes := Nodes(cluster)).settle()
+        root = Path(f"/proc/{Roster.load(cluster.directory).supervisor.pid}/root{cluster.dir}")
+
+        def power_lost(name):
+            server = family(psutil.Process(postmaster_pid(root / name / "postgres")))  # `held` cannot see in there.
+            down.enter_context(cluster.held(f"{name}-patroni", f"{name}-watchdog"))
+            for process in server:
+                with suppress(psutil.Error):
+                    process.kill()
+            wait_until_gone(server)
+
+        as_admin(cluster, "SELECT pg_switch_wal()")
+        filler = "SELECT pg_logical_emit_message(true, '', repeat('x', {}))"
+        as_admin(cluster, filler.format(f"({2**24 - 700_000} - (pg_current_wal_lsn() - '0/0') % {2**24})::int"))
+        with ExitStack() as down:
+            down.enter_context(cluster.paused(f"{primary}-patroni", f"{primary}-watchdog"))
+            power_lost(standby)
+            power_lost(spare)
+            # As if the standby had confirmed these, and its disk had lost them. They run into another segment.
+            cluster.sql(f"SET synchronous_commit = local; {filler.format(2**20)}; CREATE TABLE last AS SELECT 1 a")
+            power_lost(primary)
+            (root / primary / "postgres/postmaster.pid").unlink()  # Its room would be just enough for a start.
+            no_room.enter_context(cluster.held(f"{primary}-etcd"))  # It would die anyway, and free some room by that.
+            no_room.enter_context(full(cluster, primary))
+        with Probe(cluster.database_url) as probe:
+            probe.wait_for_writes()
+        assert nodes.view().leader == standby and cluster.sql("SELECT a FROM last") == [{"a": 1}]
+        no_room.close()
+        nodes.settle()

@@ -54,6 +54,24 @@ def test_a_primary_that_was_stopped_in_good_order_needs_no_other_holder(cluster,
             assert cluster.primary() == primary
 
 
+def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, nodes, probe):  # noqa: F811
+    primary, standby, spare = nodes.settle()
+    with ExitStack() as away, ExitStack() as dead:
+        with cluster.paused(f"{standby}-patroni"):
+            cluster.cli("stop", primary)
+            away.enter_context(nodes.down(spare))
+            nodes.copy_disk(primary)
+            cluster.cli("start", primary)
+        probe.wait_for_writes()
+        refused = wait_for_words(cluster, f"{primary} does not start: its etcd member's disk is older")
+        dead.enter_context(nodes.down(standby))
+        with nodes.down(primary):
+            nodes.put_back_old_disk(primary)
+        away.close()
+        refused()
+        assert not cluster.processes(f"{primary}-etcd") and not cluster.processes(primary)
+
+
 def test_a_standby_that_dies_just_before_its_promotion_keeps_its_disk(cluster, nodes):  # noqa: F811
     """The old primary is lost, and the third node has WAL that the standby never confirmed."""
     primary, standby, spare = nodes.settle()
@@ -102,7 +120,7 @@ def test_a_data_folder_that_is_a_link_is_cloned_and_set_aside_where_that_leads(c
     with cluster.held(spare):
         (target / "global" / "pg_control").write_bytes(b"")
     nodes.settle()
-    assert link.is_symlink() and (target / "PG_VERSION").exists() and (tmp_path / "larger.old").exists()
+    assert link.is_symlink() and (target / "PG_VERSION").exists() and (tmp_path / "larger.kestrel.old").exists()
     with cluster.held(spare):
         link.unlink()
         target.rename(link)

@@ -400,6 +400,18 @@ MUTATIONS = {
         "if False:",
         "launcher/test_restoring_blind.py::test_what_no_catalogue_can_confirm_does_not_come_back",
     ),
+    "old-etcd-disk-votes": Mutation(
+        "launcher/ha/odometer.py",
+        "return _read(record(node)) > _read(_on_disk(node))",
+        "return False",
+        "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
+    ),
+    "restore-unmarked-dump": Mutation(
+        "launcher/backup.py",
+        "if live:",
+        "if False:",
+        "launcher/test_restoring_further.py::test_a_newer_dump_with_no_new_name_or_account_is_not_taken_for_seen",
+    ),
     "restore-how-far-seen": Mutation(
         "launcher/archive/restoring.py",
         "await source.has_seen(series, cuts)",

@@ -11,7 +11,7 @@ import msgspec
 from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import etcd, patroni
+from kestrel.launcher.ha import etcd, odometer, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Address, Node, program_name, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
@@ -134,7 +134,9 @@ class Replicated(Catalogue):
             member = Program("etcd", program_name(name, "etcd"), partial(etcd.command, node), patience=2)
             # A member with an old disk fails until both others are there to replace it.
             relies_on_others = node.file("joined").exists() and len(self.hosted) < len(self.group)
-            members.append(replace(member, outlasts_failures=relies_on_others))
+            members.append(
+                replace(member, outlasts_failures=relies_on_others, tend=partial(odometer.keep_counting, node))
+            )
             manager = Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)
             managers.append(replace(manager, outlasts_failures=node.file("joined").exists()))  # Two can serve.
             watchdogs.append(Program("watchdog", program_name(name, "watchdog"), watch))

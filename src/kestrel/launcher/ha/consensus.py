@@ -15,6 +15,7 @@ from kestrel.launcher.ha.node import Address
 SCOPE = "kestrel"
 _HEAD_START = 0.2
 _PREFIX = f"/service/{SCOPE}/"
+_PARCEL = f"/parcel/{SCOPE}"  # Too large to be part of every view.
 
 
 class Unanswered(Exception):
@@ -63,6 +64,19 @@ class Consensus:
     async def note(self, key: str, value: bytes) -> int:
         """Writes a key of our own beside Patroni's, and returns its revision."""
         return int((await self.call("kv/put", _pair(key, value)))["header"]["revision"])
+
+    async def leave_parcel(self, content: bytes) -> None:
+        await self.call("kv/put", {"key": _encode(_PARCEL), "value": b64encode(content).decode()})
+
+    async def parcel(self) -> bytes:
+        found = (await self.call("kv/range", {"key": _encode(_PARCEL)})).get("kvs")
+        return b64decode(found[0]["value"]) if found else b""
+
+    async def drop_parcel(self) -> None:
+        """With its earlier versions, which etcd would keep for an hour."""
+        with suppress(Unanswered):
+            answer = await self.call("kv/deleterange", {"key": _encode(_PARCEL)})
+            await self.call("kv/compaction", {"revision": answer["header"]["revision"]})
 
     async def end_lease(self, view: View, *, futile: bool) -> bool:
         """Does what the lease's expiry would do.

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from kestrel.launcher import belonging, data_folder
 from kestrel.launcher.data_folder import Control, WalEnd
-from kestrel.launcher.ha import giving_up, half_rewound, holders
+from kestrel.launcher.ha import giving_up, half_rewound, holders, lending
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node
 
@@ -118,10 +118,18 @@ class _DiskCheck:
             if others <= answers.keys():
                 return await self._hand_over(view, max(ahead, key=ahead.__getitem__), self._end.timeline)
         elif ahead.keys() & others:  # A primary is often ahead. This node is named again once it has caught up.
-            return f"{view.last_primary} has later writes, and must lead first"
+            [primary] = others
+            if not view.leader and holders.lacks_room(primary, view):
+                await self._borrow(self._end, ahead[primary])
+            return f"{primary} has later writes, and must lead first"
         if silent := sorted(others - answers.keys()):
             return f"it was not stopped in good order, and must first compare its disk with {' and '.join(silent)}"
         return None
+
+    async def _borrow(self, start: WalEnd, goal: WalEnd) -> None:
+        self._end = None
+        if await lending.borrow(self._node, self._consensus, start, goal):
+            log.warning("%s has taken later writes from a primary whose disk is full.", self._node.name)
 
     def _was_never_promoted(self, view: View, furthest: WalEnd) -> bool:
         """Patroni notes a new primary before it promotes it. Others may then be ahead with what nobody confirmed."""

@@ -1,43 +1,51 @@
 """Starts a node's etcd member, and replaces the member if its disk is empty, old or damaged."""
 
 import asyncio
-import itertools
 import logging
+import math
 import shutil
+import time
 from collections import deque
 from contextlib import suppress
 from typing import Any
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
+from kestrel.launcher.ha import odometer
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Node, program_name
 from kestrel.launcher.ha.stepping_out import wait_until_in
 
 log = logging.getLogger(__name__)
 
-_LOOKS_IN_SILENCE = 50
+_SILENCE = 10.0
 _WAITING = (
     "%s does not start: its etcd member has no disk, and can join again only while both others run. If two disks are "
     "lost for good, move the folders of all three catalogue machines aside, start them anew, and restore a backup."
+)
+_PUT_BACK = (
+    "%s does not start: its etcd member's disk is older than when it last ran, and can catch up only while both others "
+    "run. If you have put back all three disks, and give up what was written since, remove %s on each machine."
 )
 
 
 async def command(node: Node, gave_up: bool) -> list[str]:
     """Waits until the member may start.
 
-    A member that has forgotten what it promised must not vote under its old identity. Etcd notices an old disk
-    itself, at the leader's first heartbeat, and exits. Such a member, like one with no disk, leaves the group
+    A member that has forgotten what it promised must not vote under its old identity. An old disk shows by its
+    odometer, or else etcd exits at the leader's first heartbeat. Such a member, like one with no disk, leaves the group
     and joins as a stranger. Only the other two together can allow that, and then they hold all that was decided.
     """
     await wait_until_in(node)
     async with node.session() as session:
         others = Consensus(session, node.others)
-        looks = itertools.count(1)
+        speak_at = time.monotonic() + _SILENCE
         while not (state := await _way_in(node, others, gave_up)):
-            if next(looks) == _LOOKS_IN_SILENCE:
-                log.warning(_WAITING, node.name)
+            if time.monotonic() > speak_at:
+                speak_at = math.inf
+                log.warning(*(_PUT_BACK, node.name, odometer.record(node)) if _has_log(node) else (_WAITING, node.name))
             await asyncio.sleep(0.2)
+    await asyncio.to_thread(odometer.advance, node)
     return [str(await asyncio.to_thread(binaries.program, "etcd")), *_options(node), f"--initial-cluster-state={state}"]
 
 
@@ -55,7 +63,7 @@ async def wait_for_majority(node: Node) -> None:
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     data = node.directory.etcd_data(node.name)
-    has_disk = (data / "member" / "wal").exists()
+    has_disk = _has_log(node) and not await asyncio.to_thread(odometer.was_put_back, node)
     # All three disks may fill at once, and the members must not then all start afresh.
     if has_disk and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
         return "existing"
@@ -64,7 +72,7 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     except Unanswered:
         first_start = not node.file("joined").exists()
         return "existing" if has_disk else "new" if first_start else None
-    if own and not own.get("clientURLs") and not has_disk:  # This identity has never run, so it has promised nothing.
+    if own and not own.get("clientURLs") and not _has_log(node):  # This identity has never run, or promised anything.
         return "new" if own.get("name") else "existing"
     try:
         await others.view()
@@ -77,6 +85,10 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
         shutil.rmtree(data, ignore_errors=True)
         await others.call("cluster/member/add", {"peerURLs": [node.address.https(node.address.etcd_peer)]})
     return None
+
+
+def _has_log(node: Node) -> bool:
+    return (node.directory.etcd_data(node.name) / "member" / "wal").exists()
 
 
 def _ran_out_of_room(node: Node) -> bool:

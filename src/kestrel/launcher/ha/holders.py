@@ -25,6 +25,7 @@ _QUESTION = "disks/question"
 class _Answer(msgspec.Struct):
     question: int  # The revision of the latest one that was seen before the disk was read.
     end: WalEnd | None  # None for a disk that is of no use.
+    full: bool = False
 
 
 def other_holders(node: Node, view: View) -> set[str]:
@@ -53,11 +54,15 @@ def answers(node: Node, view: View, question: int) -> dict[str, WalEnd | None]:
     return {name: answer.end for name, answer in given.items() if answer and answer.question >= question}
 
 
+def lacks_room(name: str, view: View) -> bool:
+    return bool((answer := _answer_of(name, view)) and answer.full)
+
+
 async def answer_if_asked(node: Node, consensus: Consensus, view: View, *, cannot_start: bool) -> None:
     question, earlier = view.revisions.get(_QUESTION, 0), _answer_of(node.name, view)
     if question > (earlier.question if earlier else 0):
         end = None if cannot_start else await asyncio.to_thread(usable_end, node, view)
-        await consensus.note(f"disks/{node.name}", msgspec.json.encode(_Answer(question, end)))
+        await consensus.note(f"disks/{node.name}", msgspec.json.encode(_Answer(question, end, node.disk_is_full)))
 
 
 def _answer_of(name: str, view: View) -> _Answer | None:

@@ -19,7 +19,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import BEAT
 from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.ha import holders, replaying, stuck
+from kestrel.launcher.ha import holders, lending, replaying, stuck
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -81,12 +81,13 @@ class _Watchdog:
             await asyncio.sleep(1)
 
     async def speak_for_disk(self) -> None:
-        node, consensus = self._node, self._consensus
+        node, consensus, lent = self._node, self._consensus, 0
         while True:
             await asyncio.sleep(BEAT)
             view, broken = self.view, self._cannot_start
             try:
                 await holders.answer_if_asked(node, consensus, view, cannot_start=broken)
+                lent = await lending.lend_if_asked(node, consensus, view, lent)
                 await name_successor_if_due(node, self._session, consensus, view, cannot_start=broken)
             except Unanswered:
                 continue
