@@ -43,6 +43,10 @@ def test_a_search_for_a_file_says_how_to_find_files(cluster, did):
     assert f"{did}-a" in cluster.cli("search", f"{did}-a", "--type", "file").stdout
 
 
+def test_a_search_with_two_equals_signs_is_refused(cluster):
+    assert "is not a condition" in cluster.cli("search", "demo", "energy==13", check=False).stderr
+
+
 def test_erasing_says_that_spare_copies_do_not_wait(cluster, did):
     assert "Copies that no other rule wants go now" in cluster.cli("erase", did).stdout
 

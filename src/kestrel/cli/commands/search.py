@@ -8,7 +8,7 @@ from kestrel.cli import cli, connect, output
 from kestrel.client import route
 from kestrel.model.errors import ScopeNotFound
 
-_CONDITION = re.compile(r"([^<>=!]+)(<=|>=|!=|[<>=])(.*)")
+_CONDITION = re.compile(r"([^<>=!]+)(<=|>=|!=|[<>=])(?!=)(.*)")
 _SUFFIXES = {"=": "", "!=": ".ne", "<": ".lt", "<=": ".lte", ">": ".gt", ">=": ".gte"}
 
 
