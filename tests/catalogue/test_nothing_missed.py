@@ -183,3 +183,14 @@ async def test_a_collection_that_is_made_with_its_metadata_was_never_without(rig
 
     await rig.db.run(create)
     assert await ruled(rig) == {}
+
+
+async def test_a_subscription_takes_what_was_made_before_it_became_inactive(rig):
+    await subscribe(rig)
+    await rig.create("raw1")
+    await update(rig, active=False)
+    await rig.create("raw2")
+    assert await ruled(rig) == {}
+    await update(rig, active=True)
+    await sql(rig, "UPDATE matches SET due = now()")
+    assert list(await ruled(rig)) == ["raw1"]

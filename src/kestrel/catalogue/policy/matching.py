@@ -60,9 +60,10 @@ _matcher_of_all = lru_cache(maxsize=1)(_matcher)
 async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
-    live = {row["id"]: row for row in await tx.rows(SQL.filters)}
+    since = {row["id"]: row["since"] for row in offered}
+    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()))}
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
-    anew = {did for did, _, is_anew in offered if is_anew}
+    anew = {row["did"] for row in offered if row["anew"]}
     matches: dict[Match, bool] = {}
     accounts: dict[int, str] = {}
     passed = []
@@ -71,7 +72,8 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         for candidate in states:
             accounts[did] = candidate.account
             due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
-            matches |= {(id_, did): did in anew for id_ in due}
+            in_time = (id_ for id_ in due if live[id_]["active"] or since[offer] <= live[id_]["active_until"])
+            matches |= {(id_, did): did in anew for id_ in in_time}
         if len(matches) >= MOST_MATCHES:
             break
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.

@@ -3,7 +3,8 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, filter::text, filter_version, first_did, account, priority FROM live_subscriptions ORDER BY id;
+SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until FROM subscriptions
+WHERE (active OR active_until >= $1) AND coalesce(expires_at > now(), true) ORDER BY id;
 
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
@@ -12,7 +13,7 @@ SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
 SELECT id FROM subscriptions WHERE id = ANY($1::bigint[]) AND coalesce(expires_at > now(), true);
 
 -- name: take_offered
-SELECT did, id, anew FROM unmatched WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
+SELECT did, id, anew, since FROM unmatched WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 
 -- name: pass_offered
 DELETE FROM unmatched WHERE id = ANY($1::bigint[]);

@@ -15,6 +15,7 @@ ON CONFLICT DO NOTHING RETURNING id;
 -- name: change
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
     expires_at = coalesce(now() + $7::interval, expires_at), updated_at = now(),
+    active_until = CASE WHEN active AND NOT $6 THEN clock_timestamp() ELSE active_until END,
     filter_version = filter_version + (filter <> $2::text::jsonb)::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),
     former_stores = CASE WHEN rules = $3::text::jsonb THEN former_stores ELSE '[]' END
