@@ -8,7 +8,7 @@
 
 **Fix:** Only replicas with an available copy at another store count. For eviction that store must be in service.
 
-**Cost:** Each replica that is counted has its file's state read.
+**Cost:** Up to 5,000 files' states are read for each eviction. Replicas beyond those are still taken to be evictable.
 
 **Test:** `tests/transfers/test_cache_room.py`, `test_last_copies_are_no_room`. It failed without the fix. A test of moving to a full cache had
 filled that with last copies, and expected the move. It now has both cases.

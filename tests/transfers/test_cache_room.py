@@ -220,7 +220,7 @@ async def test_replicas_that_a_cache_cannot_delete_neither_stop_it_nor_empty_it(
         assert await rig.value(EVICTED) == evicted
 
 
-async def test_last_copies_are_no_room(start):
+async def test_last_copies_are_no_room(start, monkeypatch):
     rig = await start()
     await rig.fill("sole", "B", 2)
     await rig.change("B", cache=True, capacity=400)
@@ -233,6 +233,8 @@ async def test_last_copies_are_no_room(start):
     assert (
         await rig.value(f"SELECT e FROM ({room.SQL.evictable.strip()[:-1]}) one (s, e)", [rig.store("B").id], 9) == 200
     )
+    monkeypatch.setattr(space, "MOST_EXAMINED", 0)
+    assert await make_room(rig, 201)
 
 
 async def test_a_cache_that_was_once_full_of_locked_files_is_not_called_full_again(start):

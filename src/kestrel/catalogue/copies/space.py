@@ -21,6 +21,7 @@ from kestrel.net.clock import clock
 SQL = statements_beside(__file__)
 
 EVICTED_AT_ONCE = 500
+MOST_EXAMINED = 5000  # Cached replicas. While their home is down, all of a large cache would be read for each copy.
 PUT_BACK_AFTER = timedelta(minutes=10)
 WAITED_FOR = timedelta(seconds=10)  # A store that is busy or fails, before other replicas are given up instead.
 SOON = timedelta(seconds=10)  # A deletion that is due by then is room.
@@ -88,7 +89,7 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
     if store in failing:
         return bool(going)
     if max(sizes) > room and not refused:  # Nothing is given up for a file that would not fit even then.
-        reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room, list(closed))
+        reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room, list(closed), MOST_EXAMINED)
         if not (sizes := [size for size in sizes if size <= reach]):
             return False
     return sum(sizes) <= room or await _evict(tx, store, sum(sizes) - room, closed.union(failing)) or bool(going)

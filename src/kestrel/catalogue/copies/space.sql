@@ -37,11 +37,14 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE new),
         ELSE least('5min', 3 * $5::interval * count(*) FILTER (WHERE since > now() - '1h'::interval)) END);
 
 -- name: cached_bytes
--- Of the replicas that have a copy at another store, not among $3. It stops counting at $2.
+-- Of the replicas that have a copy at another store, not among $3. Those after the first $4 are taken to have one.
+-- It stops counting at $2.
 WITH cached AS NOT MATERIALIZED (
-    SELECT (SELECT bytes FROM dids WHERE id = file) AS bytes FROM replica_notes n WHERE store = $1 AND cached_at IS NOT NULL
-        AND EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
-                    WHERE f.file = n.file AND r.state = 'available' AND r.store <> $1 AND r.store <> ALL($3::int[]) OFFSET 0))
+    SELECT (SELECT bytes FROM dids WHERE id = file) AS bytes
+    FROM (SELECT file, row_number() OVER (ROWS UNBOUNDED PRECEDING) AS place FROM replica_notes
+          WHERE store = $1 AND cached_at IS NOT NULL) n
+    WHERE place > $4 OR EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
+        WHERE f.file = n.file AND r.state = 'available' AND r.store <> $1 AND r.store <> ALL($3::int[]) OFFSET 0))
 SELECT coalesce(
     (SELECT total FROM (SELECT sum(bytes) OVER (ROWS UNBOUNDED PRECEDING) AS total FROM cached) running
      WHERE total >= $2::bigint LIMIT 1),
