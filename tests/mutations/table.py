@@ -236,7 +236,7 @@ MUTATIONS = {
     ),
     "upload-on-tape-is-read-back": skipping(
         "daemons/verifier.py",
-        "not fault and buffer_reading_due(file, replica, store)",
+        "not fault and unread",
         "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
     ),
     "rucios-attach-waits": skipping(

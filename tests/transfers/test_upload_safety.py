@@ -28,11 +28,12 @@ async def in_the_buffer(rig):
     return file, copy
 
 
-@pytest.mark.parametrize("spoilt", [False, True])
-async def test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling(start, spoilt):
+@pytest.mark.parametrize(("spoilt", "kind"), [(False, "standin"), (True, "standin"), (False, "dcache")])
+async def test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling(start, spoilt, kind):
     rig = await start(T={"tape": TapeSpec(archive_delay=0.05, mount_delay=0.05)})
     await rig.change("T", settling=timedelta(hours=1))
     file, copy = await in_the_buffer(rig)
+    await rig.change("T", kind=kind)
 
     async def left_the_buffer():
         return await Localities(rig.context)(file, copy) is Locality.TAPE

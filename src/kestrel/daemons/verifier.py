@@ -60,7 +60,8 @@ class Verifier:
             if not goes_to_tape(file, store := self._context.db.grid.stores[task.store]):
                 await self._confirm_settled(task, file, replica)
                 continue
-            locality = await self._proven_locality(file, replica)
+            unread = buffer_reading_due(file, replica, store)  # Its reading brings it online, and must keep it there.
+            locality = await (self._locality if unread else self._proven_locality)(file, replica)
             if locality is Locality.STRANDED:
                 await self._write_again(task, file, replica, "the store could not write it to tape")
                 continue
@@ -75,7 +76,7 @@ class Verifier:
             fault = await self._looks.fault(file, replica) or _fault_at(locality)
             if not fault and not locality.on_tape:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
-            if not fault and buffer_reading_due(file, replica, store):
+            if not fault and unread:
                 fault = await self._fault_when_read_back(task, file, replica, locality)
             await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
 
