@@ -55,6 +55,15 @@ def test_a_repeat_at_tape_sends_the_rest_however_late(cluster, mei, new_file, da
     assert len(mei.list_files("mei", dataset)) == 2
 
 
+def test_an_upload_that_leaves_a_tapes_buffer_before_its_settling_is_recalled_and_succeeds(cluster, mei, new_file):
+    cluster.cli("store", "set", "GENEVA_TAPE", "--settling", "2s")
+    try:
+        mei.upload([item(path := new_file(), rse="GENEVA_TAPE")])
+        assert cluster.wait_until(lambda: replicas(mei, path)["states"]) == {"GENEVA_TAPE": "AVAILABLE"}
+    finally:
+        cluster.cli("store", "set", "GENEVA_TAPE", "--settling", "0s")
+
+
 @contextmanager
 def settling(cluster):
     cluster.cli("store", "set", "GENEVA_DISK", "--settling", "1h")
