@@ -10,7 +10,10 @@ would have been deleted after `upload.keep`.
 **Fix:** Each file is charged like an upload, to its owner and to the account of its dataset. One that does not fit is refused and
 left as it is. An import and a recovery still take everything, and so does an account with no limit at that store.
 
-**Cost:** One more read for each batch. A second copy of another account's file is counted for the dataset's account only once it
-has its lock, so consecutive batches can still leave a rule stuck.
+**Cost:** One more read for each batch.
+
+**A second round.** A second copy of another account's file was counted only once the evaluator had locked it, so batches in a row left the rule
+stuck. Under a limit, the registration now makes the lock of the dataset's rule itself, and so does one of a file that the store has already.
+`tests/catalogue/test_what_is_paid.py`, `test_registrations_in_a_row_of_anothers_files_stay_within_the_quota_of_the_datasets_rule` failed without that.
 
 **Test:** `tests/audit/test_adoption.py`, `test_a_registration_stays_within_its_accounts_quota`. It failed without the fix.

@@ -10,6 +10,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from kestrel.catalogue.grid import store_removal
+from kestrel.catalogue.lifecycle import adoption
+from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import limits, planning, quotas, revision, rules, shortfalls
 from kestrel.catalogue.views import measures
@@ -18,6 +20,7 @@ from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_quota_promise import accepted, container_of, fill, usage
+from tests.support.rig import did
 from tests.support.rule_steps import add_as, change_store, locked_at, new_account, retire, revising, settle, sql
 
 EVERY_GROUPING = pytest.mark.parametrize("grouping", list(Grouping))
@@ -317,3 +320,24 @@ async def test_a_rule_that_the_heir_cannot_take_keeps_its_quota_and_the_heir_gai
     await rig.db.run(lambda tx: rules.remove(tx, twin, Author(heir)))
     await retire(rig, "mei", "heir")
     assert await rig.db.read(partial(limits.of, ids=[mei, heir])) == {mei: {}, heir: {"*": 130}}
+
+
+@pytest.mark.parametrize("there", [False, True], ids=["second copies", "listed already"])
+async def test_registrations_in_a_row_of_anothers_files_stay_within_the_quota_of_the_datasets_rule(rig, there):
+    mei, store = await new_account(rig, "mei", {"B": 25}), rig.store("B")
+    await rig.create("set")
+    rule = await add_as(rig, mei, "set", "B")
+    found = [await rig.upload(f"f{n}", "A", bytes(10)) for n in range(3)]
+    await rig.evaluate()
+
+    async def register(file, author, dataset):
+        upload = Upload(file.did, file.bytes, file.adler32, "B", author, dataset, afresh=True)
+        wanted = [adoption.Existing(upload, f"old/{file.id}")]
+        return type((await rig.db.run(lambda tx: adoption.register(tx, store, wanted)))[0])
+
+    for file in found if there else ():
+        await register(file, rig.author, None)
+    outcomes = [await register(file, Author(mei, admin=True), did("set")) for file in found]
+    await rig.evaluate()
+    assert outcomes == [bool, bool, InsufficientAccountLimit]
+    assert (await rig.progress(rule)).state == "OK" and await usage(rig, mei) == {"B": 20}

@@ -4,6 +4,7 @@ They are checked there first, and nothing is written for one that fails: a repli
 would be deleted, and these bytes are not Kestrel's to delete.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
@@ -17,12 +18,12 @@ from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Entries
-from kestrel.catalogue.policy import pending, quotas, windows
+from kestrel.catalogue.policy import pending, quotas, rules, windows
 from kestrel.decisions import ending, transitions
-from kestrel.decisions.payers import Room
+from kestrel.decisions.payers import Room, unlocked
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.events import Event
-from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.files import File, Lock, Replica, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import UPLOAD_KEEP
 from kestrel.model.stores import Store
@@ -69,6 +70,9 @@ async def register(
     payers = {one.upload.author.account for one in checked if one.upload.afresh}
     payers |= {one.owner for one in known.values() if payers}
     room = Room(await quotas.budgets(tx, payers, with_held=True), {})
+    limited = {account for account, budget in room.budgets.items() if abs(budget.room(store.id)) < math.inf}
+    keeping = await rules.keeping_at(tx, store.id, [one.id for one in datasets.values()], limited)
+    locks: dict[int, list[Lock]] = defaultdict(list)  # By index.
     outcomes: dict[int, bool | KestrelError] = {}
     async with files.hold(tx, (one.id for one in known.values())) as held:
         for file in created.values():
@@ -85,7 +89,12 @@ async def register(
                 if path in listed and not file.at(store.id, ReplicaState.AVAILABLE):
                     raise UnsupportedOperation(f"{path} at {store.name} was unlisted meanwhile. Try again.")
                 if upload.afresh:
-                    _pay(room, file, store, upload)
+                    joins = upload.dataset and datasets[upload.dataset].id not in file.datasets
+                    if upload.dataset and joins and upload.did in known:
+                        own = keeping[datasets[upload.dataset].id, upload.author.account]
+                        had = {lock.rule for lock in file.locks}
+                        locks[index] = [Lock(id_, store.id, upload.author.account) for id_ in own if id_ not in had]
+                    _pay(room, file, store, upload, locks[index])
                 fit[index] = file
             except KestrelError as refusal:
                 outcomes[index] = refusal
@@ -96,6 +105,7 @@ async def register(
             if name and isinstance(outcomes[index], bool) and datasets[name].id not in file.datasets:
                 file.datasets |= {datasets[name].id}
                 added[datasets[name].id].append(file.id)
+                file.locks = file.locks.union(locks[index])  # Left to the evaluator, the next batch would not see them.
         for file in created.values():
             if not file.replicas:
                 ending.abandon_if_hopeless(file)
@@ -113,9 +123,17 @@ def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:
         collections.check_open(datasets[upload.dataset])
 
 
-def _pay(room: Room, file: File, store: Store, upload: Upload) -> None:
-    """Its owner pays until a lock takes it over, and the dataset's account for that lock. Only a limit refuses."""
-    if file.at(store.id, ReplicaState.AVAILABLE):
+def _pay(room: Room, file: File, store: Store, upload: Upload, locks: list[Lock]) -> None:
+    """Its owner pays until a lock takes it over, and the dataset's account for the new `locks`. Only a limit refuses."""
+    listed, author = bool(file.at(store.id, ReplicaState.AVAILABLE)), upload.author.account
+    if locks:
+        held, fresh = unlocked(file)
+        paying = (held == store.id and author == (file.keeper or file.owner)) or (
+            store.id in fresh and author == file.owner
+        )
+        if unpaid := len(locks) - paying:
+            room.take(author, store, file.did, file.bytes * unpaid)
+    if locks or listed:
         return
     if file.owner not in room.budgets:
         raise Retry("a file changed hands meanwhile")

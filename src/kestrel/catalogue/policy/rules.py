@@ -1,5 +1,6 @@
 """Stating, changing and ending rules. Each takes one short transaction; the evaluator makes the locks."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
@@ -278,6 +279,16 @@ async def confirm_unchanged(tx: Tx, seen: Collection[Rule]) -> None:
 
 async def get(tx: Tx, uuids: Collection[UUID]) -> dict[UUID, Rule]:
     return {row["uuid"]: from_row(row) for row in await tx.rows(SQL.get, list(uuids))}
+
+
+async def keeping_at(
+    tx: Tx, store: int, datasets: Collection[int], accounts: Collection[int]
+) -> dict[tuple[int, int], list[int]]:
+    """By dataset and account: the rules that keep it at the store."""
+    found: dict[tuple[int, int], list[int]] = defaultdict(list)
+    for did, account, id_ in await tx.rows(SQL.keeping_at, store, datasets, accounts) if datasets and accounts else ():
+        found[did, account].append(id_)
+    return found
 
 
 async def take(tx: Tx, uuid: UUID, author: Author) -> Rule:

@@ -84,3 +84,6 @@ TABLE ended;
 -- name: history
 SELECT rule, kind, detail, at FROM events_of($1)
 WHERE kind IN ('rule.added', 'rule.removed', 'rule.expired', 'rule.erased') ORDER BY id;
+
+-- name: keeping_at
+SELECT did, account, id FROM rules WHERE did = ANY($2::bigint[]) AND NOT ended AND account + 0 = ANY($3::int[]) AND $1::int = ANY(stores);
