@@ -26,7 +26,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KW7 | Event ids repeat after two restores | True only above a mean of 7,800 batches a second between two restores. Not run |
 | KW8 | A removed rule is remade | See [its page](bugs/KW8-waiting-match-remakes-rule.md) |
 | KW9 | Twin stores without markers | [Shown, and open](bugs/KW9-unmarked-twins.md) |
-| KW10 | Like rules differ | [Partly fixed](bugs/KW10-same-rules-differ.md) |
+| KW10 | Like rules differ | [Fixed](bugs/KW10-same-rules-differ.md) |
 | KW11 | The status knows no certificate or disk | A missing feature, which the manual states. Not built |
 | KW12 | Three drivers have met only stand-ins | Still so, and the README says it |
 | KH1 | An empty `pg_control` | [Fixed](bugs/one-bad-disk-stops-up.md) |
@@ -46,7 +46,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KS6, KS10 | A restore revives access; forwarded addresses | Fixed: [one](bugs/KS6-restore-revives-access.md), [two](bugs/KS10-forwarded-address-from-loopback.md) |
 | KS7, KS8, KS9 | No TLS at some stores; Adler-32; scopes at XRootD | Limits of those stores and of Rucio's client |
 | KP1 | Twice the quota | [Fixed](bugs/kp1-twice-the-quota.md) |
-| KP2, KP3 | Rooms that add up; a rule that fits is refused | Partly fixed: [one](bugs/kp2-rooms-add-up.md), [two](bugs/kp3-fitting-rule-refused.md) |
+| KP2, KP3 | Rooms that add up; a rule that fits is refused | [Fixed](bugs/kp2-rooms-add-up.md); [partly fixed](bugs/kp3-fitting-rule-refused.md) |
 | KP4 | A deletion decided just before a rule | No fix exists: a DELETE that was sent cannot be called back |
 | KP5 | A late copy | [Fixed](bugs/KP5-late-copy-of-a-dead-mover.md) |
 | KP6, KP8 | Capacity; a bare data server | Partly fixed: [one](bugs/KP6-store-holds-more-than-capacity.md), [two](bugs/KP8-bare-data-server.md) |

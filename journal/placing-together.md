@@ -18,7 +18,7 @@ covering rules in hand anyway, also prefers the stores that they chose. Packing 
 try, so it now asks for a new round. An empty container with grouping `ALL` has no dataset to hash, and draws at random.
 
 Two rules can still differ if a store's health or room changes between them and the second is stated on the dataset itself
-before any copy has arrived. That costs a copy, and breaks nothing. [A later fix](bugs/KW10-same-rules-differ.md) narrowed this.
+before any copy has arrived. That costs a copy, and breaks nothing. [A later fix](bugs/KW10-same-rules-differ.md) ended this.
 
 ## Stuck for good at a full store
 "One copy at A or B", with A 98% full, chose A for empty datasets and stayed stuck. Preferring stores with 5% of headroom makes

@@ -129,7 +129,6 @@ async def test_a_tight_fit_is_found_though_all_the_data_lies_at_one_store(rig):
     assert await usage(rig, mei) == {"A": 60, "B": 40}
 
 
-@pytest.mark.xfail(strict=True, raises=InsufficientAccountLimit, reason="kp3-fitting-rule-refused")
 async def test_an_exact_fit_of_many_datasets_is_found(rig):
     sizes = random.Random(1).sample(range(10**6, 4 * 10**6), 30)
     await rig.create("top", DidKind.CONTAINER)

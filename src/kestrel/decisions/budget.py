@@ -48,6 +48,11 @@ class Budget:
     def room(self, store: int) -> float:
         return min([limit.left for limit in self.covering(store)], default=-math.inf)
 
+    def room_in_all(self, stores: Iterable[int]) -> float:
+        """At most."""
+        tightest = [min(limits, key=lambda one: one.left) for store in stores if (limits := self.covering(store))]
+        return sum({limit.expression: max(0, limit.left) for limit in tightest}.values())
+
     def charge(self, store: int, size: int) -> None:
         for limit in self.covering(store):
             limit.used += size

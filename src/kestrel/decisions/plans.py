@@ -2,11 +2,12 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+from kestrel.decisions import tight_fits
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.placement import Placer, Stores, Unit
 from kestrel.model.errors import InsufficientAccountLimit, InsufficientTargetRSEs
@@ -127,7 +128,7 @@ def _with_refund(grouping: Grouping, units: list[Unit], groups: list[Group], bud
 
 
 def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Plan:
-    """A tight fit is a packing problem, so it gets ever looser tries before everything is tried in one place."""
+    """A tight fit is a packing problem, so it gets ever looser tries and a search. Then all is tried in one place."""
     whole = replace(merged(units), counted=groups[0].counted if groups else None)
     if grouping is Grouping.NONE:
         settled = _settled(groups, placer)
@@ -135,14 +136,12 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
         units = [Unit(key, 0, 0) for key in {group.keys[0] for group in groups}]
     whole = _recounted(whole, [(group, group.held) for group in groups])
     if grouping is not Grouping.ALL:
-        tries = min(MOST_TRIES, math.ceil(PACKING_EFFORT / max(1, len(units))))
-        for failed in range(1, tries + 1):
+        for arrangement in _tries(units, groups, budget, placer):
             try:
-                made = _packed(units, groups, budget, placer)
+                made = _packed(arrangement, groups, budget, placer)
             except InsufficientAccountLimit:
                 if placer.stays and grouping is Grouping.DATASET:
                     raise
-                placer.draw_again(min(1, 4 * failed / tries) if failed < tries else 0)
                 continue
             made.files, made.bytes, made.counted = whole.files, whole.bytes, whole.counted
             return made
@@ -150,6 +149,18 @@ def _arranged(grouping: Grouping, units: list[Unit], groups: list[Group], budget
     if grouping is not Grouping.ALL:
         made.placements, made.stores = dict.fromkeys((unit.id for unit in units), made.stores or ()), None
     return made
+
+
+def _tries(units: list[Unit], groups: list[Group], budget: Budget, placer: Placer) -> Iterator[list[Unit]]:
+    """The units to pack, once for each try."""
+    tries = min(MOST_TRIES, math.ceil(PACKING_EFFORT / max(1, len(units))))
+    for failed in range(1, tries + 1):
+        yield units
+        placer.draw_again(min(1, 4 * failed / tries) if failed < tries else 0)
+    if len(units) <= PACKING_EFFORT:
+        members = _members(groups)
+        if found := tight_fits.search([_recounted(unit, members[unit.id]) for unit in units], budget, placer):
+            yield [replace(unit, current=found[unit.id]) for unit in units]
 
 
 def _settled(groups: list[Group], placer: Placer) -> set[Stores]:
@@ -228,16 +239,15 @@ def merged(units: list[Unit]) -> Unit:
     filled = [unit for unit in units if unit.files]
     whole_at = Counter(store for unit in filled for store in unit.present if unit.complete_at(store))
     partial = [store for store in present if whole_at[store] < len(filled)]
-    return Unit(first, files, size, present, current, paid, awaited=awaited, taken=taken, partial=partial)
+    shared = set.intersection(*(set(unit.shared) for unit in units)) if units else ()
+    return Unit(first, files, size, present, current, paid, None, awaited, taken, partial, shared)
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:
     """Whether the largest dataset alone is too much for a new rule, so that counting files would be no use."""
     largest = max(units, key=lambda unit: unit.bytes, default=Unit(0, 0, 0))
     if grouping is Grouping.NONE:
-        tightest = [min(limits, key=lambda one: one.left) for s in placer.stores if (limits := budget.covering(s))]
-        room = sum({limit.expression: max(0, limit.left) for limit in tightest}.values())
-        return room < largest.bytes * placer.terms.copies
+        return budget.room_in_all(placer.stores) < largest.bytes * placer.terms.copies
     try:
         placer.place(largest, budget)
     except InsufficientAccountLimit:

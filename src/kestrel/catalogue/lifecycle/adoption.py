@@ -124,7 +124,7 @@ def _check(tx: Tx, file: File, upload: Upload, datasets: Entries) -> None:
 
 
 def _pay(room: Room, file: File, store: Store, upload: Upload, locks: list[Lock]) -> None:
-    """Its owner pays until a lock takes it over, and the dataset's account for the new `locks`. Only a limit refuses."""
+    """Its owner pays until a lock takes it over, and the dataset's account for its `locks`. Only a limit refuses."""
     listed, author = bool(file.at(store.id, ReplicaState.AVAILABLE)), upload.author.account
     if locks:
         held, fresh = unlocked(file)

@@ -1,7 +1,7 @@
 """Turns pending work into locks, from the membership and the rules as they are once the files are held."""
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterable, Set
 from contextlib import suppress
 from dataclasses import replace
@@ -92,7 +92,7 @@ class _Coverage:
         self._rules = found
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
         self._purse, self._former = purse, former
-        self._placers: dict[int, Placer] = {}
+        self._placers: dict[tuple[int, bool], Placer] = {}
         self._judges: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._unclaimed: dict[int, int] = {}
@@ -113,10 +113,10 @@ class _Coverage:
         found, above = await _covering(tx, seeds, everything, named)
         tx.stirred.update(found)
         releasing, drains = bool(everything or named - found.keys()), neighbours.draining_stores(tx.grid)
-        moving = any(rule.each_file_alone and (drains or rule.avoid) for rule in found.values())
+        moving = any(rule.some_files_alone and (drains or rule.avoid) for rule in found.values())
         former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=moving)
         coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held), former)
-        if drains and any(rule.each_file_alone or rule.came_back for rule in found.values()):
+        if drains and any(rule.some_files_alone or rule.came_back for rule in found.values()):
             coverage._departures = await neighbours.departures(tx, (file.locks for file in held.values()))
         left = drains.union(*(rule.avoid for rule in found.values() if rule.redirected))
         moves = moving and any(lock.store in left for file in held.values() for lock in file.locks)
@@ -136,7 +136,8 @@ class _Coverage:
             (self._rules[rule], dataset)
             for dataset in datasets
             for rule, stores in self._above[dataset].items()
-            if self._rules[rule].terms.grouping is Grouping.DATASET
+            if self._rules[rule].grouping is Grouping.DATASET
+            and dataset not in self._rules[rule].divided
             and (stores is None or self._may_move(self._rules[rule], Unit(dataset, 0, 0, current=stores)))
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
@@ -159,13 +160,18 @@ class _Coverage:
             before = self._as_before(rule, filter(unit.complete_at, unit.present), awaited[dataset])
             own = [file for file in held if dataset in file.datasets] if rule.came_back else []
             had = set[int]().union(*(self._former.stores(file, rule) for file in own))
-            unit = replace(unit, current=had, awaited=before or awaited[dataset])
+            shared = () if rule.came_back else self._chosen_by_the_same(rule, dataset)
+            unit = replace(unit, current=had, awaited=before or awaited[dataset], shared=shared)
             if closed := had - self._placer(rule).stores.keys():
                 unit = replace(unit, taken=self._taken(rule, ((file, file.locks) for file in own), had, closed))
             if stores := self._choose_beside_others(rule, unit, left[rule.account]):
                 awaited[dataset].update(stores)
                 self._above[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
+
+    def _chosen_by_the_same(self, rule: Rule, dataset: int) -> Stores:
+        chosen = ((self._rules[id_], stores) for id_, stores in self._above[dataset].items() if stores)
+        return next((stores for other, stores in chosen if other.terms.clauses == rule.terms.clauses), ())
 
     def _may_move(self, rule: Rule, unit: Unit) -> bool:
         if not rule.in_parts or rule.stores is not None:
@@ -183,12 +189,10 @@ class _Coverage:
             self._placed.append((rule.id, unit.id, stores))
 
     def _placer(self, rule: Rule) -> Placer:
-        if rule.id not in self._placers:
+        if (key := (rule.id, rule.each_file_alone)) not in self._placers:
             free = self._free if rule.each_file_alone else self._unclaimed
-            self._placers[rule.id] = planning.placer_for(
-                rule.terms, self._grid, free, rule.avoid, apart=rule.redirected
-            )
-        return self._placers[rule.id]
+            self._placers[key] = planning.placer_for(rule.terms, self._grid, free, rule.avoid, apart=rule.redirected)
+        return self._placers[key]
 
     def _as_before(self, rule: Rule, holders: Iterable[int], used: Collection[int]) -> set[int]:
         return likeliest(holders, used, rule.came_back, self._placer(rule), self._grid) if rule.came_back else set()
@@ -243,6 +247,8 @@ class _Coverage:
         self._purse.refund_unmet(rule.account, lot, leaving)
         chosen = self._choose(rule, unit)
         self._purse.refund_unmet(rule.account, lot, leaving, undo=True)
+        if rule.avoid:  # Or all that has no room where it is would go on to the same store.
+            placer.filling = Counter(placer.filling) + Counter(dict.fromkeys(set(chosen) - {*present, *current}, size))
         return chosen
 
     def _taken(
@@ -287,7 +293,7 @@ class _Coverage:
         promised: dict[int, set[int]] = {}  # For each rule whose reservation is for these files: at which stores.
         for did, route in self._routes(alike[0]).items():
             for id_ in route.keys() & asked:
-                choices[id_].add(route[id_])
+                choices[id_].update(() if did in self._rules[id_].divided else [route[id_]])
                 if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
                     promised.setdefault(id_, set()).update(route[id_] or ())
         for id_ in choices:
@@ -305,8 +311,8 @@ class _Coverage:
                 relocking.release(id_)
             elif (rule := self._rules[id_]).stores is not None:
                 relocking.apply(alike, rule, rule.stores, promised.get(id_, ()))
-            elif rule.terms.grouping is Grouping.NONE:
-                self._apply_file_by_file(relocking, rule, counted=id_ in promised)
+            elif rule.grouping is Grouping.NONE or not choices[id_]:
+                self._apply_file_by_file(relocking, rule.file_by_file(), counted=id_ in promised)
             else:
                 stores = {store for stores in choices[id_] for store in stores or ()}
                 placed = all(len(stores or ()) == rule.terms.copies for stores in choices[id_])

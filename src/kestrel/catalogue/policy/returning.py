@@ -49,7 +49,7 @@ async def plan(
         if stores := _had(request, unit.id):
             return replace(unit, current=stores, taken={*came_back.taken, *taken.get(unit.id, ())})
         complete = filter(unit.complete_at, unit.present)
-        return replace(unit, awaited=likeliest(complete, (), came_back, placer, tx.grid))
+        return replace(unit, awaited=likeliest(complete, (), came_back, placer, tx.grid), shared=())
 
     units = [as_before(unit) async for unit in tx.paced(subject.units)]
     made = await planning.plan_anyhow(tx, subject._replace(units=units), budget, placer)

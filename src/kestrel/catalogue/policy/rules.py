@@ -64,7 +64,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected", "in_parts")}
     columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
     columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
-    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
+    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), divided=frozenset(row["divided"]), **columns)
 
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
@@ -187,7 +187,7 @@ async def add(
             grouping, own = plans.unit_of(target.kind, request.terms.grouping), holdings[request.account]
             parts = units[target.id]
             if same and target.id in few:
-                parts = [replace(unit, awaited=same.get((unit.id, key[3]), ())) for unit in parts]
+                parts = [replace(unit, shared=same.get((unit.id, key[3]), ())) for unit in parts]
             subject = planning.Subject(target.id, grouping, parts, holdings=None if anyhow else own)
             back = partial(returning.plan, request=request, earlier=planned.setdefault(target.id, []))
             planner = back if anyhow else partial(planning.plan, briefly=briefly)
