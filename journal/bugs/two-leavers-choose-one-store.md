@@ -10,8 +10,8 @@ that places each file alone, unless the same transaction evaluated both.
 **Fix.** The former locks of a rule that is back are put down to that rule, so its choice is looked up. The evaluator reads the choices of all rules above
 the files that it moves.
 
-**Cost.** One more statement in such an evaluation. The evaluator takes no turn for files that go alone, so those of one transaction can still meet a choice
-that is made at the same moment.
+**Cost.** One more statement in such an evaluation. While a neighbour has yet to choose, or could come back, such evaluations take turns with it and with each
+other. A rule beside one that places each file alone reads its files twice.
 
-**Test.** `tests/catalogue/test_copies_stay_apart.py`, `test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart`.
+**Test.** `tests/catalogue/test_copies_stay_apart.py`, `test_rules_of_two_erasures_that_leave_two_drained_stores_keep_apart` and `test_two_rules_that_choose_at_the_same_moment_keep_apart`.
 Seen to fail without the fix.

@@ -1,5 +1,6 @@
 """Two rules that had a copy each still have after a drain, whatever is known of them and whichever moves first."""
 
+import asyncio
 from functools import partial
 from importlib.resources import files
 from itertools import product
@@ -13,6 +14,7 @@ from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_undo_model import TAPES, World, as_of_the_last_release, drain
+from tests.support.rig import eventually
 from tests.support.rule_steps import add_as, change_store, new_account, revising, settle, sql
 from tests.support.tapes import DATA, erase, rig_with_tapes, undo
 
@@ -158,3 +160,38 @@ async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once
     await store_removal.remove(rig.db, "B", rig.db.run)
     await undo(rig, "set")
     assert await sql(rig, "SELECT source_expression FROM rules WHERE NOT ended ORDER BY 1") == [("B|(A)",), (None,)]
+
+
+@pytest.mark.parametrize("late", ["whole", "file by file"])
+async def test_two_rules_that_choose_at_the_same_moment_keep_apart(rig, monkeypatch, late):
+    """The `late` one is overtaken by the other between looking and choosing, unless the other has to wait."""
+    world = await World(rig).fill(2)
+    for store, grouping in zip("TU", [Grouping.ALL, Grouping.NONE], strict=True):
+        rule = await rig.add_rule("set", store, grouping=grouping)
+        await world.copy()
+        await rig.db.run(revising(rule, where=f"{store}|SLOW|A"))
+    await settle(rig)
+    for store in "TU":
+        await change_store(rig, store, draining=True)
+    await rig.db.run(partial(revision.replace, id_=2))
+    whole = partial(rig.db.run, partial(revision.replace, id_=1))
+    first, other = (whole, rig.evaluate) if late == "whole" else (rig.evaluate, whole)
+    module, name = (neighbours, "departures") if late == "whole" else (planning, "runs_of")
+    real, overtaking = getattr(module, name), []
+
+    async def overtaken(*arguments):
+        if not overtaking:
+            overtaking.append(asyncio.create_task(other()))
+            await eventually(has_gone_as_far_as_it_can)
+        return await real(*arguments)
+
+    async def has_gone_as_far_as_it_can():
+        waiting = "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'"
+        return overtaking[0].done() or await sql(rig, waiting)
+
+    monkeypatch.setattr(module, name, overtaken)
+    await first()
+    await overtaking[0]
+    await world.copy()
+    await world.reap()
+    assert await world.copies() == [{"A", "SLOW"}] * 2

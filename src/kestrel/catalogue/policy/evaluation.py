@@ -102,6 +102,7 @@ class _Coverage:
         self._shortfalls: dict[int, str] = {}
         self._departures: dict[int, draining.Departure] = {}
         self._all_rules, self._all_above = found, above  # With those that were not asked about, if any rule moves.
+        self._placed_here: dict[int, dict[int, Stores]] = defaultdict(dict)  # By dataset and rule.
         self._departing: set[tuple[int, int]] = set()  # Rules and draining stores.
 
     @classmethod
@@ -121,10 +122,23 @@ class _Coverage:
         left = drains.union(*(rule.avoid for rule in found.values() if rule.redirected))
         moves = moving and any(lock.store in left for file in held.values() for lock in file.locks)
         if moves or any(rule.came_back and rule.stores is None for rule in found.values()):
-            coverage._all_rules, coverage._all_above = await _covering(tx, {*seeds, *held}, {*seeds, *held}, ())
+            await coverage._read_choices(tx, {*seeds, *held}, left)
         if any(rule.stores is None for rule in found.values()):
             await coverage._place_new_datasets(tx, held.values())
         return coverage
+
+    async def _read_choices(self, tx: Tx, dids: set[int], left: Collection[int]) -> None:
+        """Those of all rules. If one of them has yet to choose where it goes, it waits for this transaction."""
+        self._all_rules, self._all_above = await _covering(tx, dids, dids, ())
+        undecided = any(
+            len(set(stores).difference(left)) < self._all_rules[id_].terms.copies
+            for route in self._all_above.values()
+            for id_, stores in route.items()
+            if stores is not None
+        )
+        if undecided or self._former.any_besides(self._all_rules.values()):
+            await neighbours.take_turns(tx)
+            self._all_rules, self._all_above = await _covering(tx, dids, dids, ())
 
     async def _place_new_datasets(self, tx: Tx, held: Collection[File]) -> None:
         datasets = set[int]().union(*{file.datasets for file in held})
@@ -166,7 +180,7 @@ class _Coverage:
                 unit = replace(unit, taken=self._taken(rule, ((file, file.locks) for file in own), had, closed))
             if stores := self._choose_beside_others(rule, unit, left[rule.account]):
                 awaited[dataset].update(stores)
-                self._above[dataset][rule.id] = stores
+                self._above[dataset][rule.id] = self._placed_here[dataset][rule.id] = stores
                 self._placed.append((rule.id, dataset, stores))
 
     def _chosen_by_the_same(self, rule: Rule, dataset: int) -> Stores:
@@ -184,7 +198,7 @@ class _Coverage:
     def _move(self, rule: Rule, unit: Unit, left: Budget) -> None:
         stores = self._placer(rule).keeps(unit) or self._choose_beside_others(rule, unit, left)
         if set(stores) != set(unit.current):
-            self._above[unit.id][rule.id] = stores
+            self._above[unit.id][rule.id] = self._placed_here[unit.id][rule.id] = stores
             self._unplaced.append((rule.id, unit.id, tuple(unit.current)))
             self._placed.append((rule.id, unit.id, stores))
 
@@ -265,7 +279,7 @@ class _Coverage:
     def _choices_of_others(self, file: File, rule: Rule) -> Iterable[Lock]:
         """As locks, which those rules may not have yet. One that came back also has the stores that it had."""
         for did in (file.id, *file.datasets):
-            for id_, stores in (self._all_above.get(did, {}) | self._above.get(did, {})).items():
+            for id_, stores in (self._all_above.get(did, {}) | self._placed_here.get(did, {})).items():
                 if id_ != rule.id:
                     other = self._rules.get(id_) or self._all_rules[id_]
                     had = self._former.stores(file, other) if other.came_back else ()

@@ -85,6 +85,11 @@ class FormerLocks:
         ended = await tx.rows(SQL.ended_by_erasure, others) if others else []
         return cls(tx, ended, await of(tx, [file.id for file in files] if back or moving else (), awaited=not back))
 
+    def any_besides(self, known: Collection[Rule]) -> bool:
+        """Whether some are of another rule than these, which an undo may bring back at any moment."""
+        uuids = {rule.uuid for rule in known}
+        return any(record.keys() - uuids for record in self._records.values())
+
     def likeness(self, file: File) -> Hashable:
         record = self._records.get(file.id)
         return frozenset(record.items()) if record else None

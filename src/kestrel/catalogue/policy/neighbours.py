@@ -133,6 +133,7 @@ async def _taken(
     had: Collection[int] = (),
     files: Sequence[tuple[int, int]] = (),
     briefly: bool = False,
+    has_turn: bool = False,
 ) -> dict[int, set[int]]:
     """`files` are read besides the first of the `units`. Each comes after its dataset."""
     named = [dataset for dataset, _ in files], [file for _, file in files]
@@ -161,6 +162,10 @@ async def _taken(
             raise Lengthy("It has too many neighbours.")
     if pairs := [(unit, other) for unit, ids in others.items() for other in ids]:
         await take_turns(tx)
-        for unit, stores in await tx.for_all(SQL.chosen, pairs):
+        chosen = await tx.for_all(SQL.chosen, pairs)
+        if units and not has_turn and not all(stores for _, stores in chosen):
+            # Only its locks show what a rule has chosen file by file, and it may have had its turn meanwhile.
+            return await _taken(tx, id_, uuid, units, left, had=had, briefly=briefly, has_turn=True)
+        for unit, stores in chosen:
             found[unit].update(stores or ())
     return found

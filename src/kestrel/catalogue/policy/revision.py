@@ -70,7 +70,7 @@ async def revise(
     if _decisive(new) == _decisive(rule):
         return None
     if rule.divided and _placing(new.terms) != _placing(rule.terms):
-        await tx.execute(SQL.divide, rule.id, [])
+        await tx.execute(SQL.undivide, rule.id)
         new = changed(new, divided=frozenset())
     return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False, inherited=inherited)
 

@@ -38,3 +38,6 @@ DELETE FROM placements WHERE rule = $1;
 -- name: divide
 WITH unplaced AS (DELETE FROM placements WHERE rule = $1 AND dataset = ANY($2::bigint[]))
 UPDATE rules SET divided = $2, updated_at = now() WHERE id = $1;
+
+-- name: undivide
+UPDATE rules SET divided = DEFAULT WHERE id = $1;
