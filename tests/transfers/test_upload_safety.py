@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from kestrel.api.routes.copies import rucio_uploads
 from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
@@ -128,3 +129,8 @@ async def test_an_upload_that_has_outgrown_its_file_is_not_waited_for(start):
     await asyncio.sleep(1.1)
     await unclaimed(rig, file)
     assert await rig.value("SELECT state::text FROM dids") == "abandoned"
+
+
+async def test_rucios_wait_succeeds_for_a_file_that_has_moved_on_between_two_looks(start):
+    rig = await start()
+    await rucio_uploads._await_safety(Mock(grid=rig.db.grid), rig.store("A"), await rig.upload("f", "B", DATA))

@@ -27,3 +27,6 @@ SELECT id, md5 FROM dids WHERE id = ANY($1::bigint[]);
 
 -- name: still_open
 SELECT file FROM replicas WHERE file = ANY($1::bigint[]) AND state = 'uploading';
+
+-- name: was_listed
+SELECT EXISTS (SELECT FROM events_of($1) WHERE store = $2 AND at >= $3 AND kind = ANY($4::text[]));
