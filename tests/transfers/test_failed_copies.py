@@ -6,13 +6,15 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.copies import space
-from kestrel.daemons import evaluator, mover, reaper
+from kestrel.catalogue.copies import files, space
+from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
+from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from tests.support.rig import eventually
+from tests.support.rule_steps import sql
 from tests.support.standins import speaking
 
 
@@ -130,3 +132,30 @@ async def test_a_copy_rests_once_five_movers_have_ended_with_it(start, monkeypat
 
 async def begun_or_resting(rig, begun, lives):
     return len(begun) == lives or await rig.value("SELECT error LIKE 'Several movers%' FROM tasks WHERE job = 'copy'")
+
+
+@pytest.mark.parametrize("source", ["A", "T"])
+async def test_a_copy_that_outages_have_cut_is_tried_again_once_its_source_is_back(start, source):
+    """What it left cannot be deleted yet, as when its only witness is still settling."""
+    rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=0.01)})
+    [file] = await rig.fill("set", source, 1)
+
+    async def leave(tx):
+        async with files.hold(tx, [file.id]) as held:
+            for minutes in (10, 5, 0):
+                left = transitions.begin(held[file.id], rig.store("B").id, ReplicaState.LEFTOVER)
+                held[file.id].change(left, keep_until=held[file.id].seen_at - timedelta(minutes=minutes))
+
+    async with rig.running(evaluator, mover, verifier):
+        await rig.place("set", source)
+        await rig.db.run(leave)
+        rule = await rig.add_rule("set", "B")
+        await asyncio.sleep(1)
+        assert not rig.events("B")
+        rig.fault(source, "down")
+        await sql(
+            rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = $1", source
+        )
+        await asyncio.sleep(2)
+        rig.fault(source, "ok")
+        await rig.until_state(rule)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection
+from datetime import datetime
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -33,6 +34,7 @@ class Request(NamedTuple):
     ticket: Ticket
     file: int
     source: int
+    back_at: datetime | None = None  # When that source was last seen to end an outage.
 
 
 class Transfer(NamedTuple):
@@ -137,7 +139,7 @@ def _begin(
     store = tx.grid.stores[ticket.store]
     if not store.writable(file.seen_at):  # The mover chose this copy by a grid that may be half a second old.
         return Later(f"{store.name} is not open for writing now.", delay=1)
-    if later := resting(tx.grid, file, ticket):
+    if later := resting(tx.grid, file, ticket, request.back_at):
         return later
     if ticket.store in room:
         if not space.fits(file, store, room[ticket.store]):
@@ -150,9 +152,10 @@ def _begin(
     return Transfer(file, transitions.begin(file, ticket.store, ReplicaState.COPYING, folder=folder), orphaned=False)
 
 
-def resting(grid: Grid, file: File, ticket: Ticket) -> Later | None:
+def resting(grid: Grid, file: File, ticket: Ticket, back_at: datetime | None) -> Later | None:
     """A destination that is itself at fault is left to its breaker."""
-    if ticket.blamed == ticket.store or not (rest := transitions.rest_between_copies(file, ticket.store, grid.down)):
+    rest = transitions.rest_between_copies(file, ticket.store, grid.down, back_at)
+    if ticket.blamed == ticket.store or not rest:
         return None
     reason = f"What its failed copies left at {grid.stores[ticket.store].name} cannot be deleted yet."
     return Later(reason, delay=min(rest.total_seconds(), LOOK_AGAIN))

@@ -195,7 +195,7 @@ class Recalls:
                 refused[file.id] = UNUSED
             elif file.at(id_, ReplicaState.COPYING):  # It has its path and its room.
                 pass
-            elif resting := transfers.resting(grid, file, ticket):
+            elif resting := transfers.resting(grid, file, ticket, self._backlog.back_at.get(request.store)):
                 refused[file.id] = resting
             elif id_ in free and space.fits(file, store, free[id_]):
                 free[id_] -= file.bytes

@@ -41,7 +41,8 @@ class Writer:
         self._heavy: Batcher[_Command, Answer] = Batcher(lambda batch: self._db.run(partial(self._write, batch)))
 
     def begin(self, copy: Copy) -> asyncio.Future[Transfer | NoRoom | None]:
-        answer = (self._heavy if copy.heavy else self._light)(Request(copy.task.ticket, copy.file, copy.lane.source))
+        request = Request(copy.task.ticket, copy.file, copy.lane.source, self._backlog.back_at.get(copy.lane.source))
+        answer = (self._heavy if copy.heavy else self._light)(request)
         return cast("asyncio.Future[Transfer | NoRoom | None]", answer)
 
     def hurry(self) -> None:
