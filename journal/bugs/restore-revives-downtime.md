@@ -1,6 +1,6 @@
 # A restore put a store back into a downtime that had ended, and dropped one that had begun
 
-**Found by:** the wide fault test, seeds 31001 and 41001, and a reading of the code, by a model.
+**Found by:** the wide fault test, with seed 31001 and [probably 41001](../fault-testing/runs.md#wider-faults), and a reading of the code, by a model.
 
 **How it showed:** After a restore to a moment in a downtime with no end, `kestrel recover` and `kestrel deletion resume` succeeded, and the files
 that were only at that store had no listed replica, for good. The only signs were "1 store change" among the losses, which the manual
@@ -15,6 +15,6 @@ If neither can say, the backup's stay, and the restore names each store that is 
 **Cost:** A restore no longer undoes a mistaken change of downtimes. One command does.
 
 **Test:** `launcher/test_restore_keeps.py`, `test_downtimes_are_the_present_ones_and_not_the_backups`, and `launcher/test_restoring_further.py`,
-`test_a_new_cluster_takes_downtimes_from_the_latest_moment_that_it_reads`. Both failed without the fix.
+`test_a_new_cluster_takes_downtimes_from_the_latest_moment_that_it_reads`. Both failed without the fix. Seed 31001 then passed, with its moment in a downtime again.
 
 **Tried:** At first this was put down to the test's operator, who did not make the lost changes to stores again.

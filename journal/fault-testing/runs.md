@@ -17,7 +17,12 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 28105 | `d9decd2` | 70 s, K = 0.4, only bare and corrupting stores, no restore | 15 | 32,171 | 0 | No breach, with no excuse for write-offs |
 | 28104 | `0c88241` | As before, with the restore's bug fixed | 104 | 70,895 | 0 | No breach. All 2,747 files were listed after the restore |
 | 92002 | `0c88241` | 335 s, K = 1, wide, at a load of 30 to 130 | 198 | 165,220 | 1,571 | **The run failed**: two breaches of "the last good copy stays", which were the checker's (below). No other, the restore included |
-| 31001 | `56b0dd4`, before a rebase | 150 s, K = 0.4, `--sick` | 81 | 65,002 | 0 | No breach of P1 to P7, but **the run failed** two other checks, through gaps in the test that are not mended (below) |
+| 31001 | `56b0dd4`, before a rebase | 150 s, K = 0.4, `--sick` | 81 | 65,002 | 0 | No breach of P1 to P7, but **the run failed** two other checks, through [a bug of the restore](../bugs/restore-revives-downtime.md) and a gap in the record (below) |
+| 41001 | Not recorded | Wide; the rest is not recorded | Not recorded | 253,993 | Not recorded | **The run failed**: after the restore, 2,165 files at DISK1 were not listed. No other breach. Its record is lost (below) |
+| 41001 | `847e0f4`, with neither mended | 480 s, K = 0.6, a guess at that run | 288 | 192,686 | 16 | No breach. The restore's moment was in no downtime |
+| 31001 | `92ee48c` | As before, with both mended | 80 | 67,845 | 20 | No breach. The moment was in a downtime of DISK4, and all 803 files that were only there were listed |
+| 28101 | `6cad057` | 150 s, K = 0.6 | 86 | 72,965 | 0 | No breach |
+| 92002 | `6cad057` | 335 s, K = 1, wide | 199 | 196,921 | 68 | No breach. The moment was in a downtime of DISK0 |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
@@ -36,11 +41,32 @@ gave the file up, and deleted the upload some 25 s later. The client's next uplo
 as its last copy. But nothing had been verified, or answered `pending`. Such a path is now excused if its client heard only `failed`, its store was corrupting during that call,
 and the file was not yet known to be verified. Four planted cases hold it so. Judged again, the record has no breach. Nobody else has checked this change.
 
-Seed 31001 showed two gaps in wide runs, which can fail again for them.
-- The restore's moment fell in a downtime of DISK0, so 460 files that are only there were not listed afterwards. All had their bytes. The restore told of one lost change to a store,
-  and the manual's first step is to make such changes again. The test's operator leaves that step out.
+Seed 31001 failed for two reasons.
+- The restore's moment fell in a downtime of DISK0, so 460 files that are only there were not listed afterwards. All had their bytes. The restore now keeps the present downtimes.
+  The test's operator also makes lost changes to stores again, as the manual's first step says. A downtime among them is still a breach, and an unlisted file is told with its cause.
 - One `replica.deleted` had no deletion in the record. A copy had been written to a bare mount point, was not listed, and was deleted there in a later spell.
-  The store's own log has both, but the record leaves out what happens on a bare mount point.
+  The store's own log had both, but the record left out what happens on a bare mount point. It now has that. Such a deletion counts only if it removed something,
+  and such a write is a use of its path, and still no copy at the store. No later run had such a deletion, so only planted cases have tried this.
+
+We infer that the failure of 41001 was that downtime too, and cannot prove it, since a seed does not fix when the downtimes fall. About half of all moments lie in one.
+A look-up then gives just what was seen, a file with no state at all. All 2,165 files were at one store, and 16 to 20% of the files of later runs were only at DISK1, which is about as many.
+
+The calls that were never answered in the later runs changed no verdict. We read their tries, and found no one cause in Kestrel.
+- Under 41001 and 31001, 31 of 36 were write-offs. One needs the catalogue, then the store, then the catalogue again, all within the 4 s of a try. Each such minute had a failover,
+  faults of both service machines and cuts from the stores, and even the making of a dataset took 2 to 12 s in the median.
+- Under 92002 they were writes of every kind, all from one client, which had 650 to 1,600 calls open, and 100 connections to each server. The other client had about as many, and lost none.
+  The median write took 4 to 14 s for three minutes, at a load of 80. About half of each such call's tries timed out, and most of the rest met a server that was down or refused.
+
+### A case of P5 on a starved machine
+
+The short run failed on a very busy machine because no dark file had gone by its end. If none has, each site now goes on after the faults with an upload and a dump, up to six times.
+These runs were narrow, with the seed `ci` and K = 0.4, at `6cad057`.
+
+| Run | Cases of P5 | Result |
+|---|---|---|
+| 75 s, with everything on 2 cores that other work also used | 4 | No dump was finished before the faults ended. **The run failed** "Writes go on", for 73 calm seconds, which the short run does not judge. 376 of 1,279 calls were never answered, and 5 files were written. P6 and P7 had no case, so the short run would still fail when starved this far |
+| `--seconds=-24`, so no faults and a few seconds of users | 2 | No breach |
+| The same without the further dumps | 1 | No breach. It was meant to have no case, and so shows nothing |
 
 Two breaches of earlier runs had never been traced, and their records are gone. One was "the last good copy stays", for an upload that was deleted and sent again
 under a new id. Seed 28101 had a breach of that shape, because the start of the upload was among its lost writes; the two above have it too, and we cannot show which cause it was. The other was
