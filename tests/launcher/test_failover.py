@@ -77,6 +77,31 @@ def test_a_standby_that_gets_the_lease_is_not_promoted_unless_it_is_named(cluste
         assert not said("promoted self")
 
 
+def test_a_request_to_hand_over_to_the_spare_stops_neither_the_primary_nor_a_failover(cluster, nodes, probe):
+    """A switchover that was planned for the synchronous standby becomes one when the standbys change roles."""
+    primary, standby, spare = nodes.settle()
+    nodes.note("failover", msgspec.json.encode({"member": spare}))
+    cluster.wait_until(lambda: nodes.view().values["failover"] == b"{}", 20)
+    assert nodes.view().leader == primary
+    plan = {"leader": primary, "member": spare, "scheduled_at": "2100-01-01T00:00:00+00:00"}
+    nodes.note("failover", msgspec.json.encode(plan))
+    with nodes.down(primary):
+        cluster.wait_until(lambda: cluster.primary() == standby)
+        probe.wait_for_writes()
+    assert nodes.view().values["failover"] == b"{}"
+
+
+def test_alter_system_cannot_hide_what_the_nodes_are_doing(cluster, nodes, probe):
+    hidden, (*_, spare) = ("track_activities", "update_process_title"), nodes.settle()
+    with psycopg.connect(nodes.admin_url(spare), autocommit=True) as db:
+        for name in hidden:
+            db.execute(f"ALTER SYSTEM SET {name} = off")
+        db.execute("ALTER SYSTEM SET log_temp_files = 123456")
+        db.execute("SELECT pg_reload_conf()")
+        cluster.wait_until(lambda: db.execute("SHOW log_temp_files").fetchone() == ("123456kB",))
+        assert [db.execute(f"SHOW {name}").fetchone() for name in hidden] == [("on",), ("on",)]
+
+
 def test_a_spare_that_is_ahead_of_the_new_primary_needs_no_rewind(cluster, nodes, probe):
     primary, standby, spare = nodes.settle()
     server = cluster.processes(spare)[0]["pid"]

@@ -322,6 +322,18 @@ MUTATIONS = {
         '_NOBODY = "*"',
         "launcher/test_failover.py::test_a_spare_that_is_past_the_fork_confirms_nothing",
     ),
+    "stranger-confirms": Mutation(
+        "launcher/ha/confirming.py",
+        "r.application_name IN {NODE_NAMES} AND ",
+        "",
+        "launcher/test_confirming.py::test_a_follower_that_is_no_catalogue_node_is_never_named",
+    ),
+    "named-behind-etcds-back": Mutation(
+        "launcher/ha/confirming.py",
+        'getattr(handler, "any_may_confirm", False) and ',
+        "",
+        "launcher/test_confirming.py::test_no_follower_is_named_until_patroni_has_taken_the_last_ones_name_out_of_etcd",
+    ),
     "deposed-primary-leads": Mutation(
         "launcher/ha/patient_patroni.py",
         "ha.cluster.sync.is_empty or",

@@ -4,7 +4,7 @@ Time is counted in beats of the node's watchdog, so that a pause of its own is n
 """
 
 from collections import Counter, deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 BEAT = 0.25
@@ -12,6 +12,7 @@ SLOW_SYNC = 0.2  # Seconds. A commit waits for two syncs, and a call for several
 # A second. One spinning disk does more, so a disk that does as much is busy, and the next primary's would be too.
 BUSY_OPERATIONS, BUSY_BYTES = 100, 8 << 20
 WRONG_CLOCK = 10.0  # Seconds.
+LAG = 5.0  # Seconds. A standby that is silent for as long is dropped too.
 
 
 class DiskSample(NamedTuple):
@@ -43,6 +44,23 @@ class DiskTrend:
         first, last, seconds = self._samples[0], self._samples[-1], len(self._samples) * BEAT
         operations, size = (last.operations - first.operations) / seconds, (last.bytes - first.bytes) / seconds
         return operations < BUSY_OPERATIONS and size < BUSY_BYTES
+
+
+class StandbyTrend:
+    """A standby lags if it lacks WAL that the other has had for long. In bytes, any large commit would look so."""
+
+    def __init__(self) -> None:
+        self._furthest: deque[tuple[float, int]] = deque()
+
+    def laggards(self, now: float, positions: Mapping[int, int]) -> set[int]:
+        furthest = max(positions.values(), default=0)
+        self._furthest.append((now, furthest))
+        while len(self._furthest) > 1 and self._furthest[1][0] <= now - LAG:
+            self._furthest.popleft()
+        then, due = self._furthest[0]
+        if not LAG <= now - then < 3 * LAG:  # An older look may be from an earlier time as the primary.
+            return set()
+        return {standby for standby, position in positions.items() if position < due <= furthest}
 
 
 class NodeReport(NamedTuple):

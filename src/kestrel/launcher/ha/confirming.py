@@ -16,18 +16,24 @@ from patroni.postgresql.config import ConfigHandler  # type: ignore[import-untyp
 from patroni.psycopg import Error  # type: ignore[import-untyped]
 from patroni.utils import RetryFailedError  # type: ignore[import-untyped]
 
+from kestrel.decisions.fitness import StandbyTrend
+from kestrel.launcher.ha.node import NODE_NAMES
+
 _NOBODY = "nobody"
 _SETTING = "synchronous_standby_names"
 _ANY = (None, "", "*")
 _GLANCE = 0.05  # Seconds between looks for a follower, while no commit can be confirmed.
-_FOLLOWERS = """SELECT pid, quote_ident(r.application_name)
+# No other receiver of WAL could ever take over.
+_FOLLOWERS = f"""SELECT pid, quote_ident(r.application_name)
     FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-    WHERE r.flush_lsn IS NOT NULL AND substring(a.query FROM '^START_REPLICATION .* TIMELINE ([0-9]+)$')::bigint
+    WHERE r.application_name IN {NODE_NAMES} AND r.flush_lsn IS NOT NULL
+        AND substring(a.query FROM '^START_REPLICATION .* TIMELINE ([0-9]+)$')::bigint
         = CASE WHEN NOT pg_is_in_recovery() THEN ('0x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bigint END
     ORDER BY r.sync_state = 'sync' DESC, r.flush_lsn DESC"""
 
 _parameters, _name = ConfigHandler.get_server_parameters, ConfigHandler.set_synchronous_standby_names
 _standbys, _watch = Postgresql.pg_stat_replication, Ha.watch
+_trend = StandbyTrend()
 
 
 def install() -> None:
@@ -50,26 +56,36 @@ def _fenced_parameters(handler: ConfigHandler, config: dict[str, Any]) -> Any:
 
 
 def _name_some_follower(handler: ConfigHandler, names: str | None) -> Any:
-    """Just one, since Patroni takes a standby that is listed and has caught up to hold every commit from then on."""
+    """Just one, since Patroni takes a standby that is listed and has caught up to hold every commit from then on.
+
+    It asks for any standby only once etcd names none. Otherwise the one named there could lead without these commits.
+    """
+    handler.any_may_confirm = names == "*"
     return _name(handler, _best_follower(handler._postgresql) if names in _ANY else names)
 
 
 def _only_followers(server: Postgresql) -> Any:
-    """Patroni chooses the synchronous standby from these."""
+    """Patroni chooses the synchronous standby from these. It would keep the present one however far behind that is."""
     standbys = _standbys(server)
     followers = dict(server.query(_FOLLOWERS)) if standbys else {}
-    return [each for each in standbys if each["pid"] in followers]
+    standbys = [each for each in standbys if each["pid"] in followers and each["flush_lsn"]]
+    behind = _trend.laggards(time.monotonic(), {each["pid"]: each["flush_lsn"] for each in standbys})
+    return [each | {"sync_state": "async"} if each["pid"] in behind else each for each in standbys]
 
 
 def _watch_for_a_follower(ha: Ha, timeout: float) -> Any:
     """Between Patroni's rounds, or every failover would take a second or two longer."""
     server, end = ha.state_handler, time.monotonic() + timeout
-    while ha.is_leader() and server.config._server_parameters.get(_SETTING) == _NOBODY and time.monotonic() < end:
+    while ha.is_leader() and _is_vacant(server.config) and time.monotonic() < end:
         if (follower := _best_follower(server)) != _NOBODY:
             _name(server.config, follower)
         elif _watch(ha, _GLANCE):
             return True
     return _watch(ha, max(end - time.monotonic(), 0.001))
+
+
+def _is_vacant(handler: ConfigHandler) -> bool:
+    return getattr(handler, "any_may_confirm", False) and handler._server_parameters.get(_SETTING) == _NOBODY
 
 
 def _best_follower(server: Postgresql) -> str:

@@ -8,12 +8,16 @@ import msgspec
 from patroni.__main__ import main  # type: ignore[import-untyped]
 from patroni.dcs.etcd import AbstractEtcdClientWithFailover as Client  # type: ignore[import-untyped]
 from patroni.ha import Ha  # type: ignore[import-untyped]
+from patroni.postgresql.postmaster import PostmasterProcess  # type: ignore[import-untyped]
 
 from kestrel.launcher.ha import confirming, holders
 from kestrel.launcher.roster import find_postmaster
 
 A_ROUND = 3.0  # Seconds, for three members.
+# A standby's timeline is read from its sender's query, and its place in a replay from its processes' titles.
+_RELIED_ON = ["--track_activities=on", "--update_process_title=on"]
 
+_start, _candidates = PostmasterProcess.start, Ha.get_failover_candidates
 _divide = Client._calculate_timeouts
 _is_healthiest, _enforce_primary_role = Ha.is_healthiest_node, Ha.enforce_primary_role
 
@@ -27,9 +31,14 @@ def _divide_a_round(client: Client, members: int, timeout: float | None = None) 
     return _divide(client, members, min(timeout or client.read_timeout, A_ROUND))
 
 
-def _is_named(ha: Ha) -> bool:
+def _start_observable(program: str, data: str, conf: str, options: list[str], *rest: Any) -> Any:
+    """Only the command line outweighs ALTER SYSTEM."""
+    return _start(program, data, conf, [*options, *_RELIED_ON], *rest)
+
+
+def _is_named(ha: Ha, node: str | None = None) -> bool:
     """As the last primary or as its synchronous standby, the only two that hold every acknowledged write."""
-    return bool(ha.cluster.sync.is_empty or ha.cluster.sync.matches(ha.state_handler.name, True))
+    return bool(ha.cluster.sync.is_empty or ha.cluster.sync.matches(node or ha.state_handler.name, True))
 
 
 def _may_lead(ha: Ha) -> bool:
@@ -37,8 +46,22 @@ def _may_lead(ha: Ha) -> bool:
 
     Patroni lets a server that still runs as a primary lead unless etcd knows of a later timeline. But a successor
     records that only after its first commits, whereas it names itself before them.
+
+    A request to hand over, even one for tomorrow, makes the others wait for its candidate. So it counts only while
+    that one may lead.
     """
-    return bool(ha.cluster.initialize and _is_named(ha) and _is_healthiest(ha))
+    cluster = ha.cluster
+    if cluster.failover and cluster.failover.candidate and not _is_named(ha, cluster.failover.candidate):
+        ha.cluster = type(cluster)(**cluster._asdict() | {"failover": None})  # Its `_replace` fails.
+    try:
+        return bool(cluster.initialize and _is_named(ha) and _is_healthiest(ha))
+    finally:
+        ha.cluster = cluster  # The winner removes the request.
+
+
+def _named_candidates(ha: Ha, exclude_failover_candidate: bool) -> list[Any]:
+    """A primary steps down for no other."""
+    return [each for each in _candidates(ha, exclude_failover_candidate) if _is_named(ha, each.name)]
 
 
 def _lead_only_if_named(ha: Ha, message: str, promote_message: str) -> Any:
@@ -57,7 +80,9 @@ def _lead_only_if_named(ha: Ha, message: str, promote_message: str) -> Any:
 if __name__ == "__main__":
     Client._calculate_timeouts = _divide_a_round
     confirming.install()
+    PostmasterProcess.start = staticmethod(_start_observable)
     Ha.is_healthiest_node = _may_lead
+    Ha.get_failover_candidates = _named_candidates
     Ha.enforce_primary_role = _lead_only_if_named
     data = Path(msgspec.json.decode(Path(sys.argv[1]).read_bytes())["postgresql"]["data_dir"])
     try:
