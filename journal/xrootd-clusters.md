@@ -30,8 +30,8 @@ Not built: letting real copies be the scouts, which would hold slots; and one fi
 A path is never tried at a second server. A lost connection does not show that the first wrote nothing, and the redirector would then serve either file.
 
 ## What running the whole job found
-- **The marker took the store down.** It lay on one server. While that was away the ping missed it, and no copy went to the others. The marker is now made on
-  each server that scouts find, and only while it still shows. The cost is that it can land on the bare mount point of a single server.
+- **The marker took the store down.** It lay on one server. While that was away the ping missed it, and no copy went to the others. The marker now lies on
+  [each server](bugs/new-server-is-unguarded.md).
 - **Shared tokens were too long.** The redirector puts the token in its redirect, and answers 400 once that passes 2 KB: a token of 1,965 bytes passed, and one of 2,278 did not.
   Tests with a few files never shared that much. The benchmark stuck at 4,414 of 5,000 copies out. Tokens for such stores now name fewer paths.
 - **An uploader could replace a verified file.** A data server that refuses an overwrite tells the redirector that the file is gone. The redirector then says 404,

@@ -6,10 +6,20 @@
 
 **Cause.** The marker was asked for through the redirector, so any server's would do. And each hour it was made on every server again.
 
-**Fix.** The catalogue records which servers have been given the marker, and none gets it twice. Such a server must still show it to be chosen for new files, and for any file on it to pass a check.
+**Fix.** A server must show the marker itself to get a file, and for a file on it to pass a check: see [new-server-is-unguarded](new-server-is-unguarded.md).
+Kestrel makes markers only once, when the store is added. It then leaves out a server that lacks the store's folder, and one where that is
+empty while others have files. A server that is first seen later is ambiguous, so it is refused until the site makes its marker. `kestrel status` names it.
 
-**Cost.** A column, and three more requests for each check that passes in a cluster. Their effect on throughput was not measured. A server whose disk was replaced needs its marker folder made again. Until the redirector forgets that a server had the marker, the whole store may count as down.
-**Still open:** a server that is first seen without its mount cannot be told from a new, empty one. A listing can still miss the newest dump, which only delays an audit: a redirector never names all its servers.
+**Cost.** A `mkdir` at the site for each new server or replaced disk. Until then a redirector that sends all writers to the emptiest server gives the store no new files.
+Until the redirector forgets that a server had the marker, the whole store may count as down.
 
-**Test.** `tests/drivers/test_xrootd_bare_server.py`. Seen to fail with the new checks taken out.
+**Still open:** the store's folder is itself the mount point, it is empty on every server, and one lacks its mount at the moment of `kestrel store add`.
+Every answer of that server is then the same as a sound one's, so only the site can tell, as for a single server that is added so.
+When the mount returns its marker is gone, so it is reported and bears no more witness.
+
+**Tried and dropped.** Asking the site to mark the servers of every new cluster too: the steps of 0.2 for adding a store would no longer give one that works.
+Letting an unproven server take copies that bear no witness: nothing would ever prove it, and its rules would be OK on hidden files.
+Marking a later server once it shows any file: a bare mount point may hold strays.
+
+**Test.** `tests/drivers/test_xrootd_bare_server.py` and `test_new_data_server.py`.
 `tests/known/test_new_bare_server.py` shows what is still open, as an expected failure.

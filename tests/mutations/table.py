@@ -630,6 +630,17 @@ MUTATIONS = {
         "if name",
         "drivers/test_dialects.py::test_a_redirect_without_tls_is_followed_without_the_token_and_only_for_such_kinds",
     ),
+    "file-on-unmarked-server": skipping(
+        "storage/server_markers.py",
+        "incarnation_of(path)",
+        "drivers/test_new_data_server.py::test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked",
+    ),
+    "write-to-unmarked-server": Mutation(
+        "storage/driver.py",
+        "await self.server_markers.require(store, root)",
+        "pass",
+        "drivers/test_new_data_server.py::test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",

@@ -136,10 +136,11 @@ def _wait_for_servers(port, awaited, identity):
 
 
 @contextmanager
-def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5):
+def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5, full=""):
     """Yields the data servers behind a redirector, whose URL is their store's.
 
     `lookup` is how many seconds the redirector waits for a server to claim a name. XRootD's default is 5.
+    `full` is configuration that leaves the servers no room. They may then not have joined yet.
     """
     manager_port, *ports = free_ports(2 + servers)
     store = Store(next(store_ids), "CLUSTER", f"https://127.0.0.1:{ports[0]}/data/", kind=StoreKind.XROOTD_CLUSTER)
@@ -148,11 +149,13 @@ def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5):
         for member, port in zip(members, ports, strict=True):
             role = "manager" if member is members[0] else "server"
             more = _MEMBER.format(role=role, manager_port=manager_port, lookup=lookup)
+            more = more.replace(" full 1", "") + full if full else more
             more += f"if exec cmsd\nxrd.port {manager_port if role == 'manager' else 'any'}\nfi\n"
             _configure(member.site.state, port, store.url, issuer_url, identity, more)
             stack.callback(member.stop)
             member.start()
-        _wait_for_servers(ports[0], set(ports[1:]), identity)
+        if not full:
+            _wait_for_servers(ports[0], set(ports[1:]), identity)
         yield members[1:]
 
 

@@ -79,6 +79,7 @@ WRONG = [
     ("backup_failing", {"backups": [backup(2, base_at=NOW - timedelta(days=3))]}),
     ("store_sick", {"grid": grid(sick_writing_since=NOW), "failing": FAILING}),
     ("store_failed_test", {"grid": grid(failed_test="write: refused")}),
+    ("server_unmarked", {"grid": grid(kind="xrootd-cluster", unmarked=["https://disk7/data/.kestrel-1"])}),
     ("store_full", {"stored": FULL}),
     ("rules_stuck", {"stuck_rules": 1}),
     ("subscription_refused", {"refused": [Refused("prod", "raw", 2, "Not enough quota.")]}),

@@ -22,7 +22,7 @@ from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.looks import Looks
-from kestrel.verification.markers import Spreader, mark_new_stores
+from kestrel.verification.markers import RollCall, mark_new_stores
 from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
@@ -277,7 +277,7 @@ async def main(context: Context) -> None:
         context.repeat(partial(complete_old_keys, context), every=2),
         context.repeat(verifier.recalls.end_needless, every=1),
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
-        context.repeat(Spreader(context).step, every=1),
+        context.repeat(RollCall(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),

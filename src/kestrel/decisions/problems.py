@@ -16,6 +16,7 @@ from kestrel.model.findings import NO_COPY_LEFT
 from kestrel.model.measures import Backup, Cause, Measures
 from kestrel.model.node import ROLES
 from kestrel.model.settings import AUDIT_EVERY, DELETION_PAUSED
+from kestrel.model.stores import StoreKind
 from kestrel.model.units import format_duration, format_size
 
 Severity = Literal["urgent", "warning", "notice"]
@@ -189,6 +190,14 @@ def store_failed_test(now: Measures) -> Iterator[Case]:
     for store in now.grid.stores.values():
         if store.failed_test and store.can_write:
             yield Case(store.name, f"It gets no new rules until it passes. {store.failed_test}", store=store.name)
+
+
+@_kind("warning", "{n} data server{s} without a marker", "kestrel status", "a-data-server-lacks-its-marker")
+def server_unmarked(now: Measures) -> Iterator[Case]:
+    for store in now.grid.stores.values():
+        if store.unmarked and store.kind is StoreKind.XROOTD_CLUSTER:
+            detail = f"They get no files. Where the mount is there, make the folder: {', '.join(store.unmarked)}"
+            yield Case(store.name, detail, count=len(store.unmarked), store=store.name)
 
 
 @_kind("warning", "{n} store{s} nearly full", "kestrel store list", "a-store-is-full")

@@ -61,6 +61,7 @@ class Store:
     sickness: str | None = None
     marker: str | None = None  # A folder that Kestrel made under the root. A store that lacks it has lost its mount.
     marked_at: tuple[str, ...] = ()  # Behind a redirector: the marker's URLs at the data servers that have had it.
+    unmarked: tuple[str, ...] = ()  # And at those that lack it now.
     read_urls: tuple[str, ...] = ()  # The same root in other schemes, for readers that ask for them.
     space_report: str | None = None  # The URL of its report of free space. None for the usual way of its kind.
     reported_capacity: int | None = None  # The free space in its last report, plus what Kestrel then had there.
@@ -80,6 +81,7 @@ class Store:
         """The catalogue gives plain lists and text."""
         object.__setattr__(self, "read_urls", tuple(self.read_urls))
         object.__setattr__(self, "marked_at", tuple(self.marked_at))
+        object.__setattr__(self, "unmarked", tuple(self.unmarked))
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
 

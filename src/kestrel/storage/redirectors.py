@@ -13,7 +13,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from kestrel.model.stores import Store, StoreKind
-from kestrel.net.wire import HttpError
+from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import Session, answer_of, no_answer, refusal
 from kestrel.storage.tokens import url_of
@@ -21,6 +21,7 @@ from kestrel.storage.tokens import url_of
 CHOICE_LIFE = 60.0  # Seconds for which the redirector's choice of a server is used.
 SCOUT_EVERY = 1.0  # Seconds, while there are copies.
 MOST_SCOUTS = 16  # At once.
+_NO_SERVER = b"No servers are available to write"
 _MOST_ROUNDS = 8  # Of asking who has a folder. A redirector has at most 64 servers.
 
 
@@ -33,12 +34,18 @@ class _Cluster:
     choices: list[tuple[float, str]] = field(default_factory=list)  # When, and the store's root at the server.
     scouts: set[asyncio.Task[StorageError | None]] = field(default_factory=set)
     scouted_at: float = 0.0
+    full_at: dict[str, float] = field(default_factory=dict)  # When each root last refused a file for lack of room.
+    inquiry: asyncio.Task[bool] | None = None  # Whether the redirector names no server for lack of room.
 
     def roots(self) -> list[str]:
         """A server is here as often as it was chosen, so its share of copies is the one that the redirector gives."""
         oldest = time.monotonic() - CHOICE_LIFE
         self.choices = [choice for choice in self.choices if choice[0] > oldest]
         return [root for _, root in self.choices]
+
+    def roomy(self, roots: list[str]) -> list[str]:
+        oldest = time.monotonic() - CHOICE_LIFE
+        return [root for root in roots if self.full_at.get(root, oldest) <= oldest]
 
 
 class Redirectors:
@@ -50,6 +57,8 @@ class Redirectors:
         for cluster in self._clusters.values():
             for scout in cluster.scouts:
                 scout.cancel()
+            if cluster.inquiry:
+                cluster.inquiry.cancel()
 
     async def server_for_new_file(self, store: Store) -> str:
         """The store's root there. It waits for the redirector only if that has named no server lately.
@@ -62,10 +71,10 @@ class Redirectors:
             scouts, _ = await asyncio.wait(cluster.scouts)
             errors = [error for scout in scouts if not scout.cancelled() and (error := scout.result())]
             if errors and not cluster.roots():
-                raise StorageError(str(errors[0]), store=store.id, kind=errors[0].kind)
+                raise await self._why_none(store, cluster, errors[0])
         if time.monotonic() - cluster.scouted_at >= SCOUT_EVERY:
             self._send_scout(store, cluster)
-        return random.choice(roots)
+        return random.choice(cluster.roomy(roots) or roots)
 
     async def servers_for_new_files(self, store: Store) -> set[str]:
         """The roots at those that some scouts find. There may be more."""
@@ -76,10 +85,23 @@ class Redirectors:
             await asyncio.wait(cluster.scouts)
         return set(cluster.roots())
 
+    def knows_servers(self, store: Store) -> bool:
+        return bool(self._clusters[store.url].roots())
+
     def forget(self, store: Store, root: str) -> None:
         """The server has failed. It gets no more copies until the redirector names it again, and it answers."""
         cluster = self._clusters[store.url]
         cluster.choices = [choice for choice in cluster.choices if choice[1] != root]
+
+    async def after_no_room(self, store: Store, root: str, error: StorageError) -> StorageError:
+        """The server is passed over for a while. The store is full only if the redirector names none with room."""
+        cluster = self._clusters[store.url]
+        cluster.full_at[root] = time.monotonic()
+        if not cluster.roomy(cluster.roots()):
+            await self.servers_for_new_files(store)
+        if not cluster.roomy(cluster.roots()):
+            return error
+        return StorageError(f"One data server is full. {error}", store=store.id, kind=Failure.OTHER)
 
     async def servers_for_listing(self, store: Store, folder: str) -> set[str]:
         """The roots at the servers that may have the folder. A redirector names one at a time, and never says "all".
@@ -94,25 +116,7 @@ class Redirectors:
             found |= new
         return found | await self.servers_for_new_files(store)
 
-    async def require_mount_beneath(self, store: Store, path: str) -> None:
-        """The file is asked for again at the end, since the mount may have returned and hidden it."""
-        if root := await self._find(store, path):
-            await self._require_marker(store, root)
-            if await self._find(store, path, root):
-                return
-        raise StorageError(
-            f"{store.name} had {path} a moment ago, and has not now.", store=store.id, kind=Failure.OTHER
-        )
-
-    async def _require_marker(self, store: Store, root: str) -> None:
-        if url_of(store, store.marker or "", root) in store.marked_at and not await self._find(
-            store, store.marker or "", root
-        ):
-            self.forget(store, root)
-            message = f"{store.name} lacks its marker folder at {root}, so that server may have lost its mount."
-            raise StorageError(message, store=store.id, kind=Failure.OTHER)
-
-    async def _find(self, store: Store, path: str, root: str = "") -> str | None:
+    async def find(self, store: Store, path: str, root: str = "") -> str | None:
         """The root at the server that has it."""
         url, headers = (
             url_of(store, path, root),
@@ -122,6 +126,37 @@ class Redirectors:
         if answer.status not in (207, 404):
             raise refusal(store, "PROPFIND", url, answer)
         return _root_in(answer.url, store, path) if answer.status == 207 else None
+
+    async def _why_none(self, store: Store, cluster: _Cluster, error: StorageError) -> StorageError:
+        """A redirector stops naming its servers before they are quite full, and does not say why."""
+        if error.kind in (Failure.MISSING, Failure.TIMEOUT):
+            if not cluster.inquiry or cluster.inquiry.done():
+                cluster.inquiry = asyncio.create_task(self._is_full(store))
+            if await asyncio.shield(cluster.inquiry):
+                message = f"{store.name} is full: its redirector names data servers for reading, and none for writing."
+                return StorageError(message, store=store.id, kind=Failure.FULL)
+        return StorageError(str(error), store=store.id, kind=error.kind)
+
+    async def _is_full(self, store: Store) -> bool:
+        """Room is all that it asks more of a server for a writer. And it must be done with a new name in time."""
+        asked = self._turns_writer_away(store), self._has(store, ""), self._lacks(store, _new_name())
+        return all(await asyncio.gather(*asked))
+
+    async def _turns_writer_away(self, store: Store) -> bool:
+        """By a refusal, or with `cms.delay full` by a wait without end."""
+        session, url = self._session, url_of(store, _new_name())
+        headers = {"Authorization": session.store_wide(store, "read")}
+        try:
+            with await session.http.send("PUT", url, headers, session.timeout, b"", follow=False) as reply:
+                return _NO_SERVER in (await answer_of(reply)).body
+        except HttpError as error:
+            return isinstance(error, Silent) and not isinstance(error, NoConnection)
+
+    async def _lacks(self, store: Store, path: str) -> bool:
+        try:
+            return not await self.find(store, path)
+        except StorageError:
+            return False
 
     async def _has(self, store: Store, folder: str) -> str | None:
         try:
@@ -136,24 +171,13 @@ class Redirectors:
             scout.add_done_callback(cluster.scouts.discard)
 
     async def _scout(self, store: Store, cluster: _Cluster) -> StorageError | None:
-        """A write with a token that can only read. The server refuses it, so nothing is left behind.
-
-        A redirector goes on naming a server that has lost its mount, so it is then asked again.
-        """
-        failure = None
-        for _ in range(_MOST_ROUNDS):
-            root = None
-            try:
-                root = await self._follow(store, "PUT", f".kestrel-scout-{secrets.token_hex(8)}", 403)
-                await self._require_marker(store, root)
-            except StorageError as error:
-                failure = error
-                if root is None or error.kind is not Failure.OTHER:
-                    break
-            else:
-                cluster.choices.append((time.monotonic(), root))
-                return None
-        return failure
+        """A write with a token that can only read. The server refuses it, so nothing is left behind."""
+        try:
+            root = await self._follow(store, "PUT", _new_name(), 403)
+        except StorageError as error:
+            return error
+        cluster.choices.append((time.monotonic(), root))
+        return None
 
     async def _follow(self, store: Store, method: str, path: str, expected: int) -> str:
         """The root at the server that answers in the end. It takes no slot from the store's other requests."""
@@ -167,6 +191,10 @@ class Redirectors:
         if answer.status != expected:
             raise refusal(store, method, url, answer)
         return _root_in(reply.url, store, path)
+
+
+def _new_name() -> str:
+    return f".kestrel-scout-{secrets.token_hex(8)}"
 
 
 def _root_in(url: str, store: Store, path: str) -> str:

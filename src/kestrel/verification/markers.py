@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import secrets
 import time
 from collections.abc import Iterable
 from functools import partial
@@ -14,19 +13,24 @@ from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.storage.redirectors import is_redirector
-from kestrel.verification.overlaps import EVERY, RETRY, ends_with, one_copy
+from kestrel.storage.server_markers import new_marker
+from kestrel.verification.overlaps import ends_with, one_copy
 
 log = logging.getLogger(__name__)
 
+ROLL_EVERY, FIRST_RETRY = 60.0, 5.0  # Seconds.
+
 
 async def mark_new_stores(context: Context) -> None:
-    new = [store for store in context.db.grid.stores.values() if store.marker is None and store.can_write]
+    """But for XRootD clusters, which `RollCall` sees to."""
+    known = context.db.grid.stores.values()
+    new = [store for store in known if store.marker is None and store.can_write and not is_redirector(store)]
     if made := [made for made in await asyncio.gather(*(_make(context, store) for store in new)) if made]:
         await context.db.run(lambda tx: stores.set_markers(tx, made))
 
 
 async def _make(context: Context, store: Store) -> tuple[int, str] | None:
-    marker = f".kestrel-{secrets.token_hex(8)}"
+    marker = new_marker()
     try:
         await context.driver.make_folder(store, marker)
         return store.id, marker
@@ -35,26 +39,31 @@ async def _make(context: Context, store: Store) -> tuple[int, str] | None:
         return None
 
 
-class Spreader:
-    """Keeps the marker of each XRootD cluster on several of its data servers, as those come and go."""
+class RollCall:
+    """Marks the data servers of each new XRootD cluster, and then records which of them show the marker."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._due: dict[tuple[str, str | None], float] = {}
+        self._due: dict[tuple[int, str], float] = {}
 
     async def step(self) -> None:
         now, known = time.monotonic(), self._context.db.grid.stores.values()
-        clusters = [store for store in known if is_redirector(store) and store.marker and store.can_write]
-        await asyncio.gather(*(self._spread(s) for s in clusters if self._due.get((s.url, s.marker), now) <= now))
+        clusters = [store for store in known if is_redirector(store) and (store.can_write or store.marked_at)]
+        await asyncio.gather(*(self._call(s) for s in clusters if self._due.get((s.id, s.url), now) <= now))
 
-    async def _spread(self, store: Store) -> None:
+    async def _call(self, store: Store) -> None:
+        context, rest = self._context, ROLL_EVERY
         try:
-            async for url in self._context.driver.spread_marker(store):
-                await self._context.db.run(partial(stores.note_marked, store=store, url=url))
-            self._due[store.url, store.marker] = time.monotonic() + EVERY
+            if store.marked_at:
+                roll = await context.driver.server_markers.call_roll(store)
+                if not set(roll.shown) <= set(store.marked_at) or tuple(roll.lacking) != store.unmarked:
+                    await context.db.run(partial(stores.note_servers, store=store, **roll._asdict()))
+            else:
+                await context.first_markers(context.driver.server_markers, store)
         except StorageError as error:
-            log.info("%s does not have its marker on all data servers: %s", store.name, error)
-            self._due[store.url, store.marker] = time.monotonic() + RETRY
+            log.info("%s does not show its marker on its data servers: %s", store.name, error)
+            rest = ROLL_EVERY if store.marked_at else FIRST_RETRY
+        self._due[store.id, store.url] = time.monotonic() + rest
 
 
 async def require_own_bytes(context: Context, file: File, doomed: Replica, alike: Iterable[File]) -> None:

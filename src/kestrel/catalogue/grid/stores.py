@@ -125,8 +125,9 @@ async def set_markers(tx: Tx, rows: Iterable[tuple[int, str]]) -> None:
     await tx.for_all(SQL.set_markers, rows)
 
 
-async def note_marked(tx: Tx, store: Store, url: str) -> None:
-    await tx.execute(SQL.note_marked, store.id, store.marker, [url])
+async def note_servers(tx: Tx, store: Store, marker: str, shown: list[str], lacking: list[str]) -> None:
+    """The marker's URLs at a cluster's data servers. Ignored if the store has since moved or got another marker."""
+    await tx.execute(SQL.note_servers, store.id, store.url, marker, shown, lacking)
 
 
 async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None:

@@ -1,0 +1,126 @@
+"""The marker at each data server behind a redirector. See journal/bugs/new-server-is-unguarded.md.
+
+Kestrel marks a cluster's servers once, before it writes there. A server that comes later looks the same whether it is
+new or has lost its mount, so only the site can mark it. A marker is thus older than Kestrel's files beside it.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
+
+from kestrel.model.names import incarnation_of
+from kestrel.model.stores import Store
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.redirectors import Redirectors
+from kestrel.storage.session import Session, refusal
+from kestrel.storage.tokens import url_of
+
+T = TypeVar("T")
+Lister = Callable[[Store, str], Awaitable[list[str] | None]]  # The names in the store's root at one server.
+
+
+def new_marker() -> str:
+    return f".kestrel-{secrets.token_hex(8)}"
+
+
+class Roll(NamedTuple):
+    """The marker's URLs at the servers that answered."""
+
+    marker: str
+    shown: list[str]
+    lacking: list[str]
+
+
+class ServerMarkers:
+    def __init__(self, session: Session, redirectors: Redirectors, names_at: Lister) -> None:
+        self._session, self._redirectors, self._names_at = session, redirectors, names_at
+
+    async def require(self, store: Store, root: str) -> None:
+        if store.marked_at and not await self._redirectors.find(store, store.marker or "", root):
+            message = (
+                f"{store.name} lacks its marker folder at {root}, so that server is new or has lost its mount. "
+                f"Once it has its mount, make the folder {store.marker} there."
+            )
+            raise StorageError(message, store=store.id, kind=Failure.OTHER)
+
+    async def require_beneath(self, store: Store, path: str) -> None:
+        """The file is asked for again at the end, since the mount may have returned and hidden it.
+
+        A site's own file needs no marker at a server that never had one, which may be read-only.
+        """
+        if root := await self._redirectors.find(store, path):
+            if incarnation_of(path) or url_of(store, store.marker or "", root) in store.marked_at:
+                await self.require(store, root)
+            if await self._redirectors.find(store, path, root):
+                return
+        raise StorageError(
+            f"{store.name} had {path} a moment ago, and has not now.", store=store.id, kind=Failure.OTHER
+        )
+
+    async def call_roll(self, store: Store) -> Roll:
+        marker, known = store.marker or "", store.unmarked
+        roots = await self.servers(store) | {url.removesuffix(marker) for url in known}
+        found = _answers(await _at_each(roots, lambda root: self._redirectors.find(store, marker, root)))
+        return _roll(marker, set(found), {root for root in found if found[root]})
+
+    async def mark_first(self, store: Store, roots: set[str]) -> Roll:
+        """For a cluster that has no server on record. Raises if none shows the marker in the end.
+
+        A server that lacks the root folder, or is empty beside others that are not, may have lost its mount.
+        """
+        marker = store.marker or new_marker()
+        listings = _answers(await _at_each(roots, lambda root: self._names_at(store, root)))
+        shown = {root for root, names in listings.items() if marker in (names or ())}
+        if store.marker and not shown:
+            message = f"{store.name} lacks its marker folder, so it may have lost its mount."
+            raise StorageError(message, store=store.id, kind=Failure.OTHER)
+        rooted = {root: names for root, names in listings.items() if names is not None}
+        mounted = {root for root, names in rooted.items() if any(map(_is_content, names))} or set(rooted)
+        made = await _at_each(mounted - shown, lambda root: self._make(store, marker, root))
+        shown |= {root for root in made if made[root] is None} if shown else set(_answers(made))
+        if not shown:
+            message = f"No data server of {store.name} has the store's folder, so they may lack their mounts."
+            raise StorageError(message, store=store.id, kind=Failure.MISSING)
+        return _roll(marker, roots, shown)
+
+    async def servers(self, store: Store) -> set[str]:
+        """The roots at those that the redirector names now. Raises if it names none."""
+        roots = await self._redirectors.servers_for_listing(store, "")
+        roots = roots or {await self._redirectors.server_for_new_file(store)}
+        return roots - {store.url} or roots  # The store's own URL leads to any of them.
+
+    async def _make(self, store: Store, marker: str, root: str) -> None:
+        url, headers = url_of(store, marker, root), {"Authorization": self._session.store_wide(store, "create")}
+        answer = await self._session.call(store, "MKCOL", url, headers)
+        if answer.status not in (200, 201, 405):
+            raise refusal(store, "MKCOL", url, answer)
+
+
+def _is_content(name: str) -> bool:
+    """Markers, tests and dumps may have been written to a bare mount point."""
+    return not name.startswith(".kestrel-") and name != "dumps"
+
+
+def _roll(marker: str, roots: set[str], shown: set[str]) -> Roll:
+    return Roll(marker, sorted(root + marker for root in shown), sorted(root + marker for root in roots - shown))
+
+
+async def _at_each(roots: set[str], ask: Callable[[str], Awaitable[T]]) -> dict[str, T | StorageError]:
+    """One server's failure does not keep the others from being asked."""
+
+    async def outcome(root: str) -> tuple[str, T | StorageError]:
+        try:
+            return root, await ask(root)
+        except StorageError as error:
+            return root, error
+
+    return dict(await asyncio.gather(*map(outcome, roots)))
+
+
+def _answers(outcomes: dict[str, T | StorageError]) -> dict[str, T]:
+    """Raises if there are only failures."""
+    answers = {root: one for root, one in outcomes.items() if not isinstance(one, StorageError)}
+    if not answers and (error := next((one for one in outcomes.values() if isinstance(one, StorageError)), None)):
+        raise error
+    return answers

@@ -1,0 +1,126 @@
+"""A real XRootD cluster, one of whose data servers Kestrel has not marked."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from kestrel.launcher import unprivileged
+from kestrel.launcher.certificates import Authority
+from kestrel.model.names import replica_path
+from kestrel.storage.errors import StorageError
+from tests.support.cluster import wait_until
+from tests.support.xrootd import running_xrootd_cluster
+
+pytestmark = pytest.mark.slow
+
+CLUSTER = {"grid": '[stores.HOME]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }\n'}
+
+
+@pytest.fixture(scope="module")
+def running(issuer, tmp_path_factory):
+    with running_xrootd_cluster(tmp_path_factory.mktemp("nodes"), issuer.url, issuer.identity, 3, lookup=1) as servers:
+        yield servers
+
+
+@pytest.fixture
+def sites(running):
+    for server in running:
+        shutil.rmtree(server.site.root, ignore_errors=True)
+        server.site.root.mkdir()
+        unprivileged.hand_over(server.site.root)
+    return [server.site for server in running]
+
+
+def marked(sites, marker):
+    return [(site.root / marker).is_dir() for site in sites]
+
+
+async def mark_first(driver, store):
+    return await driver.server_markers.mark_first(store, await driver.server_markers.servers(store))
+
+
+async def with_one_unmarked(driver, sites):
+    """The first server is as if it had joined since."""
+    roll = await mark_first(driver, sites[0].store)
+    (sites[0].root / roll.marker).rmdir()
+    store = replace(sites[0].store, marker=roll.marker)
+    return replace(store, marked_at=(await driver.server_markers.call_roll(store)).shown)
+
+
+@pytest.mark.parametrize("sign", ["it lacks the root folder", "the others have files"])
+async def test_a_server_that_may_lack_its_mount_when_its_store_is_added_gets_no_marker(driver, sites, sign):
+    if sign == "it lacks the root folder":
+        sites[0].root.rmdir()
+    else:
+        sites[0].plant("dumps/dump", b"")
+        for site in sites[1:]:
+            site.plant("old/file", b"physics")
+    roll = await mark_first(driver, sites[0].store)
+    assert marked(sites, roll.marker) == [False, True, True] and (len(roll.shown), len(roll.lacking)) == (2, 1)
+
+
+async def test_a_server_that_refuses_the_marker_does_not_keep_it_from_the_others(driver, sites):
+    sites[1].root.chmod(0o555)
+    roll = await mark_first(driver, sites[0].store)
+    assert marked(sites, roll.marker) == [True, False, True] and len(roll.lacking) == 1
+
+
+async def test_a_cluster_of_the_last_release_keeps_its_marker_and_every_server_with_files(driver, sites):
+    store = replace(sites[0].store, marker=".kestrel-0123456789abcdef")
+    (sites[0].root / store.marker).mkdir()
+    sites[1].plant(path := replica_path("demo", "unmarked", 1, 1), b"physics")
+    roll = await mark_first(driver, store)
+    assert roll.marker == store.marker and marked(sites, store.marker) == [True, True, False]
+    await driver.require_own_mount(replace(store, marked_at=roll.shown), path)
+
+
+async def test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked(driver, sites):
+    store = await with_one_unmarked(driver, sites)
+    sites[0].plant(ours := replica_path("demo", "ours", 2, 1), b"physics")
+    sites[0].plant("old/theirs", b"physics")
+    await driver.require_own_mount(store, "old/theirs")
+    with pytest.raises(StorageError, match="is new or has lost its mount"):
+        await driver.require_own_mount(store, ours)
+
+
+async def test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen(driver, sites):
+    async def physics():
+        yield b"physics"
+
+    store = await with_one_unmarked(driver, sites)
+    (sites[1].root / store.marker).rmdir()
+    for number in range(6):
+        await driver.put(store, f"put/{number}", 7, physics)
+        await driver.copy(store, f"put/{number}", store, f"copied/{number}")
+    assert len({(await driver.place_for_upload(store)).url for _ in range(20)}) == 1
+    assert [len(list(site.root.rglob("[0-9]"))) for site in sites] == [0, 0, 12] and not any(sites[0].root.iterdir())
+
+
+def test_a_server_that_joins_takes_files_only_once_the_site_has_marked_it(cluster, tmp_path):
+    def send(dataset):
+        (folder := tmp_path / dataset).mkdir()
+        for number in range(20):
+            (folder / f"{dataset}-{number}").write_text(str(number))
+        cluster.cli("upload", folder, "--to", "HOME", "--dataset", f"demo:{dataset}")
+        cluster.cli("rule", "add", f"demo:{dataset}", "--where", "CLUSTER", "--wait", timeout=300)
+        return list(new.site.root.glob("demo/*/*"))
+
+    def complaints():
+        return [one for one in cluster.json("status", check=False)["problems"] if one["kind"] == "server_unmarked"]
+
+    def is_reported():
+        cluster.kill("verifier")  # The next one calls the roll at once.
+        return wait_until(complaints, 120, every=1)
+
+    identity = Authority(cluster.directory.authority(cluster.directory.identity)).issue(tmp_path / "tls")
+    with running_xrootd_cluster(tmp_path / "xrootd", cluster.url, identity, lookup=1) as (old, new):
+        new.stop()
+        cluster.cli("store", "add", "CLUSTER", "--url", old.site.store.url, "--kind", "xrootd-cluster")
+        cluster.cli("store", "test", "CLUSTER", timeout=300)  # It need not wait for the verifier to make the marker.
+        [marker] = [row["marker"] for row in cluster.sql("SELECT marker FROM stores WHERE name = 'CLUSTER'")]
+        new.start()
+        assert not send("before") and marker in is_reported()[0]["cases"][0]["detail"]
+        (new.site.root / marker).mkdir()
+        turns = iter(range(1000))
+        wait_until(lambda: send(f"after{next(turns)}"), 120)
