@@ -5,13 +5,14 @@ from contextlib import suppress
 
 import pytest
 
+from kestrel.catalogue.grid import stores
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
 from kestrel.daemons import reaper, verifier
 from kestrel.model.errors import Duplicate
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
-from kestrel.verification import overlaps
+from kestrel.verification import nesting, overlaps
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, sql
 
@@ -268,6 +269,34 @@ async def test_a_store_on_the_storage_of_another_is_switched_off(rig, how):
         if how == "switched on again":
             await change_store(rig, "B", can_read=True)
             assert await eventually(switched_off, 20) == [("B",)]
+
+
+@pytest.mark.parametrize("folder", ["inner", "groups/2024/disk", "test/inner"])
+async def test_so_is_one_in_a_folder_that_its_url_does_not_name(rig, folder):
+    alias(rig, "B", rig.sites["A"].root / folder)
+    async with rig.running(verifier):
+        off = await eventually(lambda: sql(rig, "SELECT name FROM stores WHERE NOT can_write"), 20)
+    assert off == [("B",)]
+
+
+async def test_the_search_spares_kestrels_folders_and_ends_in_a_loop_of_links(rig, monkeypatch):
+    file = await rig.upload("f", "A")
+    (rig.sites["C"].root / "loop").symlink_to(".")
+    monkeypatch.setattr(nesting, "BUDGET", 10)
+    listed, list_folder = [], rig.context.driver.list_folder
+    monkeypatch.setattr(
+        rig.context.driver, "list_folder", lambda *at: listed.append((at[0].name, at[1])) or list_folder(*at)
+    )
+    await nesting.Search(rig.context).step()
+    assert [folder for store, folder in listed if store == "A"] == ["", f"{file.scope}/"] and len(listed) <= 13
+    assert not await sql(rig, "SELECT FROM stores WHERE NOT can_write")
+
+
+async def test_two_surveys_that_disagree_leave_one_name_in_use(rig):
+    first, second = rig.store("A"), rig.store("B")
+    await rig.db.run(lambda tx: stores.switch_off_twins(tx, [(second, first)]))
+    await rig.db.run(lambda tx: stores.switch_off_twins(tx, [(first, second)]))
+    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_write") == [("B",)]
 
 
 async def test_only_a_store_that_was_down_is_looked_at_again(rig, monkeypatch):

@@ -23,6 +23,7 @@ from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import RollCall, mark_new_stores
+from kestrel.verification.nesting import Search
 from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
@@ -279,6 +280,7 @@ async def main(context: Context) -> None:
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(RollCall(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
+        context.repeat(Search(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

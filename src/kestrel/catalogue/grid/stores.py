@@ -131,11 +131,16 @@ async def note_servers(tx: Tx, store: Store, marker: str, shown: list[str], lack
 
 
 async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None:
-    """The first of each pair was found on the storage of the second. One that has moved since is left alone."""
+    """The first of each pair was found on the storage of the second. One that has moved since is left alone.
+
+    So is one whose twin is off already: two surveys may disagree on which is to give way.
+    """
     now = await hold(tx)
     for twin, other in twins:
         unmoved = all(now.get(store.name, store).url == store.url for store in (twin, other))
-        if unmoved and await tx.value(SQL.switch_off, twin.id):
+        kept = now.get(other.name)
+        in_use = kept and (kept.can_read or kept.can_write or kept.can_delete)
+        if unmoved and in_use and await tx.value(SQL.switch_off, twin.id):
             detail = f"It shows the same storage as {other.name}, so it is switched off."
             tx.events.append(Event("store.overlapping", store=twin.id, detail=detail))
 
