@@ -25,7 +25,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KW6 | Sentences are misread | Four more were found and fixed. Then none of 110 new ones, by a model that had not seen the grammar, was misread |
 | KW7 | Event ids repeat after two restores | True only above a mean of 7,800 batches a second between two restores. Not run |
 | KW8 | A removed rule is remade | See [its page](bugs/KW8-waiting-match-remakes-rule.md) |
-| KW9 | Twin stores without markers | [Shown, and open](bugs/KW9-unmarked-twins.md) |
+| KW9 | Twin stores without markers | [Partly fixed](bugs/KW9-unmarked-twins.md) |
 | KW10 | Like rules differ | [Fixed](bugs/KW10-same-rules-differ.md) |
 | KW11 | The status knows no certificate or disk | A missing feature, which the manual states. Not built |
 | KW12 | Three drivers have met only stand-ins | Still so, and the README says it |
