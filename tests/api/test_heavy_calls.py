@@ -2,6 +2,7 @@
 
 import json
 import resource
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -15,7 +16,7 @@ from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
-from kestrel.api.merging import MOST_MERGED
+from kestrel.api.merging import MOST_MERGED, SHARED_FOR
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
 from tests.support.api import WAITING, locked, running_api
 from tests.support.cluster import wait_until
@@ -129,6 +130,20 @@ def test_an_item_that_waits_for_a_lock_does_not_take_its_batch_with_it(root, cat
             other.ok("POST", f"/dids/light.batch/free{number}", dataset, timeout=15)
         blocker.rollback()
         assert sorted(connection.getresponse().status for connection in stuck) == [201, 409, 409, 409]
+
+
+def test_a_call_whose_batch_was_broken_up_is_done_in_one_transaction(root, catalogue_url):
+    """One for each of its files would leave a backlog far longer than the stall that caused it."""
+    assert root("POST", "/v1/apply", {"grid": '[stores.STALL]\nurl = "https://127.0.0.1:1/stall"'}).ok
+    root.ok("POST", "/accounts/root/limits/global/STALL", {"bytes": -1})
+    files = [{"did": f"s:stalled{number}", "bytes": 1, "adler32": "00010001"} for number in range(20)]
+    with psycopg.connect(catalogue_url, autocommit=True) as watcher, ExitStack() as calls:
+        with locked(catalogue_url, "scopes"):
+            call = calls.enter_context(sent(root, Heavy("POST", "/v1/uploads", {"store": "STALL", "files": files})))
+            wait_until(lambda: waiting(catalogue_url))
+            time.sleep(SHARED_FOR + 0.5)
+        assert [one["error"] for one in json.load(call.getresponse())] == [None] * len(files)
+        assert watcher.execute("SELECT DISTINCT xmin::text FROM dids WHERE name LIKE 'stalled%'").rowcount == 1
 
 
 def test_numbered_calls_share_transactions_too(root, catalogue_url):
