@@ -23,6 +23,7 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 31001 | `92ee48c` | As before, with both mended | 80 | 67,845 | 20 | No breach. The moment was in a downtime of DISK4, and all 803 files that were only there were listed |
 | 28101 | `6cad057` | 150 s, K = 0.6 | 86 | 72,965 | 0 | No breach |
 | 92002 | `6cad057` | 335 s, K = 1, wide | 199 | 196,921 | 68 | No breach. The moment was in a downtime of DISK0 |
+| 41001 | `c42163e` | 335 s, K = 1, the other guess | 203 | 195,856 | 0 | No breach |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
@@ -46,14 +47,14 @@ Seed 31001 failed for two reasons.
   The test's operator also makes lost changes to stores again, as the manual's first step says. A downtime among them is still a breach, and an unlisted file is told with its cause.
 - One `replica.deleted` had no deletion in the record. A copy had been written to a bare mount point, was not listed, and was deleted there in a later spell.
   The store's own log had both, but the record left out what happens on a bare mount point. It now has that. Such a deletion counts only if it removed something,
-  and such a write is a use of its path, and still no copy at the store. No later run had such a deletion, so only planted cases have tried this.
+  and such a write is a use of its path, and still no copy at the store. The last run of 41001 had one such deletion.
 
 We infer that the failure of 41001 was that downtime too, and cannot prove it, since a seed does not fix when the downtimes fall. About half of all moments lie in one.
-A look-up then gives just what was seen, a file with no state at all. All 2,165 files were at one store, and 16 to 20% of the files of later runs were only at DISK1, which is about as many.
+A look-up then gives just what was seen, a file with no state at all. All 2,165 files were at one store, and would be about 18% of a run of that size. In the five later runs, 11 to 20% were only at DISK1.
 
 The calls that were never answered in the later runs changed no verdict. We read their tries, and found no one cause in Kestrel.
 - Under 41001 and 31001, 31 of 36 were write-offs. One needs the catalogue, then the store, then the catalogue again, all within the 4 s of a try. Each such minute had a failover,
-  faults of both service machines and cuts from the stores, and even the making of a dataset took 2 to 12 s in the median.
+  faults of both service machines and cuts from the stores, and even the making of a dataset took up to 12 s in the median.
 - Under 92002 they were writes of every kind, all from one client, which had 650 to 1,600 calls open, and 100 connections to each server. The other client had about as many, and lost none.
   The median write took 4 to 14 s for three minutes, at a load of 80. About half of each such call's tries timed out, and most of the rest met a server that was down or refused.
 
