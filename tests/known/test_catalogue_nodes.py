@@ -1,5 +1,6 @@
 """Open bugs of the replicated catalogue and its backup."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 
 import psycopg
@@ -45,6 +46,34 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
         away.close()
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="upgrade-needs-last-machine")
+def test_the_first_two_nodes_are_enough_after_they_were_stopped_as_the_last_release_does_it(start_cluster):
+    first, second, last = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
+    for node, successor, standby in ((first, second, last), (second, last, None)):
+        cluster.cli("stop", node)
+        wait_until(lambda roles=(successor, standby): ((view := nodes.view()).last_primary, view.synchronous) == roles)
+    cluster.cli("stop", last)
+    cluster.cli("start", first, second, check=False)
+    if not takes_writes(cluster):
+        pytest.fail("They wait for the third.")
+
+
+@pytest.mark.xfail(raises=FAILS, reason="half-cut-primary-keeps-lead")
+def test_a_primary_that_feeds_neither_standby_is_replaced_although_none_is_named(start_cluster):
+    primary, *standbys = (nodes := Nodes(cluster := start_cluster(**CLUSTER))).settle()
+    with cluster.held(*standbys), psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
+        wait_until(lambda: not nodes.view().synchronous)
+        rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+        rules.write_text(f"hostssl replication all all reject\n{rules.read_text()}")
+        admin.execute("SELECT pg_reload_conf()")
+    with ThreadPoolExecutor(1) as thread:
+        written = thread.submit(cluster.sql, "SELECT pg_logical_emit_message(true, '', '')")
+        stuck = wait([written], 60).not_done
+        cluster.kill(primary)  # That ends the commit's wait.
+    if stuck:
+        pytest.fail("Nobody takes over.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="KL9-long-failure-leaves-gap")

@@ -4,18 +4,20 @@ import os
 import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
 from kestrel.launcher.deployment import deploy
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import free_ports
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ROLES
 from tests.support.cluster import Cluster, wait_until
+from tests.support.nodes import Nodes
 from tests.support.traffic import GRID, Traffic
 
 MACHINES = """
@@ -165,6 +167,27 @@ def test_the_cluster_works_on_without_its_primary_and_one_api_machine(tmp_path):
     finally:
         for machine in machines.values():
             machine.stop()
+
+
+@pytest.mark.slow
+def test_any_two_machines_are_enough_after_one_was_stopped_after_another(tmp_path):
+    """Each stop is a failover, and the last node would be left as the only one that may lead."""
+    home = write(tmp_path, MACHINES + some_ports())
+    machines = dict(zip(NODE_NAMES, (Cluster(home.machine(f"127.0.0.{n}").root) for n in (11, 12, 13)), strict=True))
+    with ThreadPoolExecutor(3) as threads:
+        try:
+            list(threads.map(Cluster.start, machines.values()))
+            first, second, last = (machines[name] for name in Nodes(machines[NODE_NAMES[0]]).settle())
+            first.sql("CREATE TABLE acknowledged ()")
+            first.stop()
+            second.stop()
+            last.stop()
+            starts = [threads.submit(machine.start) for machine in (first, second)]
+            assert not wait(starts, 120).not_done, "they wait for the third"
+            first.sql("INSERT INTO acknowledged DEFAULT VALUES")
+        finally:
+            with ThreadPoolExecutor(3) as others:
+                list(others.map(Cluster.stop, machines.values()))
 
 
 def test_the_example_is_a_valid_cluster_file(tmp_path):

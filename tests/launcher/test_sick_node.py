@@ -41,6 +41,23 @@ async def test_a_primary_hands_over_to_the_standby_that_the_api_reaches(cluster)
 
 
 @pytest.mark.slow
+def test_a_primary_whose_wal_reaches_neither_standby_hands_over(cluster):
+    primary, standby, _ = (nodes := Nodes(cluster)).settle()
+    rules = cluster.directory.postgres_data(primary) / "pg_hba.conf"
+    allowing = rules.read_text()
+    with Probe(cluster.database_url) as probe, psycopg.connect(nodes.admin_url(primary), autocommit=True) as admin:
+        probe.wait_for_writes()
+        rules.write_text(f"hostssl replication all all reject\n{allowing}")
+        admin.execute("SELECT pg_reload_conf(), pg_sleep(0.5)")
+        admin.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_replication")
+        cluster.wait_until(lambda: cluster.primary() == standby)
+        rules.write_text(allowing)
+        probe.wait_for_writes()
+    assert not probe.lost() and not probe.stale_reads
+    assert "its WAL reaches neither" in cluster.log(f"{primary}-watchdog")
+
+
+@pytest.mark.slow
 async def test_a_cluster_that_was_founded_earlier_comes_to_keep_an_absent_standbys_slot(cluster):
     node = node_of(cluster, cluster.primary())
     async with node.session() as session:

@@ -1,6 +1,14 @@
 import pytest
 
-from kestrel.decisions.fitness import BEAT, DiskSample, DiskTrend, NodeReport, can_carry_on, flaw_of_primary
+from kestrel.decisions.fitness import (
+    BEAT,
+    DiskSample,
+    DiskTrend,
+    NodeReport,
+    can_carry_on,
+    count_unfed,
+    flaw_of_primary,
+)
 
 PATIENCE = 12
 
@@ -63,3 +71,30 @@ def test_a_primary_hands_over_only_to_a_standby_that_far_more_machines_reach(pri
 )
 def test_a_primary_hands_over_if_both_standbys_agree_that_its_clock_is_wrong(clocks, hands_over):
     assert bool(flaw_of_primary(*(node(clock=clock) for clock in clocks))) == hands_over
+
+
+def test_a_primary_that_is_cut_from_the_spare_too_takes_its_standbys_word_for_that():
+    standby = node("api@a")._replace(vouches=True)
+    assert can_carry_on([standby, None]) and flaw_of_primary(node(), standby, None)
+    assert not can_carry_on([standby, node(quick=False)])
+    assert not flaw_of_primary(node("api@a"), standby._replace(clock_ahead=600), None)
+
+
+@pytest.mark.parametrize(
+    ("standby", "spare", "hands_over"),
+    [
+        ((5, 5, 5), (4, 4, 4), True),
+        ((5, 5, 5), (5, 5, 6), False),
+        ((5, 6, 6), (5, 5, 5), False),
+        ((9, 9, 9),) * 2 + (False,),
+    ],
+)
+def test_a_primary_hands_over_if_its_wal_reaches_neither_standby(standby, spare, hands_over):
+    def after(positions, report=None):
+        for position in positions:
+            report = node()._replace(has_room=True, position=position, unfed=count_unfed(report, position, own))
+        return report
+
+    own = node()._replace(position=9)
+    assert bool(flaw_of_primary(own, after(standby), after(spare))) == hands_over
+    assert not flaw_of_primary(own, after(standby)._replace(has_room=False), after(spare))

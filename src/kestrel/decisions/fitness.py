@@ -12,6 +12,8 @@ SLOW_SYNC = 0.2  # Seconds. A commit waits for two syncs, and a call for several
 # A second. One spinning disk does more, so a disk that does as much is busy, and the next primary's would be too.
 BUSY_OPERATIONS, BUSY_BYTES = 100, 8 << 20
 WRONG_CLOCK = 10.0  # Seconds.
+UNFED_REPORTS = 2
+FEEDS_NOBODY = "both standbys answer, but its WAL reaches neither"
 LAG = 5.0  # Seconds. A standby that is silent for as long is dropped too.
 
 
@@ -71,17 +73,30 @@ class NodeReport(NamedTuple):
     clock_ahead: float  # Of the asker's, in seconds.
     callers: Collection[str]  # As "role@machine": the processes that have just reached it.
     has_room: bool = False  # On its disk, by the word of its watchdog.
+    vouches: bool = False  # Its watchdog reaches all three nodes, and their disks are quick.
+    position: int = 0  # The end of the WAL on its disk.
+    unfed: int = 0  # The reports in a row in which that has not moved, although the asker had more.
 
 
 def can_carry_on(others: Sequence[NodeReport | None]) -> bool:
-    return all(other and other.quick_disk for other in others)
+    """For one that is out of reach, the other's word will do."""
+    vouched = any(other and other.vouches for other in others)
+    return all(other.quick_disk if other else vouched for other in others)
 
 
-def flaw_of_primary(own: NodeReport, successor: NodeReport, spare: NodeReport) -> str | None:
+def count_unfed(before: NodeReport | None, position: int, own: NodeReport | None) -> int:
+    return before.unfed + 1 if before and own and before.position == position < own.position else 0
+
+
+def flaw_of_primary(own: NodeReport, successor: NodeReport, spare: NodeReport | None) -> str | None:
     """What a failover would mend. Since the successor must be better, the lead cannot pass back and forth."""
     here, there = (Counter(caller.partition("@")[0] for caller in each.callers) for each in (own, successor))
     if here <= there and (roles := [role for role in sorted(there) if 2 * here[role] <= there[role]]):
         return f"half or more of the machines that run the {roles[0]} reach its standby, but not it"
+    if not spare:
+        return None
+    if successor.has_room and min(successor.unfed, spare.unfed) >= UNFED_REPORTS:
+        return FEEDS_NOBODY
     error = own.clock_ahead - successor.clock_ahead
     if abs(error) > WRONG_CLOCK and abs(successor.clock_ahead - spare.clock_ahead) < WRONG_CLOCK / 2:
         return f"its clock differs from both standbys' by {error:+.0f} s"

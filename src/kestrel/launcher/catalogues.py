@@ -11,7 +11,7 @@ import msgspec
 from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import etcd, odometer, patroni
+from kestrel.launcher.ha import etcd, health, odometer, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Address, Node, program_name, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
@@ -140,7 +140,15 @@ class Replicated(Catalogue):
             manager = Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)
             managers.append(replace(manager, outlasts_failures=node.file("joined").exists()))  # Two can serve.
             watchdogs.append(Program("watchdog", program_name(name, "watchdog"), watch))
+        if len(self.hosted) < len(self.group):
+            # Stages stop in reverse. If another machine is down, etcd then has no majority when Patroni leaves, so
+            # the last node cannot make itself the only one that may lead.
+            return [managers, members, watchdogs]
         return [members, managers, watchdogs]
+
+    async def prepare_to_stop(self, directory: Directory) -> None:
+        if 0 < len(self.hosted) < len(self.group):
+            await health.let_standby_be_named(self.node(directory, self.hosted[0]))
 
     async def primary(self, directory: Directory) -> str | None:
         """The holder of the lease, once it has been promoted. Without etcd, a node here that runs as a primary."""

@@ -50,6 +50,8 @@ class Machine:
                 supervisor.declare_ready()
                 on_ready()
                 await stopped
+                if isinstance(catalogue, Replicated):
+                    await catalogue.prepare_to_stop(self._directory)
         finally:
             clear_leftovers(self._directory, self._plan)
 

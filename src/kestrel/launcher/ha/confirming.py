@@ -23,6 +23,7 @@ _NOBODY = "nobody"
 _SETTING = "synchronous_standby_names"
 _ANY = (None, "", "*")
 _GLANCE = 0.05  # Seconds between looks for a follower, while no commit can be confirmed.
+_MOURNING = 10.0  # Seconds for which a primary with no standby at all leaves the last one's name in etcd.
 # No other receiver of WAL could ever take over.
 _FOLLOWERS = f"""SELECT pid, quote_ident(r.application_name)
     FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
@@ -33,6 +34,7 @@ _FOLLOWERS = f"""SELECT pid, quote_ident(r.application_name)
 
 _parameters, _name = ConfigHandler.get_server_parameters, ConfigHandler.set_synchronous_standby_names
 _standbys, _watch = Postgresql.pg_stat_replication, Ha.watch
+_choose = Ha.process_sync_replication
 _trend = StandbyTrend()
 
 
@@ -40,6 +42,7 @@ def install() -> None:
     ConfigHandler.get_server_parameters = _fenced_parameters
     ConfigHandler.set_synchronous_standby_names = _name_some_follower
     Postgresql.pg_stat_replication = _only_followers
+    Ha.process_sync_replication = _choose_unless_just_left_alone
     Ha.watch = _watch_for_a_follower
 
 
@@ -71,6 +74,15 @@ def _only_followers(server: Postgresql) -> Any:
     standbys = [each for each in standbys if each["pid"] in followers and each["flush_lsn"]]
     behind = _trend.laggards(time.monotonic(), {each["pid"]: each["flush_lsn"] for each in standbys})
     return [each | {"sync_state": "async"} if each["pid"] in behind else each for each in standbys]
+
+
+def _choose_unless_just_left_alone(ha: Ha) -> None:
+    """The fault may be the primary's own. Its standby still holds every write, and can take over while it is named."""
+    server, sync, now = ha.state_handler, ha.cluster.sync, time.monotonic()
+    alone = sync.leader_matches(server.name) and sync.voters and not server.pg_stat_replication()
+    ha.alone_since = (getattr(ha, "alone_since", None) or now) if alone else None
+    if not alone or now - ha.alone_since > _MOURNING:
+        _choose(ha)
 
 
 def _watch_for_a_follower(ha: Ha, timeout: float) -> Any:

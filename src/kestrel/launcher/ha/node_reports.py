@@ -7,14 +7,14 @@ from contextlib import suppress
 
 import asyncpg
 
-from kestrel.decisions.fitness import NodeReport
+from kestrel.decisions.fitness import NodeReport, count_unfed
 from kestrel.launcher.ha.node import Address, Node
 from kestrel.model.node import ROLES
 
 _EVERY = 0.5
 _PATIENCE = 2.0
 # A watchdog tells the others of its disk through the name of its connection to its own server.
-_NAME, _QUICK, _ROOMY = "watchdog", ", quick disk", ", with room"
+_NAME, _QUICK, _VOUCHES, _ROOMY = "watchdog", ", quick disk", ", as all have", ", with room"
 _REPORT = f"""SELECT coalesce(bool_or(application_name LIKE '{_NAME}{_QUICK}%'), false),
     NOT pg_is_in_recovery() OR EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
     extract(epoch FROM now())::float8,
@@ -23,6 +23,8 @@ _REPORT = f"""SELECT coalesce(bool_or(application_name LIKE '{_NAME}{_QUICK}%'),
             OR state = 'active' AND wait_event_type IS DISTINCT FROM 'Client')
     ), '{{}}'),
     coalesce(bool_or(application_name LIKE '{_NAME}%{_ROOMY}'), false),
+    coalesce(bool_or(application_name LIKE '{_NAME}%{_VOUCHES}%'), false),
+    coalesce(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() ELSE pg_current_wal_flush_lsn() END, '0/0'),
     set_config('application_name', $2, false)
     FROM pg_stat_activity"""
 
@@ -51,6 +53,10 @@ class NodeReports:
     async def _ask(self, connection: asyncpg.Connection, address: Address) -> NodeReport:
         name = _NAME
         if address == self._node.address:
-            name += _QUICK * self._quick_disk() + _ROOMY * (not self._node.disk_is_full)
-        [(quick, replicating, now, callers, room, _)] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
-        return NodeReport(quick, replicating, now - time.time(), callers, room)
+            all_quick = sum(each.quick_disk for each in self.latest.values()) == len(self._node.group)
+            name += _QUICK * self._quick_disk() + _VOUCHES * all_quick + _ROOMY * (not self._node.disk_is_full)
+        own = self.latest.get(self._node.name)
+        [row] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
+        quick, replicating, now, callers, room, vouches, position, _ = row
+        unfed = count_unfed(self.latest.get(address.name), position, own)
+        return NodeReport(quick, replicating, now - time.time(), callers, room, vouches, position, unfed)

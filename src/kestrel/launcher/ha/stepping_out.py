@@ -14,7 +14,7 @@ from datetime import timedelta
 
 import psutil
 
-from kestrel.decisions.fitness import BEAT, DiskTrend, can_carry_on, flaw_of_primary
+from kestrel.decisions.fitness import BEAT, FEEDS_NOBODY, DiskTrend, can_carry_on, flaw_of_primary
 from kestrel.launcher import roster
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.disk_probe import DiskProbe
@@ -74,7 +74,8 @@ class SteppingOut:
                 rest = _FIRST_REST if self._beats - back_at > _FORGIVEN_AFTER else min(2 * rest, _LONGEST_REST)
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 for role, process in self._processes.items():
-                    if process and (role != "etcd" or reason == _SICK_DISK):  # A slow leader holds up all of etcd.
+                    # A leader with a slow disk or a bad link holds up all of etcd.
+                    if process and (role != "etcd" or reason in (_SICK_DISK, FEEDS_NOBODY)):
                         roster.kill(process)
                 await asyncio.gather(
                     asyncio.to_thread(log.warning, "%s steps out, because %s.", self._node.name, reason),
@@ -91,9 +92,10 @@ class SteppingOut:
         self._beats += 1
         self._disk.note(self._probe.sample())
         others = [self.reports.latest.get(other.name) for other in self._node.others]
-        if all(other and other.replicating for other in others):
+        able = can_carry_on(others)
+        if all(other.replicating if other else able for other in others):
             self._replicating_at = self._beats
-        return can_carry_on(others)
+        return able
 
     async def _await_reason(self) -> str:
         flawed = 0
@@ -112,8 +114,8 @@ class SteppingOut:
     def _flaw_as_primary(self, view: View) -> str | None:
         reports = dict(self.reports.latest)
         own, successor = reports.pop(self._node.name, None), reports.pop(view.synchronous or "", None)
-        if view.leader == self._node.name and own and successor and reports:
-            return flaw_of_primary(own, successor, *reports.values())
+        if view.last_primary == self._node.name and own and successor:  # It takes back a lease that was ended.
+            return flaw_of_primary(own, successor, next(iter(reports.values()), None))
         return None
 
     async def _give_up_lease(self) -> None:
