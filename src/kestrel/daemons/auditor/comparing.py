@@ -66,23 +66,39 @@ class Comparison:
     def close(self) -> None:
         """Waits for the threads of cancelled tasks, since DuckDB refuses to close what is in use."""
         with self._turn:
-            for connection in (self._db, *self._busy):
-                connection.interrupt()
-            self._turn.wait_for(lambda: not self._busy)
+            while self._busy:  # An interruption that comes between two statements is lost.
+                for cursor in self._busy:
+                    cursor.interrupt()
+                self._turn.wait(0.05)
             self._db.close()
 
     @contextmanager
     def _cursor(self) -> Iterator[duckdb.DuckDBPyConnection]:
         """The two sides are added by two threads at once, and a connection takes one call at a time."""
+        with self._new_cursor() as cursor, self._using(cursor):
+            yield cursor
+
+    @contextmanager
+    def _new_cursor(self) -> Iterator[duckdb.DuckDBPyConnection]:
         with self._turn:
-            self._busy.append(cursor := self._db.cursor())
+            cursor = self._db.cursor()
         try:
             yield cursor
         finally:
             with self._turn:
+                cursor.close()
+
+    @contextmanager
+    def _using(self, cursor: duckdb.DuckDBPyConnection) -> Iterator[None]:
+        """Every statement runs inside this, so that `close` can end it."""
+        with self._turn:
+            self._busy.append(cursor)
+        try:
+            yield
+        finally:
+            with self._turn:
                 self._busy.remove(cursor)
                 self._turn.notify_all()
-                cursor.close()
 
     def first_paths(self, reader: DumpReader) -> list[str]:
         (lines := self._folder / "head").write_bytes(reader.first_lines + b"\n")
@@ -127,19 +143,20 @@ class Comparison:
         csv.unlink()
 
     def compare(self) -> Counts:
-        for side in ("dump", "replicas"):
-            self._db.read_parquet(str(self._folder / f"{side}-*.parquet")).filter("key IS NOT NULL").create_view(side)
-        self._db.execute("""
+        with self._cursor() as cursor:
+            for side in ("dump", "replicas"):
+                cursor.read_parquet(str(self._folder / f"{side}-*.parquet")).filter("key IS NOT NULL").create_view(side)
+        self._rows("""
             CREATE TABLE odd AS
             SELECT d.key, r.file, r.expected AND d.bytes <> r.bytes AS other_size,
                 r.expected AND d.adler32 <> r.adler32 AS other_checksum
             FROM (SELECT key, bytes, adler32 FROM dump) d FULL JOIN replicas r ON d.key = r.key
             WHERE r.key IS NULL OR r.expected AND (d.key IS NULL OR d.bytes <> r.bytes OR d.adler32 <> r.adler32)""")
-        [(files, unlisted_lines, *others)] = self._db.execute("""
+        [(files, unlisted_lines, *others)] = self._rows("""
             SELECT (SELECT count(*) FROM dump), count() FILTER (file IS NULL), count() FILTER (key IS NULL),
                 count(DISTINCT key) FILTER (file IS NULL),
                 count(DISTINCT file) FILTER (other_size), count(DISTINCT file) FILTER (other_checksum)
-            FROM odd""").fetchall()
+            FROM odd""")
         return Counts(files, files - unlisted_lines, *others)
 
     def missing(self, at_most: int | None = None) -> Iterator[list[int]]:
@@ -154,7 +171,7 @@ class Comparison:
 
     def newest_shown(self) -> datetime | None:
         """When the newest replica was verified that the dump lists and that Kestrel wrote."""
-        [(seconds,)] = self._db.execute("SELECT max(written) FROM dump JOIN replicas USING (key)").fetchall()
+        [(seconds,)] = self._rows("SELECT max(written) FROM dump JOIN replicas USING (key)")
         return None if seconds is None else datetime.fromtimestamp(seconds, UTC)
 
     def unlisted(self) -> Iterator[list[str]]:
@@ -167,8 +184,16 @@ class Comparison:
                 f"COPY ({query}) TO $target (FORMAT parquet, COMPRESSION lz4)", parameters | {"target": target}
             )
 
+    def _rows(self, query: str) -> list[tuple[Any, ...]]:
+        with self._cursor() as cursor:
+            return cursor.execute(query).fetchall()
+
     def _pages(self, query: str) -> Iterator[list[Any]]:
-        with self._db.cursor() as cursor:
-            cursor.execute(query)
-            while rows := cursor.fetchmany(PAGE):
+        """It is not in use between two pages, since nobody may ask for the next."""
+        with self._new_cursor() as cursor:
+            with self._using(cursor):
+                rows = cursor.execute(query).fetchmany(PAGE)
+            while rows:
                 yield [row[0] for row in rows]
+                with self._using(cursor):
+                    rows = cursor.fetchmany(PAGE)
