@@ -160,6 +160,21 @@ def test_an_edit_that_keeps_the_adler32_is_refused_when_it_is_registered_after_i
     assert replicas(mei, path)["rses"].keys() == {"GENEVA_DISK"}
 
 
+@pytest.mark.parametrize("known", [False, True])
+def test_an_upload_that_is_registered_afterwards_is_told_that_its_store_is_closed(cluster, mei, new_file, known):
+    path = new_file()
+    if known:
+        mei.upload([item(path)])
+    cluster.cli("store", "set", "CHICAGO_DISK", "--no-write")
+    try:
+        with pytest.raises(RucioError, match="CHICAGO_DISK is not open for writing"):
+            mei.upload([item(path, rse="CHICAGO_DISK", register_after_upload=True)], ignore_availability=True)
+        with pytest.raises(RucioError, match="^ReplicaNotFound" if known else "^DataIdentifierNotFound"):
+            mei.lfns2pfns("CHICAGO_DISK", [f"mei:{path.name}"])
+    finally:
+        cluster.cli("store", "set", "CHICAGO_DISK", "--write")
+
+
 def test_a_checksum_without_its_leading_zeros_is_the_same_checksum(cluster, mei, new_file):
     path = new_file(b"a")
     mei.add_replicas("GENEVA_DISK", [did(path) | {"bytes": 1, "adler32": "620062", "state": "C"}])

@@ -2,6 +2,9 @@
 
 import time
 
+import pytest
+
+from kestrel.model.errors import ReplicaNotFound
 from tests.scenarios.test_payers import CLUSTER, finish, put, start
 
 __all__ = ["CLUSTER"]
@@ -18,9 +21,14 @@ def test_an_upload_that_has_moved_on_has_succeeded_and_a_later_one_that_failed_h
     cluster.cli("rule", "add", "demo:f", "one copy at MOODY")
     cluster.wait_until(lambda: not rows())
     assert finish(client, passed) == "available"
+    claim = {"rse": "HOME", "files": [{"scope": "demo", "name": "f", "state": "A"}]}  # As Rucio's client does.
+    client.put("/replicas", claim)
 
     cluster.cli("settings", "set", "upload.window=1s")
     time.sleep(1)  # An attempt's id has its start to the second.
-    unwritten = start(client, "demo:f", b"physics")
+    with cluster.held("verifier"):
+        unwritten = start(client, "demo:f", b"physics")
+        with pytest.raises(ReplicaNotFound, match="has not arrived"):
+            client.put("/replicas", claim)
     cluster.wait_until(lambda: not rows())
     assert finish(client, unwritten) == "failed"
