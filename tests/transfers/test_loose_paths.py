@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -11,12 +12,15 @@ from kestrel.catalogue.copies import files, loose_paths
 from kestrel.catalogue.lifecycle import early_paths, uploads
 from kestrel.daemons import mover, reaper
 from kestrel.decisions import transitions
+from kestrel.decisions.upload_copies import LEASE
 from kestrel.model.files import ReplicaState
 from kestrel.net.clock import clock
-from kestrel.storage import third_party
+from kestrel.storage import driver, third_party
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.session import TOKEN_LIFE
+from kestrel.verification import scratch
+from kestrel.verification.scratch import Scratches
 from kestrel.verification.sweeper import sweep
 from tests.support.rig import did
 
@@ -129,3 +133,49 @@ async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its
         await rig.until_true(done.is_set)
     await sweep_now(rig)
     assert not rig.files_at("B")
+
+
+@pytest.mark.parametrize("relay", [False, True])
+async def test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch, relay):
+    """Its maker is paused once it has the path, which is then deleted and watched to the end."""
+    rig = await start()
+    file, upload = await rig.start_upload("f", "A", b"physics")
+    own = rig.sites["A"].plant(file.path(upload), b"physics")
+    scratches = Scratches(rig.context)
+    write = scratches._relay if relay else scratches._pull
+
+    async def paused(file, upload, copy):
+        await rig.db.run(partial(forget, copy))
+        pause = (await rig.value("SELECT until - now() FROM loose_paths") + LEASE).total_seconds() - TOKEN_LIFE + 1
+        for module in (third_party, driver):
+            monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + pause), raising=False)
+        await write(file, upload, copy)
+
+    async def forget(copy, tx):
+        async with files.hold(tx, [file.id]) as held:
+            loose_paths.watch_forgotten(tx, held[file.id], copy, timedelta())
+            held[file.id].forget(copy)
+
+    scratches._relay = scratches._pull = paused
+    with pytest.raises(StorageError, match="held up"):
+        await scratches.copy_upload(file, upload, relay=relay)
+    assert rig.files_at("A") == [own]
+
+
+async def test_a_scratch_copy_that_waits_long_for_its_turn_is_sent_if_its_row_is_kept(start, monkeypatch):
+    rig = await start()
+    file, upload = await rig.start_upload("f", "A", b"physics")
+    rig.sites["A"].plant(file.path(upload), b"physics")
+    scratches = Scratches(rig.context)
+    pull = scratches._pull
+    monkeypatch.setattr(scratch, "LEASE", timedelta(seconds=6))
+
+    async def late(file, upload, copy):
+        for module in (third_party, scratch):
+            monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + 7200))
+        await rig.until_true(lambda: scratches._send_by[copy.incarnation] > clock.seconds() + 7200)
+        await pull(file, upload, copy)
+
+    scratches._pull = late
+    _, fault = await scratches.copy_upload(file, upload, relay=False)
+    assert fault is None

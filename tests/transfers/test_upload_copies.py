@@ -201,7 +201,7 @@ async def test_a_wrong_copy_does_not_fail_a_good_upload(start):
     await rig.context.driver.stat(rig.store("A"), file.path(replica))
     copy = rig.context.driver.copy
 
-    async def spoiling(source, source_path, store, path):
+    async def spoiling(source, source_path, store, path, *_):
         rig.sites["A"].plant(path, b"spoilt")
 
     rig.context.driver.copy = spoiling

@@ -38,7 +38,7 @@ def watch_copy(tx: Tx, file: File, attempt: Replica) -> None:
 def watch_forgotten(tx: Tx, file: File, replica: Replica, at_least: timedelta) -> None:
     """Only a path that Kestrel wrote and then listed is known to have no writer left."""
     if not replica.verified_at and not file.was_adopted(replica):
-        life = tx.grid[UPLOAD_WINDOW] if replica.signed else COPY_TOKEN_LIFE
+        life = tx.grid[UPLOAD_WINDOW] if replica.signed else SENT_WITHIN + COPY_TOKEN_LIFE
         watch(tx, replica.store, file.path(replica), file.seen_at + max(life, at_least))
 
 

@@ -101,9 +101,11 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
     store = tx.grid.stores[replica.store]
     if verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER and not replica.verified_at:
-        transitions.admit_when_settled(file, replica, store)
+        admitted = transitions.admit_when_settled(file, replica, store)
     else:
-        transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
+        admitted = transitions.admit(file, replica, store, on_tape=verdict is Verdict.ON_TAPE, keep_until=keep_until)
+    if admitted.state is ReplicaState.LEFTOVER:  # Another there was quicker, or the file has ended.
+        return None
     safe = "replica.archived" if verdict is Verdict.ON_TAPE else "replica.uploaded"
     kinds = {ReplicaState.COPYING: "replica.copied", ReplicaState.ARCHIVING: safe}
     return kinds.get(replica.state, "replica.recovered")
@@ -176,10 +178,13 @@ async def replace_in_buffer(tx: Tx, swaps: list[tuple[int, Replica, Replica, str
     return done
 
 
-async def keep_scratch(tx: Tx, terms: list[tuple[int, Replica, timedelta | None]]) -> list[None]:
-    """Each is a file, its scratch copy, and for how much longer that must stay."""
+async def keep_scratch(tx: Tx, terms: list[tuple[int, Replica, timedelta | None]]) -> list[bool]:
+    """Each is a file, its scratch copy, and for how much longer that must stay. Returns whether each is still there."""
+    kept = []
     async with files.hold(tx, (id_ for id_, _, _ in terms)) as held:
         for id_, scratch, keep_for in terms:
-            if (file := held.get(id_)) and (replica := file.still(scratch)):
+            replica = file.still(scratch) if (file := held.get(id_)) else None
+            if file and replica:
                 file.change(replica, keep_until=file.seen_at + keep_for if keep_for else None)
-    return [None] * len(terms)
+            kept.append(replica is not None)
+    return kept

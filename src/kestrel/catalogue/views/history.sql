@@ -3,7 +3,11 @@
 SELECT id, kind::text FROM dids WHERE scope = $1 AND name = $2 AND state <> 'abandoned';
 
 -- name: names
-SELECT id, scope || ':' || name FROM dids WHERE id = ANY($1::bigint[]);
+-- A file that never arrived has no row, and the event of its end spells its name.
+SELECT named.id, coalesce(
+    (SELECT scope || ':' || name FROM dids WHERE id = named.id),
+    (SELECT left(detail, -length(' never arrived')) FROM events_of(named.id) WHERE kind = 'file.abandoned' LIMIT 1))
+FROM unnest($1::bigint[]) named (id);
 
 -- name: own
 SELECT * FROM events_of($1) WHERE id > $2 ORDER BY id LIMIT $3;
