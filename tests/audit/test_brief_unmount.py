@@ -5,6 +5,8 @@ import pytest
 from kestrel.daemons.verifier import Verifier
 from kestrel.model.tasks import Task
 from kestrel.standin.faults import set_fault
+from kestrel.storage.errors import StorageError
+from tests.support.rig import eventually
 
 
 @pytest.fixture
@@ -37,3 +39,21 @@ async def test_an_upload_whose_time_is_over_is_accepted(rig, unmount_briefly):
     unmount_briefly()
     await rig.checker.unclaimed(task(rig, "upload", file), file.id)
     assert len((await rig.file("f")).available) == 1
+
+
+async def test_a_claim_is_not_refused_by_a_store_that_lost_its_mount_just_after_showing_it(rig, monkeypatch):
+    file, replica = await rig.start_upload("f", "A", b"physics")
+    rig.sites["A"].plant(file.path(replica), b"physics")
+    stat = rig.context.driver.stat
+
+    async def unmounted_first(*arguments):
+        set_fault(rig.sites["A"].state, "unmounted")
+        await eventually(lacks_marker)
+        return await stat(*arguments)
+
+    async def lacks_marker():
+        return not await rig.context.driver.has_folder(rig.store("A"), rig.store("A").marker)
+
+    monkeypatch.setattr(rig.context.driver, "stat", unmounted_first)
+    with pytest.raises(StorageError, match="lost its mount"):  # Which is answered `pending`.
+        await rig.checker.claimed(file, replica, None)

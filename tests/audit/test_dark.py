@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -15,6 +15,7 @@ from kestrel.daemons import verifier
 from kestrel.daemons.auditor import comparing
 from kestrel.model.audit import DarkState
 from kestrel.model.errors import KestrelError, UnsupportedOperation
+from kestrel.net.clock import clock
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
 from tests.support.rig import did, eventually, only
@@ -48,6 +49,28 @@ async def test_dumps_that_are_repeated_close_together_or_young_delete_nothing(au
         await audit.judge("A", hours_ago=hours_ago)
         await audit.clean("A")
     assert stray.exists()
+
+
+async def test_a_leap_ahead_of_the_catalogues_clock_ends_no_grace_period(audit, stray, monkeypatch):
+    monkeypatch.setattr(clock, "surely_reached", lambda: datetime.now(UTC) - timedelta(hours=1.5))
+    await audit.twice("A")
+    assert stray.exists() and await audit.sql("SELECT state::text FROM dumps ORDER BY id") == [
+        ("judged",),
+        ("waiting",),
+    ]
+
+
+async def test_a_dump_that_a_fast_clock_had_judged_deletes_nothing_before_its_time(audit, stray):
+    for hours_ago in (4, 2):
+        await audit.judge("A", hours_ago=hours_ago)
+    moved = "UPDATE dumps SET latest = latest + $1, judged_at = judged_at + $1"
+    await audit.sql(moved, timedelta(hours=1.5))  # As the clock sees them once it has been put right.
+    with pytest.raises(UnsupportedOperation, match="grace period"):
+        await audit.clean("A")
+    assert stray.exists()
+    await audit.sql(moved, timedelta(hours=-0.6))
+    await audit.clean("A")
+    assert not stray.exists()
 
 
 async def test_a_dump_that_gives_its_own_time_cannot_be_passed_off_as_a_later_one(audit, stray):

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.faults import clocks
+from tests.scenarios.test_payers import finish, put, start
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")]
 
@@ -59,8 +60,30 @@ def test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead(start_wi
     assert cluster.sql("SELECT FROM erasures WHERE stage = 'scheduled'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KL11-fast-clock-ends-lifetimes")
-def test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead(start_cluster, monkeypatch, tmp_path):
+def test_a_leap_ahead_gives_up_no_upload(start_with_clock):
+    cluster, set_clock = start_with_clock()
+    ticket = start(cluster.client, "demo:slow", b"physics", "GENEVA_DISK")
+    later = cluster.sql("SELECT now() + interval '125 minutes' AS at")[0]["at"]
+    unseen = "SELECT FROM tasks WHERE job = 'upload' AND due < %s"
+    set_clock(7200)
+    cluster.wait_until(lambda: not cluster.sql(unseen, [later]))
+    set_clock(0)
+    assert cluster.sql("SELECT state::text FROM replicas") == [{"state": "uploading"}]
+    put(cluster, ticket, b"physics")
+    cluster.wait_until(lambda: finish(cluster.client, ticket) == "available")
+
+
+OF_ANOTHER_BOOT = """
+    CREATE FUNCTION elsewhen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.boot = 'other'; RETURN NEW; END $$;
+    CREATE TRIGGER elsewhen BEFORE INSERT ON trusted_clocks FOR EACH ROW EXECUTE FUNCTION elsewhen();
+    UPDATE trusted_clocks SET boot = 'other'"""
+STILL_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KL11-fast-clock-ends-lifetimes")
+
+
+@pytest.mark.parametrize("rebooted", [False, pytest.param(True, marks=STILL_OPEN)])
+def test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead(
+    start_cluster, monkeypatch, tmp_path, rebooted
+):
     for name, value in clocks.preloaded(tmp_path, "host").items():
         monkeypatch.setenv(name, value)
     cluster = start_cluster()
@@ -68,9 +91,13 @@ def test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead(start_
         cluster.client.create_dataset(f"demo:{name}")
         cluster.client.add_rule(f"demo:{name}", where="GENEVA_DISK", lifetime=lifetime)
         if name == "ruled":
+            if rebooted:
+                cluster.sql(OF_ANOTHER_BOOT)
             cluster.stop()
             clocks.file_clock(tmp_path / "host.clock")(7200)
             cluster.start()
+    # Its end shows that the expirer has looked since. This date has come by the right clock too.
+    cluster.sql("UPDATE rules SET expires_at = now() - interval '3 hours' WHERE created_at > now() - interval '1 hour'")
     cluster.wait_until(lambda: not list(cluster.client.rules("demo:brief")))
     assert list(cluster.client.rules("demo:ruled"))
 

@@ -624,6 +624,23 @@ MUTATIONS = {
         "clock.seconds() > self.not_after",
         "transfers/test_loose_paths.py::test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path",
     ),
+    "late-relay": skipping(
+        "storage/driver.py",
+        "clock.seconds() > not_after",
+        "transfers/test_loose_paths.py::test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_its_path",
+    ),
+    "grace-under-fast-clock": Mutation(
+        "catalogue/audit/dark_verdicts.py",
+        "await dumps.require_grace(tx, store)",
+        "pass",
+        "audit/test_dark.py::test_a_dump_that_a_fast_clock_had_judged_deletes_nothing_before_its_time",
+    ),
+    "upload-under-fast-clock": Mutation(
+        "verification/uploads.py",
+        "min(file.seen_at, clock.surely_reached())",
+        "file.seen_at",
+        "faults/test_clock.py::test_a_leap_ahead_gives_up_no_upload",
+    ),
     "token-without-tls": Mutation(
         "net/client.py",
         'if name != "Authorization"',

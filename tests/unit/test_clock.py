@@ -2,7 +2,7 @@ import time
 
 import pytest
 
-from kestrel.net.clock import CONVINCING, Clock, median_skew, steady
+from kestrel.net.clock import CONVINCING, LEAP_DOUBTED, Clock, median_skew, steady
 
 
 @pytest.mark.parametrize(
@@ -21,6 +21,18 @@ def test_a_leap_counts_only_once_it_has_lasted():
     clock = Clock()
     assert [read(clock), read(clock, 7200), read(clock)] == [0, 0, 0]
     assert [read(clock, 7200) for _ in range(CONVINCING)] == [0] * (CONVINCING - 1) + [7200]
+
+
+def test_a_leap_is_doubted_for_an_hour_even_if_an_earlier_one_was_believed_and_put_right():
+    clock = Clock()
+
+    def surely(error, later):
+        for _ in range(CONVINCING):
+            clock.note(time.time() + error + later, steady() + later, steady() + later)
+        return round((clock.surely_reached().timestamp() - time.time()) / 3600)
+
+    steps = [0, 7200, 7200, 0, 0, 7200]
+    assert [surely(error, n * (LEAP_DOUBTED + 1)) for n, error in enumerate(steps)] == [0, 0, 2, 0, 0, 0]
 
 
 def test_answers_that_were_long_on_their_way_do_not_set_the_clock_back():

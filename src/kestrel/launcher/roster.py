@@ -13,6 +13,7 @@ import psutil
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher.directory import Directory
+from kestrel.net.clock import boot
 
 
 class Running(msgspec.Struct, frozen=True):
@@ -45,7 +46,7 @@ def _born(pid: int) -> float:
 @cache
 def _boot() -> str:
     """A container's ids begin again with each of its starts."""
-    return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()} {os.readlink('/proc/self/ns/pid')}"
+    return f"{boot()} {os.readlink('/proc/self/ns/pid')}"
 
 
 class Entry(msgspec.Struct):

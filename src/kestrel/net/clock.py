@@ -7,11 +7,14 @@ Between heartbeats it runs on `steady`.
 import time
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
 
 TOLERANCE = 2.0  # Seconds. A machine whose clock is this close to the cluster's uses its own.
 CONVINCING = 4  # Readings in a row. When the catalogue's clock leaps, the machines' votes are stale for one heartbeat.
 LEAP = 60.0  # Seconds. A larger step ahead may be a mistake, which someone will put right.
-LEAP_DOUBTED = 3600.0  # Seconds for which it ends no lifetime.
+LEAP_DOUBTED = 3600.0  # Seconds for which it ends no lifetime, grace period or upload.
 _STEADY = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 
@@ -20,18 +23,29 @@ def steady() -> float:
     return time.clock_gettime(_STEADY)
 
 
+@cache
+def boot() -> str:
+    """Readings of `steady` can be compared within one of these."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 def median_skew(skews: Iterable[float]) -> float:
     """From how far each machine is ahead of the catalogue. The catalogue votes too, and breaks a tie."""
     votes = sorted([0.0, *skews])
     return min(votes[(len(votes) - 1) // 2], votes[len(votes) // 2], key=abs)
 
 
+class Trust(NamedTuple):
+    origin: float  # The latest that did not come of a leap, or has lasted.
+    doubted_since: float | None = None  # When the origin leapt from that, by `steady`.
+
+
 class Clock:
     def __init__(self) -> None:
         self._origin: float | None = None  # The cluster's time when `steady` read zero.
         self._contradicted = 0
-        self._trusted: float | None = None  # The latest origin that did not come of a leap, or has lasted.
-        self._trusted_at = 0.0  # When the origin last agreed with that, by `steady`.
+        self.trust: Trust | None = None
+        self.saved: Trust | None = None  # What this process last left in the catalogue for those that start later.
 
     def seconds(self) -> float:
         own = time.time()
@@ -45,7 +59,7 @@ class Clock:
 
     def surely_reached(self) -> datetime:
         """No date after this has come, whatever the catalogue's clock says. What cannot be undone goes by both."""
-        seconds = self.seconds() if self._trusted is None else min(self.seconds(), self._trusted + steady())
+        seconds = min(self.seconds(), self.trust.origin + steady()) if self.trust else self.seconds()
         return datetime.fromtimestamp(seconds + LEAP, UTC)
 
     def error(self) -> float:
@@ -62,9 +76,13 @@ class Clock:
         self._contradicted += 1
         if abs(nearest - self._origin) < TOLERANCE or self._contradicted >= CONVINCING:
             self._origin, self._contradicted = nearest, 0
-        trusted = self._origin if self._trusted is None else self._trusted
-        if self._origin < trusted + LEAP or answered - self._trusted_at > LEAP_DOUBTED:
-            self._trusted, self._trusted_at = max(trusted, self._origin), answered
+        trusted, since = self.trust or Trust(self._origin)
+        if abs(self._origin - trusted) < LEAP:
+            self.trust = Trust(self._origin if self._origin > trusted + TOLERANCE else trusted)
+        elif since is None:
+            self.trust = Trust(trusted, answered)
+        elif answered - since > LEAP_DOUBTED:
+            self.trust = Trust(self._origin)
 
 
 clock = Clock()

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.catalogue.audit import dark
+from kestrel.catalogue.audit import dark, dumps
 from kestrel.catalogue.audit.dark import Change, DarkFile
 from kestrel.catalogue.copies import files, paths, twins
 from kestrel.catalogue.copies.paths import Claim, Standing
@@ -79,6 +79,8 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     lost, and the reaper deletes it only once a witness has passed.
     """
     now = await tx.now()
+    if any(one.file.state is not DarkState.SIGHTED for one in sightings):
+        await dumps.require_grace(tx, store)
     unchanged = await dark.hold(tx, store, [one.file for one in sightings])
     sightings = [one for one in sightings if one.file in unchanged]
     in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])

@@ -13,6 +13,7 @@ from kestrel.model.audit import Dump, DumpState
 from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import AUDIT_EVERY, AUDIT_GRACE
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -105,13 +106,19 @@ async def note_newest(tx: Tx, dump: Dump, digest: str, shown: datetime | None) -
 
 
 async def stores_to_judge(tx: Tx) -> list[int]:
-    return await tx.column(SQL.stores_to_judge, tx.grid[AUDIT_GRACE])
+    return await tx.column(SQL.stores_to_judge, tx.grid[AUDIT_GRACE], clock.surely_reached())
 
 
 async def start_judging(tx: Tx, store: int) -> Dump | None:
     """The earliest dump whose grace period is over, or the one that a dead auditor left."""
-    row = await tx.row(SQL.start_judging, store, tx.grid[AUDIT_GRACE])
+    row = await tx.row(SQL.start_judging, store, tx.grid[AUDIT_GRACE], clock.surely_reached())
     return from_row(row) if row else None
+
+
+async def require_grace(tx: Tx, store: int) -> None:
+    """A clock that was ahead for long enough to be believed may have had a dump judged before its time."""
+    if early := await tx.value(SQL.judged_early, store, tx.grid[AUDIT_GRACE], clock.surely_reached()):
+        raise UnsupportedOperation(f"Dump {early} was judged by a clock that was ahead. Its grace period is not over.")
 
 
 async def next_to_search(tx: Tx, store: int) -> Dump | None:

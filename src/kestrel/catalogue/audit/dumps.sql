@@ -49,15 +49,19 @@ WHERE id = $1;
 
 -- name: stores_to_judge
 SELECT store FROM dumps WHERE state IN ('waiting', 'judging')
-    AND (state = 'judging' OR NOT searched OR latest + $1::interval <= now())
+    AND (state = 'judging' OR NOT searched OR latest + $1::interval <= least(now(), $2))
 GROUP BY store ORDER BY min(latest);
 
 -- name: start_judging
 UPDATE dumps SET state = 'judging' WHERE state IN ('waiting', 'judging') AND id = (
     SELECT id FROM dumps WHERE state IN ('waiting', 'judging') AND store = $1
-        AND (state = 'judging' OR latest + $2::interval <= now())
+        AND (state = 'judging' OR latest + $2::interval <= least(now(), $3))
     ORDER BY state DESC, latest LIMIT 1)
 RETURNING *;
+
+-- name: judged_early
+SELECT min(id) FROM dumps
+WHERE store = $1 AND state = 'judged' AND least(judged_at, latest + $2::interval) > least(clock_timestamp(), $3);
 
 -- name: next_to_search
 SELECT * FROM dumps WHERE state = 'waiting' AND store = $1 AND NOT searched ORDER BY latest LIMIT 1;

@@ -10,7 +10,7 @@ import msgspec
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.sightings import Report, Sighting
-from kestrel.net.clock import clock, median_skew, steady
+from kestrel.net.clock import Trust, boot, clock, median_skew, steady
 
 SQL = statements_beside(__file__)
 
@@ -38,12 +38,17 @@ async def beat(
     busy: float = 0.0,
     failing: Mapping[str, str] | None = None,
 ) -> Pulse:
-    """It also sets this process's `clock`."""
+    """It also sets this process's `clock`, which begins with the trust that others have left since the boot."""
+    if not clock.trust and (saved := await tx.row(SQL.trust, boot())):
+        clock.trust = Trust(*saved)
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
         SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}
     )
     clock.note(now.timestamp() + median_skew(skews), asked, steady())
+    if (trust := clock.trust) and trust != clock.saved:
+        await tx.execute(SQL.save_trust, boot(), *trust)
+        clock.saved = trust
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
     return Pulse(latest_event, now, dict(worst), by_worker, cores)
 

@@ -23,3 +23,10 @@ DELETE FROM workers WHERE id = $1;
 -- name: forget_silent
 DELETE FROM workers WHERE id IN (
     SELECT id FROM workers WHERE seen_at < now() - make_interval(secs => $1) FOR UPDATE SKIP LOCKED);
+
+-- name: trust
+SELECT origin, doubted_since FROM trusted_clocks WHERE boot = $1;
+
+-- name: save_trust
+INSERT INTO trusted_clocks SELECT $1, $2, $3 FROM set_config('synchronous_commit', 'off', true)
+ON CONFLICT (boot) DO UPDATE SET origin = excluded.origin, doubted_since = excluded.doubted_since;
