@@ -3,10 +3,12 @@
 import asyncio
 import os
 from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.catalogue.admin import drain_reports, draining
+from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import lost_files, replicas, uploads
 from kestrel.daemons import evaluator, expirer, reaper
 from kestrel.daemons.verifier import Verifier
@@ -15,7 +17,8 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.errors import StorageError
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, OffMarker, StorageError
 from kestrel.storage.tape import Locality, Tape
 from kestrel.verification.remains import remains_of
 from tests.support.rig import did, eventually, running_rig
@@ -296,3 +299,24 @@ async def test_a_reading_that_belies_the_stores_checksum_permits_a_write_off_onl
     assert "may not be lost" in (await refusal(rig) or "")
     await audit.sql("UPDATE absences SET rotten_since = rotten_since - interval '25 hours'")
     assert not await refusal(rig)
+
+
+@pytest.mark.parametrize("dead", [False, True])
+async def test_a_file_on_a_server_without_its_marker_is_never_written_off(rig, audit, monkeypatch, dead):
+    await rig.upload("f", "A")
+    await lost_long_ago(rig, audit, "A")
+    if dead:
+        await drain(rig, "A", dead=True)
+    await rig.set("verify.patience", "0s")
+    unmarked = OffMarker("It lacks its marker.", store=rig.store("A").id, kind=Failure.OTHER)
+    monkeypatch.setattr(Driver, "require_own_mount", AsyncMock(side_effect=unmarked))
+    assert "a store still shows it" in (await refusal(rig) or "")
+
+
+async def test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_brings_them_back(rig, audit):
+    store, marker = rig.store("A"), ".kestrel-old"
+    await audit.sql(f"UPDATE stores SET marker = '{marker}', marked_at = '{{a/{marker}}}', unmarked = '{{b/{marker}}}'")
+    await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, store))
+    await rig.db.run(lambda tx: stores.note_servers(tx, store, marker, [], [f"a/{marker}"]))
+    await rig.db.refresh_grid()
+    assert not (rig.store("A").marker or rig.store("A").marked_at or rig.store("A").unmarked)

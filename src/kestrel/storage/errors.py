@@ -27,6 +27,10 @@ class StorageError(Exception):
         self.kind = kind
 
 
+class OffMarker(StorageError):
+    """The file was found, but not beside the marker. That is no sign of a loss, however long it lasts."""
+
+
 def without_secrets(text: str) -> str:
     """A store's words as one short line that is safe to log and to keep."""
     return " ".join(_SECRET.sub("[hidden]", text).replace("\0", "").split())[:500]

@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 
 from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.errors import Failure, OffMarker, StorageError
 from kestrel.storage.redirectors import Redirectors
 from kestrel.storage.session import Session, refusal
 from kestrel.storage.tokens import url_of
@@ -42,7 +42,7 @@ class ServerMarkers:
                 f"{store.name} lacks its marker folder at {root}, so that server is new or has lost its mount. "
                 f"Once it has its mount, make the folder {store.marker} there."
             )
-            raise StorageError(message, store=store.id, kind=Failure.OTHER)
+            raise OffMarker(message, store=store.id, kind=Failure.OTHER)
 
     async def require_beneath(self, store: Store, path: str) -> None:
         """The file is asked for again at the end, since the mount may have returned and hidden it.
@@ -54,9 +54,7 @@ class ServerMarkers:
                 await self.require(store, root)
             if await self._redirectors.find(store, path, root):
                 return
-        raise StorageError(
-            f"{store.name} had {path} a moment ago, and has not now.", store=store.id, kind=Failure.OTHER
-        )
+        raise OffMarker(f"{store.name} had {path} a moment ago, and has not now.", store=store.id, kind=Failure.OTHER)
 
     async def call_roll(self, store: Store) -> Roll:
         marker, known = store.marker or "", store.unmarked

@@ -14,7 +14,7 @@ from kestrel.model.tasks import Later
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Facts
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import OffMarker, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.checks import fault_in, worth_reading
 from kestrel.verification.looks import Looks
@@ -75,7 +75,12 @@ async def remains_of(context: Context, lost: Collection[File]) -> dict[Replica, 
     seen = {r: Remains.NONE_SOUND if r.store in dead else Remains.UNSEEN for file in lost for r in file.replicas}
 
     async def look(file: File, replica: Replica) -> None:
-        if not (facts := await sifter.promising(file, replica)):
+        try:
+            facts = await sifter.promising(file, replica)
+        except OffMarker:
+            seen[replica] = Remains.UNREAD
+            return
+        if not facts:
             seen[replica] = Remains.NONE_SOUND
             return
         seen[replica] = Remains.UNREAD

@@ -1,5 +1,5 @@
 -- name: forget_marker
-UPDATE stores SET marker = NULL WHERE id = $1;
+UPDATE stores SET marker = NULL, marked_at = '{}', unmarked = '{}' WHERE id = $1;
 
 -- name: erased
 SELECT scope, name FROM unnest($1::text[], $2::text[]) wanted (scope, name) JOIN dids USING (scope, name)
