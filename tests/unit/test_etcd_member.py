@@ -17,7 +17,7 @@ async def test_a_member_that_ended_for_want_of_room_keeps_its_disk_once_there_is
     (log := directory.log("one-etcd")).parent.mkdir()
     log.write_text(said)
     address = SimpleNamespace(https=str, etcd_peer=1)
-    node = SimpleNamespace(name="one", directory=directory, address=address, disk_is_full=False)
+    node = SimpleNamespace(name="one", directory=directory, address=address, disk_is_full=False, file=tmp_path.joinpath)
     others = AsyncMock(**{"membership.return_value": [{"id": 1, "peerURLs": ["1"], "clientURLs": ["2"]}]})
     assert await etcd._way_in(node, others, gave_up=True) == ("existing" if kept else None)
     assert wal.exists() == kept
