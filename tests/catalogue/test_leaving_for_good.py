@@ -8,6 +8,7 @@ from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import subscriptions
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.subscriptions import Template
+from tests.catalogue.test_nothing_missed import update
 from tests.catalogue.test_subscriptions import ruled
 from tests.support.rig import eventually
 from tests.support.rule_steps import add_as, change_store, locked_at, new_account, new_scope, retire, revising, sql
@@ -72,6 +73,18 @@ async def test_a_subscriptions_only_source_is_removed_only_once_a_drain_has_wide
     await rig.create("raw1")
     await ruled(rig)
     assert set(await sql(rig, "SELECT source_expression FROM rules")) == {(None,), ("B|(A)",)}
+
+
+async def test_a_rule_whose_source_a_drain_has_widened_is_not_new_to_its_subscription(rig):
+    await subscribe(rig, "B")
+    await rig.create("raw1")
+    await ruled(rig)
+    await rig.remove_rule(*(await sql(rig, "SELECT uuid FROM rules WHERE source_expression = 'B'"))[0])
+    await drain(rig, "B", "A")
+    await draining.advance(rig.db)
+    await update(rig, retroactive=True)
+    await ruled(rig)
+    assert await sql(rig, "SELECT source_expression FROM rules WHERE NOT ended") == [(None,)]
 
 
 async def test_a_subscription_makes_no_rule_whose_source_matches_no_store(rig):

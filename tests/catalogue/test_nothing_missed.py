@@ -17,7 +17,7 @@ from kestrel.model.subscriptions import Template
 from tests.catalogue.test_races import uncommitted
 from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.rig import did
-from tests.support.rule_steps import expire, locked_at, sql
+from tests.support.rule_steps import expire, locked_at, revising, sql
 
 
 async def test_the_first_subscription_sees_a_dataset_that_was_being_made(rig):
@@ -141,6 +141,15 @@ async def test_applying_a_changed_subscription_gives_its_old_matches_the_new_rul
         assert await rules_of(rig) == [("B", True), ("C", False)]
     await update(rig, rules=[Template(copies=1, rse_expression="B")], retroactive=True)
     assert (await rules_of(rig))[2:] == [("B&*", False)]
+
+
+async def test_a_rule_of_the_last_release_that_was_moved_since_is_not_made_again(rig):
+    await subscribe(rig)
+    await rig.create("raw1")
+    await rig.db.run(revising((await ruled(rig))["raw1"], "C"))
+    await sql(rig, "UPDATE matches SET made = '{}'")
+    await update(rig, retroactive=True)
+    assert await rules_of(rig) == [("C", False)]
 
 
 async def test_a_waiting_match_is_dropped_if_the_filter_no_longer_takes_it(rig):

@@ -71,6 +71,11 @@ class Subscription:
     created_at: datetime
     updated_at: datetime
     former_stores: list[Store]  # Removed since its rules were given.
+    former_digests: dict[str, int]  # The first digest of each rule that a drain has reworded, by its present one.
+
+    def digest(self, template: Template) -> int:
+        """By which its matches know the rule."""
+        return self.former_digests.get(str(template.digest), template.digest)
 
     def meaning(self, template: Template, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
         """Words that name a store which has gone mean what they did. It is no longer among their choices."""

@@ -98,7 +98,7 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
         page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
     seen = await _taken_by(tx, subscription, ids)
-    matched, digests = [did for did in seen if seen[did]], [one.digest for one in subscription.rules]
+    matched, digests = [did for did in seen if seen[did]], list(map(subscription.digest, subscription.rules))
     await tx.execute(SQL.reopen, row["id"], matched, digests, EXISTING_BEHIND)
     await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND, row["filter_version"]) for did in matched])
     if not share.alone:
@@ -170,7 +170,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     served = sorted((row for row in due if row[0] in live and standing[row[:2]]), key=lambda row: live[row[0]].priority)
     for id_, did, scope, name, stated, _ in served:
         for position, template in enumerate(live[id_].rules):
-            if template.digest in made[id_, did]:  # Its rule may have been removed since, and must not come back.
+            if (digest := live[id_].digest(template)) in made[id_, did]:  # A removed rule must not come back.
                 continue
             try:
                 terms, wish = meaning(id_, position)
@@ -178,7 +178,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
                 errors[id_, did] = refusal.message
                 continue
             if terms.wish in stated:  # Likewise, but an earlier version made it.
-                made[id_, did].add(template.digest)
+                made[id_, did].add(digest)
                 continue
             request = RuleRequest(
                 Did(scope, name),
@@ -189,7 +189,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
                 actor=f"subscription {live[id_].name}",
                 clause_lifetimes=wish.clause_lifetimes,
             )
-            requests.append(((id_, did), template.digest, request))
+            requests.append(((id_, did), digest, request))
     lengthy = set()
     for part in [[one] for one in requests] if share.alone else [requests]:
         outcomes = await twins.add_unless_met(tx, [request for _, _, request in part], briefly=not share.alone)

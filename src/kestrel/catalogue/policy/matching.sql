@@ -37,12 +37,13 @@ SET due = now(), turn = excluded.turn, filter_version = excluded.filter_version,
 WHERE (m.subscription, m.did, true) IN (SELECT subscription, did, anew FROM new);
 
 -- name: reopen
--- Version 0.2 forgot what a finished match had made. The history has the rules of it that must not come back.
+-- Version 0.2 forgot what a finished match had made. The history has those that were removed or changed since.
 UPDATE matches m SET due = coalesce(due, now()), turn = now() + make_interval(secs => $4),
     stated = CASE WHEN due IS NOT NULL OR made <> '{}' THEN stated ELSE ARRAY(
         SELECT substring(detail FROM '^(.*) for ') FROM events_of(m.did) e
         WHERE kind = 'rule.added' AND actor = 'subscription ' || (SELECT name FROM subscriptions WHERE id = $1)
-            AND NOT EXISTS (SELECT FROM rules WHERE uuid = e.rule AND NOT ended)) END
+            AND (NOT EXISTS (SELECT FROM rules WHERE uuid = e.rule AND NOT ended)
+                 OR e.rule IN (SELECT rule FROM events_of(m.did) WHERE kind = 'rule.changed'))) END
 WHERE subscription = $1 AND did = ANY($2::bigint[]) AND NOT made @> $3::bigint[];
 
 -- name: take_retroactive
