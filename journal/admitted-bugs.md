@@ -46,7 +46,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KS6, KS10 | A restore revives access; forwarded addresses | Fixed: [one](bugs/KS6-restore-revives-access.md), [two](bugs/KS10-forwarded-address-from-loopback.md) |
 | KS7, KS8, KS9 | No TLS at some stores; Adler-32; scopes at XRootD | Limits of those stores and of Rucio's client |
 | KP1 | Twice the quota | [Fixed](bugs/kp1-twice-the-quota.md) |
-| KP2, KP3 | Rooms that add up; a rule that fits is refused | [Fixed](bugs/kp2-rooms-add-up.md); [partly fixed](bugs/kp3-fitting-rule-refused.md) |
+| KP2, KP3 | Rooms that add up; a rule that fits is refused | Partly fixed: [one](bugs/kp2-rooms-add-up.md), [two](bugs/kp3-fitting-rule-refused.md) |
 | KP4 | A deletion decided just before a rule | No fix exists: a DELETE that was sent cannot be called back |
 | KP5 | A late copy | [Fixed](bugs/KP5-late-copy-of-a-dead-mover.md) |
 | KP6, KP8 | Capacity; a bare data server | Partly fixed: [one](bugs/KP6-store-holds-more-than-capacity.md), [two](bugs/KP8-bare-data-server.md) |

@@ -5,13 +5,12 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.policy import crowding, planning, revision, rules
+from kestrel.catalogue.policy import crowding, revision, rules
 from kestrel.daemons import evaluator
-from kestrel.model.errors import InsufficientAccountLimit
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
 from tests.support.rig import eventually
-from tests.support.rule_steps import change_store, locked_at, new_account, revising, settle, sql
+from tests.support.rule_steps import locked_at, sql
 
 
 async def placed_at_b(rig, top, **terms):
@@ -131,6 +130,7 @@ async def test_rules_that_ask_the_same_share_their_store_though_another_has_open
     assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"BB"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kp2-rooms-add-up")
 async def test_a_dataset_that_fits_no_store_whole_is_divided_under_a_containers_rule(start):
     rig = await start()
     await placed_at_b(rig, "top")
@@ -173,61 +173,19 @@ async def test_rules_that_ask_the_same_leave_a_full_store_together(start):
     assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"CC"}
 
 
-async def all_locks(rig):
-    return [await locked_at(rig, f"f{n}") for n in range(10)]
-
-
-@pytest.mark.parametrize(
-    ("top", "terms", "wide"),
-    [
-        ("top", {}, False),
-        ("top", {}, True),
-        ("set", {"locked": True}, False),
-        ("top", {"grouping": Grouping.ALL, "locked": True}, True),
-    ],
-)
-async def test_a_rule_that_keeps_its_terms_is_met_though_a_dataset_fits_no_store_whole(
-    start, monkeypatch, top, terms, wide
-):
-    rig = await start()
-    rule = await placed_at_b(rig, top, **terms)
-    stated = (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms
-    await rig.change("C", can_write=True, capacity=1100 if wide and terms else 800)
-    await rig.fill("other", "C", int(wide and bool(terms)) * 2)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kp2-rooms-add-up")
+async def test_two_copies_are_divided_among_three_stores_whose_rooms_add_up(start):
+    """The first two have filled with the same files by then, so each of the rest needs two stores and one has room."""
+    rig = await start(D={})
+    await rig.create("set")
     await grow(rig)
-    if wide:
-        monkeypatch.setattr(planning, "MOST_REPLACED", 0)
-    async with rig.running():
-        await eventually(lambda: rig.db.read(crowding.stranded))
-        await sql(rig, "UPDATE tasks SET since = since - $1::interval", crowding.PATIENCE)
-        await rig.until_state(rule)
-    assert set(await all_locks(rig)) == {"B", "C"}
-    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms == stated
+    for name in "BCD":
+        await rig.change(name, capacity=800)
+    rule = await rig.add_rule("set", "B|C|D", 2)
 
+    async def met():
+        return (await rig.progress(rule)).state == "OK"
 
-async def test_a_divided_dataset_scatters_no_other_and_follows_changes_to_its_rule(start):
-    rig = await start()
-    rule = await placed_at_b(rig, "top")
-    await rig.change("C", can_write=True, capacity=700)
-    await grow(rig)
     async with rig.running():
-        await rig.until_state(rule)
-    before = await all_locks(rig)
-    for name in "BC":
-        await rig.change(name, capacity=None)
-    await rig.fill("later", "A", 12)
-    await rig.attach("top", "later")
-    await rig.evaluate()
-    assert len({await locked_at(rig, f"later-{n}") for n in range(12)}) == 1
-    await rig.detach("top", "later")
-    await rig.evaluate()
-    with pytest.raises(InsufficientAccountLimit):
-        await rig.db.run(revising(rule, account=await new_account(rig, "poor", {"*": 999})))
-    await rig.db.run(revising(rule, account=await new_account(rig, "mei", {"*": 2000})))
-    await rig.evaluate()
-    assert await all_locks(rig) == before
-    await change_store(rig, "B", draining=True)
-    await settle(rig)
-    assert set(await all_locks(rig)) == {"C"}
-    await rig.db.run(revising(rule, where="A|C"))
-    assert await sql(rig, "SELECT divided, (SELECT count(*) FROM placements) FROM rules") == [([], 1)]
+        await eventually(lambda: sql(rig, "SELECT FROM rules WHERE grouping = 'NONE'"))
+        await eventually(met, timeout=5)

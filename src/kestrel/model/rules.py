@@ -152,7 +152,6 @@ class Rule:
     came_back: CameBack | None = None
     redirected: bool = False  # A drain has put its own words in the place of a store's name.
     in_parts: str | None = None  # Set if the evaluator places its datasets again, as it meets them.
-    divided: frozenset[int] = frozenset()  # Its datasets that go file by file whatever its terms say, or its own DID.
 
     @property
     def wish(self) -> str:
@@ -170,21 +169,8 @@ class Rule:
         return not (self.ends_before(request, now) or self.erases or self.terms.locked < request.terms.locked)
 
     @property
-    def grouping(self) -> Grouping:
-        """As it is placed."""
-        return Grouping.NONE if self.did in self.divided else self.terms.grouping
-
-    @property
     def each_file_alone(self) -> bool:
-        return self.stores is None and self.grouping is Grouping.NONE
-
-    @property
-    def some_files_alone(self) -> bool:
-        return self.each_file_alone or bool(self.divided)
-
-    def file_by_file(self) -> "Rule":
-        """As it is for a dataset that is divided."""
-        return self if self.each_file_alone else replace(self, divided=frozenset([self.did]))
+        return self.stores is None and self.terms.grouping is Grouping.NONE
 
 
 class Progress(Struct, frozen=True):

@@ -4,15 +4,13 @@ Stores are chosen for a dataset as it is, often empty, so no choice can be sure 
 """
 
 from collections import defaultdict
-from dataclasses import replace
 from datetime import timedelta
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import buffers, parts, planning, quotas, room, rules
+from kestrel.catalogue.policy import buffers, planning, quotas, room, rules
 from kestrel.decisions import leaving, plans
-from kestrel.decisions.placement import Unit
 from kestrel.model.rules import Grouping, Rule
 from kestrel.model.settings import RELOCATE_AFTER
 from kestrel.model.tasks import NO_ROOM, STUCK_AFTER
@@ -74,34 +72,26 @@ async def _failing(tx: Tx) -> list[tuple[int, int, bool]]:
     ]
 
 
-async def to_divide(tx: Tx, rule: Rule) -> set[int]:
-    """What the rule keeps together that fits too few of its stores whole, though it would fit them file by file.
+async def must_divide(tx: Tx, rule: Rule) -> bool:
+    """Whether what the rule keeps together fits too few of its stores whole, though it would fit them file by file.
 
-    That is some of its datasets, or its own DID. It cannot be undone. So unless it is larger than those stores
-    themselves, room gets some time to appear.
+    That cannot be undone. So unless it is larger than those stores themselves, room gets some time to appear.
     """
-    if rule.grouping is Grouping.NONE or not (units := [unit for unit in await _waiting(tx, rule) if unit.files > 1]):
-        return set()
-    budget, placer = (await quotas.budgets(tx, [rule.account]))[rule.account], await room.placer_for(tx, rule)
-    taking = {id_ for id_, store in placer.stores.items() if store.takes_rules and budget.room(id_) > 0} - placer.unwell
-    hopeless = leaving.hopeless(tx.grid, clock.now())
-    waited = await tx.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE)
-
-    def must(unit: Unit) -> bool:
-        dead = hopeless.intersection(unit.current)
-        if not leaving.fits_only_divided(placer, unit, taking | (placer.stores.keys() & unit.current), dead):
-            return False
-        return bool(waited) or leaving.outgrows_capacities(placer, unit) or not all(map(unit.complete_at, dead))
-
-    return {unit.id if rule.stores is None else rule.did async for unit in tx.paced(units) if must(unit)}
-
-
-async def _waiting(tx: Tx, rule: Rule) -> list[Unit]:
-    """All beneath a rule that keeps it together, or else its datasets with copies queued where it is leaving."""
-    if rule.stores is None:
-        placed = dict(map(tuple, await tx.rows(SQL.queued_datasets, rule.id, list(rule.avoid), room.MOST_TASKS)))
-        found = await planning.units_beneath(tx, placed)
-        return [replace(unit, current=placed[id_]) for id_, units in found.items() for unit in units]
+    if rule.stores is None or rule.terms.locked or rule.terms.grouping is Grouping.NONE:
+        return False
     if await planning.wider_than(tx, [rule.did], planning.MOST_REPLACED):
-        return [await parts.as_it_stands(tx, rule)]
-    return [replace(plans.merged((await planning.units_beneath(tx, [rule.did]))[rule.did]), current=rule.stores)]
+        return False
+    if (unit := plans.merged((await planning.units_beneath(tx, [rule.did]))[rule.did])).files < 2:
+        return False
+    budget, placer = (await quotas.budgets(tx, [rule.account]))[rule.account], await room.placer_for(tx, rule)
+    usable = [
+        id_
+        for id_, store in placer.stores.items()
+        if id_ in rule.stores or (store.takes_rules and id_ not in placer.unwell and budget.room(id_) > 0)
+    ]
+    dead = leaving.hopeless(tx.grid, clock.now()).intersection(rule.stores)
+    if not leaving.fits_only_divided(placer, unit, usable, dead):
+        return False
+    if leaving.outgrows_capacities(placer, unit) or not all(map(unit.complete_at, dead)):
+        return True
+    return bool(await tx.value(SQL.has_waited, rule.id, list(rule.avoid), PATIENCE))

@@ -16,8 +16,3 @@ SELECT EXISTS (SELECT FROM tasks WHERE rule = $1 AND attempts > 0 AND blamed = s
 -- A rule whose locks are being moved may have left the store already.
 SELECT * FROM rules r WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE
     AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.id);
-
--- name: queued_datasets
-SELECT dataset, stores FROM placements WHERE rule = $1 AND stores && $2::int[] AND dataset = ANY(ARRAY(
-    SELECT DISTINCT dataset FROM contents WHERE file = ANY(ARRAY(
-        SELECT file FROM tasks WHERE job = 'copy' AND store = ANY($2) AND rule = $1 LIMIT $3))));

@@ -92,7 +92,7 @@ class _Coverage:
         self._rules = found
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
         self._purse, self._former = purse, former
-        self._placers: dict[tuple[int, bool], Placer] = {}
+        self._placers: dict[int, Placer] = {}
         self._judges: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
         self._unclaimed: dict[int, int] = {}
@@ -114,10 +114,10 @@ class _Coverage:
         found, above = await _covering(tx, seeds, everything, named)
         tx.stirred.update(found)
         releasing, drains = bool(everything or named - found.keys()), neighbours.draining_stores(tx.grid)
-        moving = any(rule.some_files_alone and (drains or rule.avoid) for rule in found.values())
+        moving = any(rule.each_file_alone and (drains or rule.avoid) for rule in found.values())
         former = await FormerLocks.read(tx, held.values(), found, releasing=releasing, moving=moving)
         coverage = cls(tx, found, above, await quotas.purse(tx, found.values(), held), former)
-        if drains and any(rule.some_files_alone or rule.came_back for rule in found.values()):
+        if drains and any(rule.each_file_alone or rule.came_back for rule in found.values()):
             coverage._departures = await neighbours.departures(tx, (file.locks for file in held.values()))
         left = drains.union(*(rule.avoid for rule in found.values() if rule.redirected))
         moves = moving and any(lock.store in left for file in held.values() for lock in file.locks)
@@ -150,8 +150,7 @@ class _Coverage:
             (self._rules[rule], dataset)
             for dataset in datasets
             for rule, stores in self._above[dataset].items()
-            if self._rules[rule].grouping is Grouping.DATASET
-            and dataset not in self._rules[rule].divided
+            if self._rules[rule].terms.grouping is Grouping.DATASET
             and (stores is None or self._may_move(self._rules[rule], Unit(dataset, 0, 0, current=stores)))
         ]
         units = await planning.units_beneath(tx, {dataset for _, dataset in unplaced})
@@ -203,10 +202,12 @@ class _Coverage:
             self._placed.append((rule.id, unit.id, stores))
 
     def _placer(self, rule: Rule) -> Placer:
-        if (key := (rule.id, rule.each_file_alone)) not in self._placers:
+        if rule.id not in self._placers:
             free = self._free if rule.each_file_alone else self._unclaimed
-            self._placers[key] = planning.placer_for(rule.terms, self._grid, free, rule.avoid, apart=rule.redirected)
-        return self._placers[key]
+            self._placers[rule.id] = planning.placer_for(
+                rule.terms, self._grid, free, rule.avoid, apart=rule.redirected
+            )
+        return self._placers[rule.id]
 
     def _as_before(self, rule: Rule, holders: Iterable[int], used: Collection[int]) -> set[int]:
         return likeliest(holders, used, rule.came_back, self._placer(rule), self._grid) if rule.came_back else set()
@@ -307,7 +308,7 @@ class _Coverage:
         promised: dict[int, set[int]] = {}  # For each rule whose reservation is for these files: at which stores.
         for did, route in self._routes(alike[0]).items():
             for id_ in route.keys() & asked:
-                choices[id_].update(() if did in self._rules[id_].divided else [route[id_]])
+                choices[id_].add(route[id_])
                 if self._purse.joinings.was_counted(id_, self._rules[id_].did, alike[0].id, did):
                     promised.setdefault(id_, set()).update(route[id_] or ())
         for id_ in choices:
@@ -325,8 +326,8 @@ class _Coverage:
                 relocking.release(id_)
             elif (rule := self._rules[id_]).stores is not None:
                 relocking.apply(alike, rule, rule.stores, promised.get(id_, ()))
-            elif rule.grouping is Grouping.NONE or not choices[id_]:
-                self._apply_file_by_file(relocking, rule.file_by_file(), counted=id_ in promised)
+            elif rule.terms.grouping is Grouping.NONE:
+                self._apply_file_by_file(relocking, rule, counted=id_ in promised)
             else:
                 stores = {store for stores in choices[id_] for store in stores or ()}
                 placed = all(len(stores or ()) == rule.terms.copies for stores in choices[id_])

@@ -4,7 +4,6 @@ No quota is reserved for it. The evaluator pays for each lock as it makes it, an
 """
 
 from collections.abc import Collection, Iterable
-from dataclasses import replace
 from datetime import datetime
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
@@ -35,13 +34,6 @@ async def as_one(tx: Tx, rule: Rule) -> Unit:
     taken = (await neighbours.surveyed_in_all(tx, rule)).union(*(await neighbours.of_leaver(tx, rule, sample)).values())
     present = {store: size for store in current if store not in rule.avoid}
     return Unit(rule.did, files, size, present, current, dict.fromkeys(current, size), taken=taken)
-
-
-async def as_it_stands(tx: Tx, rule: Rule) -> Unit:
-    """Like `as_one`, with the bytes that the stores which it is leaving have at least."""
-    unit = await as_one(tx, rule)
-    [(_, size, _, met, _)] = await tx.rows(SQL.totals, rule.id, LockStatus.OK)
-    return replace(unit, present={**dict.fromkeys(unit.current, max(0, unit.bytes - size + met)), **unit.present})
 
 
 async def _one_copy(tx: Tx, rule: Rule, missing: int) -> tuple[int, int]:

@@ -8,8 +8,7 @@ unsettled AS MATERIALIZED (
     UNION ALL
     SELECT did FROM containers c WHERE (SELECT count(*) FROM few) > $5 AND EXISTS (
         SELECT FROM beneath(c.did) b, LATERAL (SELECT FROM pending WHERE did = b.did AND rule IS NULL LIMIT 1) p OFFSET 0))
-SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.in_parts, r.updated_at,
-    CASE WHEN r.did = ANY(r.divided) THEN 'NONE' ELSE r.grouping END AS grouping,
+SELECT r.id, r.uuid, r.did, r.ended, r.announced, r.shortfall, r.grouping, r.in_parts, r.updated_at,
     failures.files AS failing, failures.error AS failure,
     ARRAY(SELECT (part, sum(files)::bigint, sum(bytes)::bigint) FROM counters
           WHERE kind = 'rule' AND subject = r.id GROUP BY part) AS locks,
@@ -54,7 +53,7 @@ DELETE FROM reservations r WHERE rule = ANY($1::bigint[]) AND NOT EXISTS (SELECT
 -- name: forget_runs
 -- For files that go alone, the placements only say where quota is reserved.
 DELETE FROM placements WHERE rule = ANY(ARRAY(
-    SELECT id FROM rules r WHERE id = ANY($1::bigint[]) AND (grouping = 'NONE' OR did = ANY(divided))
+    SELECT id FROM rules r WHERE id = ANY($1::bigint[]) AND grouping = 'NONE'
         AND NOT EXISTS (SELECT FROM pending p WHERE p.rule = r.id)));
 
 -- name: drop_ended

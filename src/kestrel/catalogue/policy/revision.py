@@ -19,7 +19,7 @@ from kestrel.catalogue.policy.counting import Holdings
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions import plans
 from kestrel.decisions.budget import Budget
-from kestrel.decisions.placement import Placer, Stores, Unit
+from kestrel.decisions.placement import Stores
 from kestrel.decisions.plans import Group, Plan
 from kestrel.model.errors import (
     DuplicateRule,
@@ -69,9 +69,6 @@ async def revise(
     await _set_terms(tx, rule, new, actor)
     if _decisive(new) == _decisive(rule):
         return None
-    if rule.divided and _placing(new.terms) != _placing(rule.terms):
-        await tx.execute(SQL.undivide, rule.id)
-        new = changed(new, divided=frozenset())
     return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False, inherited=inherited)
 
 
@@ -140,24 +137,10 @@ async def replace(
     if not (rule := await take(tx, id_)):
         return False
     new = changed(rule, avoid=tuple(sorted(avoid)))
-    if avoid and (outgrown := await crowding.to_divide(tx, new)):
-        new = await _divide(tx, new, outgrown)
-    return await _place_again(tx, rule, new, best_effort=True, counter=counter, surveyed=surveyed) is not None
-
-
-async def _divide(tx: Tx, rule: Rule, outgrown: set[int]) -> Rule:
-    """The terms change only if all of it is divided, and they are not locked."""
-    if rule.did in outgrown:
+    if avoid and await crowding.must_divide(tx, new):
+        await _set_terms(tx, rule, new := changed(new, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
         await quotas.cancel_reservations(tx, [rule.id])
-    if rule.did in outgrown and not rule.terms.locked:
-        await _set_terms(tx, rule, new := changed(rule, terms=changed(rule.terms, grouping=Grouping.NONE)), None)
-        return new
-    await tx.execute(SQL.divide, rule.id, rule.divided | outgrown)
-    what = "it" if rule.did in outgrown else f"{len(outgrown):,} of its datasets"
-    tx.events.append(
-        Event("rule.replaced", rule.did, rule.uuid, detail=f"file by file, since no store holds {what} whole")
-    )
-    return changed(rule, divided=rule.divided | outgrown)
+    return await _place_again(tx, rule, new, best_effort=True, counter=counter, surveyed=surveyed) is not None
 
 
 async def replace_counted(db: Database, id_: int, avoid: Collection[int], *, at_leisure: bool) -> None:
@@ -204,7 +187,7 @@ async def _place_again(
     surveyed: bool = True,
 ) -> Plan | None:
     kind = DidKind(await tx.value(SQL.kind, old.did))
-    was, grouping = (plans.unit_of(kind, rule.grouping) for rule in (old, new))
+    was, grouping = (plans.unit_of(kind, rule.terms.grouping) for rule in (old, new))
     if best_effort and grouping is Grouping.NONE:  # The evaluator chooses, file by file, and notes what does not fit.
         await _walk(tx, new, None, old.shortfall)
         return Plan((await quotas.budgets(tx, [new.account]))[new.account])
@@ -214,8 +197,6 @@ async def _place_again(
         return await in_parts()
     placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
-    divided = [unit for unit in units if unit.id in new.divided and grouping is Grouping.DATASET]
-    units = [unit for unit in units if unit.id not in new.divided] if divided else units  # The evaluator places those.
     if was is not Grouping.NONE:
         units = [changed(unit, current=placed.get(unit.id, ()) if old.stores is None else old.stores) for unit in units]
     forced = by_drain or inherited
@@ -247,8 +228,6 @@ async def _place_again(
     elif placer.stays and grouping is Grouping.NONE and any(budget.room(store) < math.inf for store in placer.stores):
         subject = subject._replace(groups=await planning.count(tx, subject, any_account=True))
     plan = await (planning.plan_what_fits if best_effort else planning.plan)(tx, subject, budget, placer)
-    if new.account != old.account:
-        await _check_quota_for(tx, new, divided, plan.budget, placer)
     moved = _as_sets(plan.stores, plan.placements) != _as_sets(old.stores, placed)
     await tx.execute(SQL.unplace, old.id)
     await parts.mark(tx, old, None)
@@ -259,8 +238,6 @@ async def _place_again(
     if walks := moved or bool(old.shortfall) or not best_effort:
         # A new try leaves the unplaced copies as they are until its walk, so they keep their reason.
         await _walk(tx, new, plan.stores, plan.shortfall or (old.shortfall if best_effort else None))
-    elif walks := bool(divided):
-        await _walk(tx, new, None, plan.shortfall, [unit.id for unit in divided])
     if moved and best_effort:
         stores = {store for stores in (plan.stores or (), *plan.placements.values()) for store in stores}
         detail = plan.shortfall or "to " + ", ".join(sorted(tx.grid.stores[store].name for store in stores))
@@ -268,14 +245,6 @@ async def _place_again(
     charged = [(new.account, store) for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
-
-
-async def _check_quota_for(tx: Tx, rule: Rule, divided: list[Unit], budget: Budget, placer: Placer) -> None:
-    """Raises the refusal unless its account could pay for these datasets too. Nothing is reserved for them."""
-    for unit in divided:
-        subject = planning.Subject(unit.id, Grouping.NONE, [unit], rule)
-        subject = subject._replace(groups=await planning.count(tx, subject, any_account=placer.stays))
-        budget = (await planning.plan(tx, subject, budget, placer)).budget
 
 
 def _ask_for_survey(tx: Tx, rule: Rule) -> None:
@@ -339,9 +308,9 @@ async def _is_in_doubt(tx: Tx, subject: planning.Subject, old: Rule, budget: Bud
     return (await progress.of(tx, [old.id]))[old.id].state is not RuleState.OK
 
 
-async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None, only: Collection[int] = ()) -> None:
+async def _walk(tx: Tx, rule: Rule, stores: Stores | None, shortfall: str | None) -> None:
     await tx.execute(SQL.set_stores, rule.id, stores, rule.avoid, shortfall)
-    await pending.add_walks(tx, [pending.Walk(did, rule.id) for did in only or [rule.did]])
+    await pending.add_walks(tx, [pending.Walk(rule.did, rule.id)])
     await planning.keep_grid(tx)
     tx.stirred.add(rule.id)
 

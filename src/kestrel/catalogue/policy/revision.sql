@@ -34,10 +34,3 @@ SELECT dataset, stores FROM placements WHERE rule = $1;
 
 -- name: unplace
 DELETE FROM placements WHERE rule = $1;
-
--- name: divide
-WITH unplaced AS (DELETE FROM placements WHERE rule = $1 AND dataset = ANY($2::bigint[]))
-UPDATE rules SET divided = $2, updated_at = now() WHERE id = $1;
-
--- name: undivide
-UPDATE rules SET divided = DEFAULT WHERE id = $1;

@@ -64,7 +64,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected", "in_parts")}
     columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
     columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
-    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), divided=frozenset(row["divided"]), **columns)
+    return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
 
 
 def columns_of(terms: Terms) -> tuple[object, ...]:
