@@ -1,10 +1,12 @@
 """A server has seen a backup only as far as it wrote or read it."""
 
 import asyncio
+import secrets
 import shutil
 import subprocess
 from contextlib import asynccontextmanager
 from functools import partial
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -13,10 +15,11 @@ from kestrel.launcher.archive import restoring
 from kestrel.launcher.archive.folder import series_in
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.plan import Plan
+from kestrel.launcher.postgres import connected
 from kestrel.model.errors import ServiceUnavailable
 from tests.launcher.test_after_restore import SETTINGS
 from tests.launcher.test_continuous_backup import backed_up, upload  # noqa: F401
-from tests.support.backups import now, wait_until_backed_up
+from tests.support.backups import as_admin, now, wait_until_backed_up
 from tests.support.traffic import GRID
 
 pytestmark = pytest.mark.slow
@@ -71,6 +74,43 @@ def test_a_newer_dump_with_no_new_name_or_account_is_not_taken_for_seen(start_cl
     assert status(new, "mallory") == "active"  # It has been that far.
     new.cli("restore", tmp_path / "newer", "--yes")
     assert status(new, "mallory") == "suspended" and new.json("erase", "--list") == []
+
+
+def drop_replaced(cluster):
+    for row in cluster.sql("SELECT datname FROM pg_database WHERE datname LIKE 'kestrel_until_%'"):
+        as_admin(cluster, f"DROP DATABASE {row['datname']} WITH (FORCE)")
+
+
+def test_dropping_a_replaced_catalogue_makes_no_dump_seen_or_unseen(start_cluster, tmp_path):
+    old, new = start_cluster(grid=GRID + "[accounts.mallory]"), start_cluster(grid=GRID)
+    for name in ("monday", "tuesday", "wednesday"):
+        old.cli("backup", tmp_path / name)
+    new.cli("restore", tmp_path / "tuesday", "--yes", "--trust-backup")
+    for name in ("monday", "tuesday", "monday"):
+        new.cli("restore", tmp_path / name, "--yes")
+        drop_replaced(new)
+        assert status(new, "mallory") == "active"
+    new.cli("restore", tmp_path / "wednesday", "--yes")
+    assert status(new, "mallory") == "suspended"
+
+
+def test_a_store_keeps_its_downtime_through_a_restore_to_before_it_was_added(start_cluster, tmp_path):
+    cluster = start_cluster(grid=GRID)
+    cluster.cli("backup", tmp_path / "monday")
+    cluster.cli("store", "add", "LATER", "--url", "https://127.0.0.1:1/later", "--kind", "xrootd")
+    cluster.cli("backup", tmp_path / "tuesday")
+    announced = cluster.client.put("/v1/stores/LATER/downtime", {})
+    for name in ("monday", "tuesday"):
+        cluster.cli("restore", tmp_path / name, "--yes")
+    assert cluster.client.get("/v1/stores/LATER/downtime")["start"] == announced["start"]
+
+
+async def test_a_user_that_may_only_read_can_make_a_dump(database_url, tmp_path):
+    role, url = f"reader_{secrets.token_hex(4)}", urlsplit(database_url)
+    async with connected(database_url) as connection:
+        await connection.execute(f"CREATE ROLE {role} LOGIN PASSWORD 'secret' IN ROLE pg_read_all_data")
+    await backup.back_up(url._replace(netloc=f"{role}:secret@{url.hostname}:{url.port}").geturl(), tmp_path / "dump")
+    backup.verify(tmp_path / "dump")
 
 
 def test_a_latest_moment_that_could_not_be_loaded_is_read_again(backed_up, start_cluster, tmp_path, monkeypatch):  # noqa: F811

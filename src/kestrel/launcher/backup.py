@@ -42,7 +42,8 @@ async def _mark(url: str) -> None:
 
     It waits for no standby. A catalogue of an earlier release, or one that takes no writes, is dumped without.
     """
-    with suppress(asyncpg.UndefinedTableError, asyncpg.DiskFullError, asyncpg.ReadOnlySQLTransactionError):
+    unwritable = asyncpg.DiskFullError, asyncpg.ReadOnlySQLTransactionError, asyncpg.InsufficientPrivilegeError
+    with suppress(asyncpg.UndefinedTableError, *unwritable):
         async with connected(url) as connection:
             await connection.execute("SET synchronous_commit = local; INSERT INTO dump_marks DEFAULT VALUES")
 

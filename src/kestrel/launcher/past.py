@@ -1,6 +1,7 @@
 """What a restore takes over from the catalogues before it: who had access, downtimes, and what to compare with."""
 
 import asyncio
+from collections import defaultdict
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -21,6 +22,9 @@ _NEWEST_NAME = "SELECT id, created_at FROM dids WHERE state = 'registered' ORDER
 _NEWEST_ACCOUNT = "SELECT id, created_at FROM accounts ORDER BY id DESC LIMIT 1"
 _NEWEST_MARK = "SELECT id, created_at FROM dump_marks ORDER BY id DESC LIMIT 1"
 _HAS = "SELECT true FROM {} WHERE id = $1 AND created_at = $2"
+_HAS_MARK = "SELECT true FROM dump_marks WHERE created_at = $1"  # One that was handed on has another id.
+_MARKS = "SELECT created_at FROM dump_marks"
+_HAND_ON_MARKS = f"INSERT INTO dump_marks (created_at) SELECT unnest($1::timestamptz[]) EXCEPT {_MARKS} ORDER BY 1"
 
 
 class Past:
@@ -31,7 +35,9 @@ class Past:
         self._served: list[revocations.Access] = []  # As each catalogue left it, the oldest first.
         self._later: revocations.Access | None = None  # At the backup's own end.
         self._live_is_read = False
-        self._downtimes: dict[datetime | None, downtimes.Planned] = {}  # The newest word of each line of catalogues.
+        # By line of catalogues: the newest word on each store, and the dumps that it has been as far as.
+        self._downtimes: dict[datetime | None, downtimes.Planned] = {}
+        self._marks: dict[datetime | None, list[datetime]] = defaultdict(list)
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
         self._fresh: doubts.Keys = []
 
@@ -49,7 +55,7 @@ class Past:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
             horizon, unknown = await backup.read(ledger.horizon), await backup.read(_newest)
         found = {one.name: one for one in self._on_server if one.at > horizon}
-        live_answers = False
+        live_answers, at_backups_end = False, dict(self._downtimes)
         with suppress(Unreadable):
             async with replaced.opened(live_url) as live:
                 found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
@@ -60,13 +66,16 @@ class Past:
                 async with replaced.opened(with_database(live_url, one.name)) as catalogue:
                     await catalogue.bring_up_to_date()
                     self._served.append(await catalogue.read(revocations.read))
+                    await catalogue.read(self._read_marks)
+                    await catalogue.read(self._read_downtimes)
                     unknown = await catalogue.read(partial(_lacked, rows=unknown))
             except Unreadable:
                 # It may have had the name, and orders on what nobody knows are called off. An account has no such net.
                 if not any(name.endswith(MISSING) for name in found.keys() - done):
                     unknown.pop("dids", None)
-                    unknown.pop("dump_marks", None)
         self._unseen |= live_answers and bool(unknown)
+        if self._unseen:  # Then the backup's word is the newer.
+            self._downtimes = at_backups_end
         key = await asyncio.to_thread(new_signing_key)
         self._fresh = [(key.id, key.private_pem, datetime.fromtimestamp(0, UTC))]
 
@@ -75,12 +84,17 @@ class Past:
         if rights := await attempt(live, revocations.read):
             self._served.append(rights)
             self._live_is_read = True
+            await attempt(live, self._read_marks)
         self._keys = await attempt(live, doubts.keys) or []
         if not self._unseen:
             await attempt(live, self._read_downtimes)
 
     async def _read_downtimes(self, tx: Tx) -> None:
-        self._downtimes[await line_of(tx)] = await downtimes.read(tx)
+        line = await line_of(tx)
+        self._downtimes[line] = {**self._downtimes.get(line, {}), **await downtimes.read(tx)}
+
+    async def _read_marks(self, tx: Tx) -> None:
+        self._marks[await line_of(tx)] += await tx.column(_MARKS)
 
     async def hand_on(self, tx: Tx) -> list[str]:
         """In the backup that has been loaded. Returns what people have lost by it."""
@@ -93,6 +107,7 @@ class Past:
         if missing:
             earlier.append(Earlier(self._retired + MISSING, await tx.now(), covered=False))
         await ledger.begin(tx, self._retired, earlier, trusted=self._trusted)
+        await tx.execute(_HAND_ON_MARKS, self._marks[line])  # With their access, so that they may be dropped.
         notes = []
         for rights in served:
             notes += await revocations.repeat(tx, rights._replace(keys=[]) if stale else rights)
@@ -111,4 +126,7 @@ async def _newest(tx: Tx) -> dict[str, asyncpg.Record]:
 
 
 async def _lacked(tx: Tx, rows: dict[str, asyncpg.Record]) -> dict[str, asyncpg.Record]:
-    return {table: row for table, row in rows.items() if not await tx.value(_HAS.format(table), *row)}
+    async def has(table: str, row: asyncpg.Record) -> object:
+        return await (tx.value(_HAS_MARK, row[1]) if table == "dump_marks" else tx.value(_HAS.format(table), *row))
+
+    return {table: row for table, row in rows.items() if not await has(table, row)}
