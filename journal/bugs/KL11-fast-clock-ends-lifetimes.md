@@ -21,6 +21,8 @@ while Kestrel was stopped. The catalogue gains a row for each boot.
 their spare copies go. A store's settling, and the day for which `--register-after-upload` keeps an unregistered path, go by the catalogue alone.
 Settling by the doubted time would hold up every upload that is made during the doubt for up to an hour.
 
+A model that had not written it checked the change to the expected failure: the rule that shows that the expirer has looked is backdated, and the assertion is the same.
+
 **Test.** `tests/faults/test_clock.py`, `test_no_lifetime_ends_while_the_only_machines_clock_has_leapt_ahead`, and
 `tests/catalogue/test_windows.py`, `test_an_erasure_that_a_fast_clock_began_is_not_final_before_its_date`. Both failed without the fix.
 So did, in the former, `test_a_leap_ahead_gives_up_no_upload` and `test_no_lifetime_ends_if_the_only_machine_starts_with_its_clock_ahead`, whose case with

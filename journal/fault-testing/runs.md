@@ -49,6 +49,8 @@ Seed 31001 failed for two reasons.
   The store's own log had both, but the record left out what happens on a bare mount point. It now has that. Such a deletion counts only if it removed something,
   and such a write is a use of its path, and still no copy at the store. The last run of 41001 had one such deletion.
 
+A model that had not written them read these changes to the checker, and the further dumps below, and found none weaker.
+
 We infer that the failure of 41001 was that downtime too, and cannot prove it, since a seed does not fix when the downtimes fall. About half of all moments lie in one.
 A look-up then gives just what was seen, a file with no state at all. All 2,165 files were at one store, and would be about 18% of a run of that size. In the five later runs, 11 to 20% were only at DISK1.
 

@@ -108,6 +108,7 @@ def test_a_store_keeps_its_downtime_through_a_restore_to_before_it_was_added(sta
 async def test_a_user_that_may_only_read_can_make_a_dump(database_url, tmp_path):
     role, url = f"reader_{secrets.token_hex(4)}", urlsplit(database_url)
     async with connected(database_url) as connection:
+        await connection.execute("CREATE TABLE dump_marks ()")
         await connection.execute(f"CREATE ROLE {role} LOGIN PASSWORD 'secret' IN ROLE pg_read_all_data")
     await backup.back_up(url._replace(netloc=f"{role}:secret@{url.hostname}:{url.port}").geturl(), tmp_path / "dump")
     backup.verify(tmp_path / "dump")
