@@ -7,7 +7,7 @@
 **Cause:** A repeated attach is an error, as in Rucio.
 
 **Fix:** The record of signed URLs has the file's datasets at its upload. An attach of one file by that account succeeds again if that dataset
-is the only one that the file has joined since. Any other repeated attach is still an error.
+is the only one that the file has joined since, or [had it already](rucio-repeat-fails-its-attach.md). Any other repeated attach is still an error.
 
 **Cost:** For a day, a script that repeats that very attach gets a success, where Rucio gives `FileAlreadyExists`. Its request is the same, byte for byte.
 

@@ -1,6 +1,6 @@
 # A restart of the API leaves a waiting `rucio upload` out of its dataset
 
-**Open** for the callers under "What is left". Fixed for the plain command, and for all callers during `kestrel restart`.
+**Open** for an API that dies or is stopped. Fixed for `kestrel restart`.
 
 **Found by:** an independent test of the fixes to uploads, by a model
 
@@ -10,22 +10,22 @@ available, in no dataset and under no rule. Its bytes stay, as a held copy.
 **Cause:** The client attaches only after its claim, which lasts as long as the settling. While the only API process restarts nobody listens
 on the port, and the client spends its three tries, and those of its attach, within milliseconds.
 
-**Fix:** The wait has moved behind the attach where that is certain to come (`api/rucio_attachments.py`). The command names itself in
-`X-Rucio-Script`. Having heard that a file is new, it registers it, and states a rule on it unless it has a dataset. So if the registration
-came straight after that look, and the file has never had a rule or a dataset, the claim is answered at once. The command's attach then
-commits, and waits until the file is safe. The command counts a file as uploaded only if both succeed.
-`kestrel restart` also runs a second API process on the same port while a machine's only one restarts (`launcher/relief.py`).
+**Fix:** `kestrel restart` runs a second API process on the same port while a machine's only one restarts (`launcher/relief.py`).
 
-**Cost:** A read more for each claim and attach of the command. A failed wait shows as "Failed to attach file to the dataset", although the file
-is attached. A restart takes a few seconds longer, and a waiting client spends two of its three tries.
+**Cost:** The restart takes a few seconds longer, and a waiting client spends two of its three tries. If it needs another, it reports a
+failure, but still attaches its file. With `--register-after-upload` it does not, and must be repeated.
 
-**What is left:** In any doubt the claim waits, since a success with no attach after it would confirm a file that a power cut can lose.
-That is so for the Python class and for `rucio -v upload`, which cannot be told from a script that makes the same calls and no attach; for
-`--register-after-upload`, which states its rule only afterwards; and where the claim comes on another connection than the registration.
-These report an error, and a repeat finishes the upload. The file is a held copy meanwhile.
+**What is left:** A crash, `kestrel stop` and a restart of the supervisor still close the port. A socket that the supervisor owns would cover
+the first, and was not tried. Kestrel cannot attach the file itself, since the client has not yet named the dataset for it.
+
+**Tried and undone:** Answering the claim at once and holding the attach instead, wherever the calls before it on the connection showed that
+the command was sure to attach. The file was then in its dataset however the wait ended. But that was a guess, and the wait hung on a write that had
+committed. It bred [a success before the file was safe](pooled-claim-confirms-unsettled-file.md), [wrong answers in plain use](resent-attach-at-default-settling.md)
+and [a repeat that could not succeed](rucio-repeat-fails-its-attach.md). Those are worse than this bug, in which the client reports an error and a repeat
+finishes the upload. So the claim always waits.
 
 **Not taken:** The client's trace names the dataset before the claim, but has no token and no file name. The dataset that it has just made
-may be another file's. A socket that the supervisor owns would cover a crash and no stop, and was not tried.
+may be another file's.
 
-**Test:** `tests/rucio/test_repeats.py`, the two that begin `test_the_command_`, and the expected failure after them. The find's script exits 0.
-`tests/launcher/test_upkeep.py`, `test_the_port_stays_open_while_the_only_api_process_restarts`.
+**Test:** `tests/launcher/test_upkeep.py`, `test_the_port_stays_open_while_the_only_api_process_restarts`. It failed without the fix.
+The find's script exited 0 afterwards. For what is left: `tests/known/uploads/restart-orphans-rucio-upload.py` and the last test of `tests/rucio/test_repeats.py`, both expected failures.

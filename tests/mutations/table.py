@@ -239,16 +239,11 @@ MUTATIONS = {
         "not fault and unread",
         "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
     ),
-    "rucios-attach-waits": skipping(
-        "api/routes/names/dids.py",
-        "is_upload_command(call)",
-        "rucio/test_repeats.py::test_the_command_attaches_its_file_first_and_still_ends_only_when_that_is_safe",
-    ),
-    "rucios-claim-waits-after-a-rule": Mutation(
-        "api/rucio_attachments.py",
-        " and not await rules.history(tx, file.id)",
-        "",
-        "rucio/test_repeats.py::test_the_command_waits_for_a_file_with_no_dataset",
+    "rucios-claim-waits": Mutation(
+        "api/routes/copies/rucio_uploads.py",
+        "await _until_safe(call, store, await for_each(call, claim,",
+        "(await for_each(call, claim,",
+        "rucio/test_repeats.py::test_the_command_attaches_its_file_and_ends_only_when_that_is_safe",
     ),
     "upload-open-at-a-restore": skipping(
         "catalogue/lifecycle/uploads.py",

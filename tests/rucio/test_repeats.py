@@ -95,21 +95,36 @@ UPLOAD = "--legacy", "upload", "--rse", "GENEVA_DISK", "--scope", "mei"
 
 
 @pytest.mark.parametrize("power_cut", [False, True])
-def test_the_command_attaches_its_file_first_and_still_ends_only_when_that_is_safe(
-    cluster, mei, new_file, dataset, power_cut
-):
+def test_the_command_attaches_its_file_and_ends_only_when_that_is_safe(cluster, mei, new_file, dataset, power_cut):
     path = new_file()
     with ThreadPoolExecutor() as pool:
         with settling(cluster):
             upload = pool.submit(mei.cli, *UPLOAD, path, f"mei:{dataset}", succeeds=not power_cut)
             await_copy(cluster, path)
-            cluster.wait_until(lambda: mei.list_parent_dids("mei", path.name), 20)
             for found in cluster.store_files("GENEVA_DISK") if power_cut else ():
                 if found.name.startswith(path.name):
                     rot(found)
             assert not wait([upload], timeout=2).done
+            assert not mei.list_parent_dids("mei", path.name)  # So it is the claim that waits.
         upload.result()
     assert bool(replicas(mei, path)["rses"]) != power_cut
+    assert mei.list_parent_dids("mei", path.name)
+
+
+def test_a_repeat_succeeds_although_the_run_whose_wait_failed_has_attached_the_file(cluster, mei, new_file, dataset):
+    path = new_file()
+    with ThreadPoolExecutor() as pool:
+        with settling(cluster):
+            options = "--to", "GENEVA_DISK", "--dataset", f"mei:{dataset}", "--timeout", "1s"
+            begin_upload(cluster, mei, path, finished=False)
+            mei.add_dataset("mei", dataset)
+            cluster.cli("upload", path, *options, check=False)
+            await_copy(cluster, path)
+            repeat = pool.submit(mei.upload, [item(path, dataset)])
+            query = "SELECT FROM signed_uploads JOIN dids ON id = file WHERE name = %s"
+            cluster.wait_until(lambda: cluster.sql(query, [path.name]))
+            assert not wait([repeat], timeout=2).done
+        repeat.result()
 
 
 @pytest.mark.parametrize("rule_ends", [False, True])

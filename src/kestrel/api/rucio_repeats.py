@@ -10,7 +10,7 @@ from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.names import Did
 
 
-def is_upload_command(call: Call) -> bool:
+def _is_upload_command(call: Call) -> bool:
     """The client sends the first two words of its command line, without `--legacy`."""
     return call.request.headers.get(b"x-rucio-script", b"").rpartition(b"/")[2] == b"rucio::upload"
 
@@ -18,7 +18,7 @@ def is_upload_command(call: Call) -> bool:
 def _is_from_an_upload(call: Call) -> bool:
     """The Python class does not name itself, but has just listed its account's scopes, on the same connection."""
     scopes = f"/accounts/{call.caller.account}/scopes"
-    return is_upload_command(call) or unquote(call.request.follows).rstrip("/") == scopes
+    return _is_upload_command(call) or unquote(call.request.follows).rstrip("/") == scopes
 
 
 async def hide_unfinished(call: Call, id_: int, did: Did) -> None:
@@ -28,11 +28,10 @@ async def hide_unfinished(call: Call, id_: int, did: Did) -> None:
 
 
 async def repeats_uploads_attachment(call: Call, dataset: Did, members: list[Did]) -> bool:
-    """The client sends it again if its answer is lost, and a refusal would fail a file that is whole and attached."""
+    """The client sends it again if its answer is lost, and in each repeat. A refusal would fail a sound upload."""
 
     async def look(tx: Tx) -> bool:
         found = await dids.find(tx, [dataset, *members])
-        joined = await signed_uploads.joined_since(tx, found[members[0]].id, call.caller.id)
-        return joined == {found[dataset].id}
+        return await signed_uploads.may_be_for(tx, found[members[0]].id, call.caller.id, found[dataset].id)
 
     return len(members) == 1 and not call.numbered_try and await call.read(look)

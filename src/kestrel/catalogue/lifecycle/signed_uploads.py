@@ -36,10 +36,12 @@ async def at(tx: Tx, file: int, store: int) -> list[Signed]:
     return [Signed(*row) for row in await tx.rows(SQL.at, file, store)]
 
 
-async def joined_since(tx: Tx, id_: int, account: int) -> frozenset[int]:
-    """The datasets that the file has joined since the account was last allowed to write it."""
+async def may_be_for(tx: Tx, id_: int, account: int, dataset: int) -> bool:
+    """Whether the file was in the dataset when the account was last allowed to write it, or has joined only that."""
     before, file = await tx.value(SQL.last_datasets, id_, account), (await files.look(tx, [id_])).get(id_)
-    return file.datasets.difference(before) if file and before is not None else frozenset()
+    if not file or before is None or dataset not in file.datasets:
+        return False
+    return dataset in before or file.datasets.difference(before) == {dataset}
 
 
 async def lacks_rule(tx: Tx, id_: int, account: int) -> bool:
