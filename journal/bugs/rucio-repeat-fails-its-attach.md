@@ -8,9 +8,9 @@
 **Cause:** The first run had attached the file before its wait. A second attach was forgiven only for a dataset that the file had joined since its latest write.
 
 **Fix:** We undid [the change that bred it](restart-orphans-rucio-upload.md), so a run that is killed has attached nothing. That alone is not enough, since the client also
-attaches after a claim that failed. So an attach is forgiven too if the file was in that dataset when its account last wrote it. This confirms nothing
+attaches after a claim that failed. So an attach is forgiven too if the file was in that dataset, with no listed copy, when its account last wrote it. This confirms nothing
 early: the client counts a file as uploaded only if its claim has succeeded as well.
 
-**Cost:** For a day after such a write, a script of that account that repeats the attach gets a success, where Rucio gives `FileAlreadyExists`.
+**Cost:** A column. For a day after such a write, a script of that account that repeats the attach gets a success, where Rucio gives `FileAlreadyExists`.
 
 **Test:** `tests/rucio/test_repeats.py`, `test_a_repeat_succeeds_although_the_run_whose_wait_failed_has_attached_the_file`.

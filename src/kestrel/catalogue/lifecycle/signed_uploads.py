@@ -26,7 +26,8 @@ class Signed(NamedTuple):
 
 async def note(tx: Tx, file: File, replica: Replica, account: int) -> None:
     await tx.execute(SQL.forget_expired)
-    await tx.execute(SQL.note, file.id, replica.incarnation, replica.store, account, list(file.datasets), KEPT)
+    datasets, unlisted = list(file.datasets), not file.available
+    await tx.execute(SQL.note, file.id, replica.incarnation, replica.store, account, datasets, KEPT, unlisted)
     if file.state is DidState.REGISTERED:  # As for any upload of a known file. Its claim will hold the file.
         windows.note_wanted(tx, [file.id])
         windows.note_release(tx, [file.id])
@@ -37,11 +38,15 @@ async def at(tx: Tx, file: int, store: int) -> list[Signed]:
 
 
 async def may_be_for(tx: Tx, id_: int, account: int, dataset: int) -> bool:
-    """Whether the file was in the dataset when the account was last allowed to write it, or has joined only that."""
-    before, file = await tx.value(SQL.last_datasets, id_, account), (await files.look(tx, [id_])).get(id_)
-    if not file or before is None or dataset not in file.datasets:
+    """Whether the account's last write of the file may have been an upload into that dataset, which has it now.
+
+    It is the only one that the file has joined since, or it had the file while that had no listed copy.
+    """
+    latest, file = await tx.rows(SQL.latest, id_, account), (await files.look(tx, [id_])).get(id_)
+    if not file or not latest or dataset not in file.datasets:
         return False
-    return dataset in before or file.datasets.difference(before) == {dataset}
+    [(before, unlisted)] = latest
+    return (unlisted and dataset in before) or file.datasets.difference(before) == {dataset}
 
 
 async def lacks_rule(tx: Tx, id_: int, account: int) -> bool:

@@ -1,5 +1,5 @@
 -- name: note
-INSERT INTO signed_uploads VALUES ($1, $2, $3, $4, $5, now() + $6::interval) ON CONFLICT DO NOTHING;
+INSERT INTO signed_uploads VALUES ($1, $2, $3, $4, $5, now() + $6::interval, $7) ON CONFLICT DO NOTHING;
 
 -- name: forget_expired
 DELETE FROM signed_uploads WHERE (file, incarnation) IN (
@@ -9,8 +9,8 @@ DELETE FROM signed_uploads WHERE (file, incarnation) IN (
 -- name: at
 SELECT incarnation, account, datasets FROM signed_uploads WHERE file = $1 AND store = $2 AND now() - expires_at < '0';
 
--- name: last_datasets
-SELECT datasets FROM signed_uploads WHERE file = $1 AND account = $2 AND now() - expires_at < '0'
+-- name: latest
+SELECT datasets, unlisted FROM signed_uploads WHERE file = $1 AND account = $2 AND now() - expires_at < '0'
 ORDER BY expires_at + '0' DESC LIMIT 1;
 
 -- name: has_rule
