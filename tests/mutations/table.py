@@ -245,6 +245,12 @@ MUTATIONS = {
         "(await for_each(call, claim,",
         "rucio/test_repeats.py::test_the_command_attaches_its_file_and_ends_only_when_that_is_safe",
     ),
+    "upload-once-seen-right": Mutation(
+        "catalogue/lifecycle/uploads.py",
+        "whole[replica.incarnation] or not finding.other_bytes",
+        "not finding.other_bytes",
+        "transfers/test_upload_troubles.py::test_other_bytes_in_an_upload_that_was_once_seen_right_make_a_lost_file",
+    ),
     "upload-open-at-a-restore": skipping(
         "catalogue/lifecycle/uploads.py",
         "replica.incarnation in restored",

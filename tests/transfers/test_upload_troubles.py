@@ -122,6 +122,45 @@ async def test_a_pending_upload_that_is_taken_before_it_was_ever_seen_is_a_lost_
     assert await rig.value("SELECT state::text FROM dids") == "registered"
 
 
+@pytest.mark.parametrize(
+    ("data", "looker"),
+    [
+        pytest.param(DATA[::-1], "verifier", id="other bytes"),
+        pytest.param(DATA[::-1], "claim", id="at a second claim"),
+        pytest.param(DATA[::-1], "owner", id="as its owner starts anew"),
+        pytest.param(DATA + b"more", "owner", id="more bytes"),
+        pytest.param(
+            DATA[1:],
+            "owner",
+            id="fewer bytes",
+            marks=pytest.mark.xfail(strict=True, raises=FileConsistencyMismatch, reason="wrong-bytes-spend-the-name"),
+        ),
+    ],
+)
+async def test_a_writers_word_does_not_make_other_bytes_keep_the_name(start, data, looker):
+    rig = await start()
+    file, replica, _ = await written(rig, data=data)
+    [file] = await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)]))
+    if looker == "verifier":
+        await unclaimed(rig, file)
+    elif looker == "owner":
+        assert await rig.checker.give_up(file, None)
+    else:
+        with pytest.raises(FileConsistencyMismatch):
+            await rig.checker.claimed(file, file.still(replica), None)
+    assert (await rig.upload("f", "A", data)).available
+
+
+@pytest.mark.parametrize("order", [1, -1])
+async def test_other_bytes_in_an_upload_that_was_once_seen_right_make_a_lost_file(start, order):
+    rig = await start()
+    file, replica, _ = await written(rig, data=DATA[::-1])
+    for note in (uploads.note_written, uploads.note_whole)[::order]:
+        await rig.db.run(lambda tx, note=note: note(tx, [(file.id, replica)]))
+    await unclaimed(rig, file)
+    assert (await rig.file("f")).lost
+
+
 async def test_an_upload_that_its_store_can_never_copy_ends_and_keeps_its_bytes(start, monkeypatch):
     rig = await start()
     await rig.set("upload.window", "1s")

@@ -14,10 +14,14 @@ RETURNING id, scope, name, bytes, adler32, owner, statement_timestamp() AS seen_
 SELECT store FROM upgraded_uploads WHERE file = $1 AND incarnation::text = $2::numeric::text;
 
 -- name: note_whole
-INSERT INTO whole_uploads SELECT * FROM unnest($1::bigint[], $2::bigint[]) ON CONFLICT DO NOTHING;
+INSERT INTO whole_uploads SELECT *, true FROM unnest($1::bigint[], $2::bigint[])
+ON CONFLICT (file, incarnation) DO UPDATE SET seen = true WHERE NOT whole_uploads.seen;
+
+-- name: note_written
+INSERT INTO whole_uploads SELECT *, false FROM unnest($1::bigint[], $2::bigint[]) ON CONFLICT DO NOTHING;
 
 -- name: seen_whole
-SELECT incarnation FROM whole_uploads WHERE file = ANY($1::bigint[]);
+SELECT incarnation, seen FROM whole_uploads WHERE file = ANY($1::bigint[]);
 
 -- name: forget_whole
 DELETE FROM whole_uploads WHERE (file, incarnation) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));
