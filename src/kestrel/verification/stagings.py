@@ -16,6 +16,12 @@ log = logging.getLogger(__name__)
 
 SWEEP_EVERY = 5.0
 STANDS_FOR = 120.0  # Seconds after the last try at its store. Work that still wants it comes back within a minute.
+# Seconds for which files are pinned. A request whose answer is lost cannot be ended, so pins are short at first.
+FIRST_HOLD, LONGEST_HOLD, HOLD_GROWTH = 120, 6 * 3600, 4
+
+
+def grown(hold: int, times: int) -> int:
+    return int(min(LONGEST_HOLD, hold * HOLD_GROWTH ** min(max(times, 0), 10)))
 
 
 class Stagings:

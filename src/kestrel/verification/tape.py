@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from collections import defaultdict
+from dataclasses import dataclass
 from functools import partial
 
 from kestrel.catalogue.copies import files
@@ -12,9 +14,13 @@ from kestrel.runner.batcher import Batcher
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.verification.stagings import Stagings
+from kestrel.verification.stagings import FIRST_HOLD, Stagings, grown
 
-HOLD_SECONDS = 86400
+MOST_OPEN = 500  # Requests at one store. dCache allows 5,000, and the movers need theirs.
+LONGEST_TURN = 2.0  # Seconds for which a request waits to be made. Its task's other files are not read meanwhile.
+SHORTEST_WAIT, LONGEST_WAIT = 0.5, 30.0  # Seconds between looks at a file. The longest is well within its pin.
+LOOKS_A_SECOND = 100  # At the files that one store is recalling.
+SLOW_READING = 10_000_000  # Bytes a second.
 UNASKED_FOR = 900.0  # Seconds, after which a recall's task has ended, or gone to another verifier.
 
 
@@ -36,42 +42,91 @@ class Localities:
         return [found[path] for path in paths]
 
 
+@dataclass
+class _Wanted:
+    file: int
+    replica: Replica
+    since: float
+    asked_at: float = 0
+    polled_at: float = 0
+    lapses: int = 0  # Pins that ran out before it was used.
+    failing: bool = False
+
+
 class SingleRecalls:
     """One request for each replica, however often its task comes back. A store allows only so many to be open.
 
     All of a process's recalls must go through one of these, since its sweep ends the requests that it does not know.
+    A store's requests are made one at a time, so a process that ends leaves at most one that nobody can end.
     """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self.stagings = Stagings(context)
-        self._requests: dict[int, Staging] = {}  # By incarnation.
-        self._asked: dict[int, tuple[float, int, Replica]] = {}  # When, and for which file.
+        self._locality = Localities(context)
+        self._requests: dict[int, dict[int, Staging]] = defaultdict(dict)  # By store and incarnation.
+        self._wanted: dict[int, _Wanted] = {}  # By incarnation.
+        self._turns: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._advanced_at: dict[int, float] = defaultdict(float)  # When a store last had a file that was done with.
 
     async def require_on_disk(self, file: File, replica: Replica, locality: Locality) -> None:
+        """A file that has arrived keeps others out of the buffer, so its task comes back soon while files arrive."""
         if locality is not Locality.TAPE:
             return
-        tape, store, path = self._context.tape, self._context.db.grid.stores[replica.store], file.path(replica)
-        self._asked[replica.incarnation] = time.monotonic(), file.id, replica
-        if request := self._requests.get(replica.incarnation):
-            recall = (await tape.poll(store, request.id) or {}).get(path)
-            if not recall or recall.error or recall.on_disk:  # It is forgotten, has failed, or has left the buffer.
-                await self.end(replica)
-        if replica.incarnation not in self._requests:
-            request = await self.stagings.make(store.id, [path], HOLD_SECONDS)
-            if self._requests.setdefault(replica.incarnation, request) != request:  # Another task was quicker.
-                await self.stagings.end(request)
-        raise Later("Its bytes are being recalled from tape.")
+        now, open_ = time.monotonic(), self._requests[replica.store]
+        wanted = self._wanted.setdefault(replica.incarnation, _Wanted(file.id, replica, since=now))
+        wanted.asked_at = now
+        if replica.incarnation in open_ and now - wanted.polled_at >= min(LONGEST_WAIT, (now - wanted.since) / 4):
+            await self._follow(file, wanted, open_[replica.incarnation])
+        if replica.incarnation not in open_:
+            await self._make(file, wanted)
+        quiet = now - max(wanted.since, self._advanced_at[replica.store])
+        delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, len(open_) / LOOKS_A_SECOND))
+        raise Later("Its bytes are being recalled from tape.", delay=None if wanted.failing else delay)
+
+    async def _follow(self, file: File, wanted: _Wanted, request: Staging) -> None:
+        """Ends a request that is forgotten, has failed, or whose file has left the buffer again."""
+        store, replica = self._context.db.grid.stores[request.store], wanted.replica
+        recall = (await self._context.tape.poll(store, request.id) or {}).get(file.path(replica))
+        wanted.polled_at, wanted.failing = time.monotonic(), not recall or bool(recall.error)
+        lapsed = recall is not None and recall.on_disk and await self._locality(file, replica) is Locality.TAPE
+        if wanted.failing or lapsed:
+            wanted.lapses += lapsed
+            await self._end_request(replica)
+
+    async def _make(self, file: File, wanted: _Wanted) -> None:
+        store, incarnation = wanted.replica.store, wanted.replica.incarnation
+        open_, turn = self._requests[store], self._turns[store]
+        try:
+            async with asyncio.timeout(LONGEST_TURN):
+                await turn.acquire()
+        except TimeoutError:
+            raise Later("Its recall from tape waits for its turn.", delay=SHORTEST_WAIT) from None
+        try:
+            if incarnation in open_:  # Another task was quicker.
+                return
+            if len(open_) >= MOST_OPEN:
+                raise Later("Its recall from tape waits for others to end.", delay=LONGEST_WAIT)
+            hold = grown(FIRST_HOLD + file.bytes // SLOW_READING, wanted.lapses)
+            open_[incarnation] = await self.stagings.make(store, [file.path(wanted.replica)], hold)
+            self._wanted[incarnation] = wanted
+        finally:
+            turn.release()
 
     async def end(self, replica: Replica) -> None:
-        if request := self._requests.pop(replica.incarnation, None):
+        if self._wanted.pop(replica.incarnation, None):
+            self._advanced_at[replica.store] = time.monotonic()
+        await self._end_request(replica)
+
+    async def _end_request(self, replica: Replica) -> None:
+        if request := self._requests[replica.store].pop(replica.incarnation, None):
             await self.stagings.end(request)
 
     async def end_needless(self) -> None:
         """Those whose replica another process has seen to, and those that nothing here has asked about for long."""
         since = time.monotonic() - UNASKED_FOR
-        self._asked = {key: asked for key, asked in self._asked.items() if key in self._requests or asked[0] > since}
-        if open_ := [self._asked[incarnation] for incarnation in self._requests if incarnation in self._asked]:
-            found = await self._context.db.peek(lambda tx: files.look(tx, [id_ for _, id_, _ in open_]))
-            needless = [one for at, id_, one in open_ if at < since or id_ not in found or not found[id_].still(one)]
-            await asyncio.gather(*map(self.end, needless))
+        needless = [one for one in self._wanted.values() if one.asked_at < since]
+        if open_ := [one for key, one in self._wanted.items() if key in self._requests[one.replica.store]]:
+            found = await self._context.db.peek(lambda tx: files.look(tx, [one.file for one in open_]))
+            needless += [one for one in open_ if one.file not in found or not found[one.file].still(one.replica)]
+        await asyncio.gather(*(self.end(one.replica) for one in needless))

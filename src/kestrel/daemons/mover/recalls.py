@@ -28,13 +28,11 @@ from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
 from kestrel.runner.worker import looker, outcome_of
 from kestrel.storage.errors import StorageError
-from kestrel.verification.stagings import Stagings
+from kestrel.verification.stagings import FIRST_HOLD, Stagings, grown
 
 log = logging.getLogger(__name__)
 
 REQUEST_FILES = 500
-# Seconds for which files are pinned. A request whose answer is lost cannot be ended, so pins are short at first.
-FIRST_HOLD, LONGEST_HOLD, HOLD_GROWTH = 120, 6 * 3600, 4
 FIRST_POLL, LONGEST_POLL = 0.1, 30.0
 LONGEST_BLINDNESS = 3600.0  # Seconds for which polls may fail before that is told as the files' failure.
 LONGEST_OUTAGE, OUTAGE_LOOK = 900.0, 0.5
@@ -46,10 +44,6 @@ UNUSED = Later("Its recall waits until its destination takes copies again.", del
 def least_pause(age: float) -> float:
     """Between polls at a store that looks up each file. So files that are on disk already are not kept waiting."""
     return min(LONGEST_POLL, max(1.0, age / 4))
-
-
-def _grown(hold: int, times: int) -> int:
-    return int(min(LONGEST_HOLD, hold * HOLD_GROWTH ** min(max(times, 0), 10)))
 
 
 class Recalls:
@@ -240,7 +234,7 @@ class _Request:
         opened.on_finish, opened.recalled_at = self._finished, self.store
         opened.keeps_pins = not self.trial  # A trial ends, so that its rule shows why.
         self._tasks.add(opened)
-        self._hold = max(self._hold, _grown(FIRST_HOLD, opened.ticket.attempts - 1))  # Pins may have run out.
+        self._hold = max(self._hold, grown(FIRST_HOLD, opened.ticket.attempts - 1))  # Pins may have run out.
         if path:
             self._awaited[path].append((opened, file))
         else:
@@ -327,7 +321,7 @@ class _Request:
         now, stores = time.monotonic(), self._context.db.grid.stores
         oldest = min([*self._arrived_after.values(), self._polled_at if self._awaited else now])
         if now - oldest > self._hold / 2 and now - self._renewal_tried_at > FIRST_HOLD / 8:
-            if not stores[self.store].down and (why := await outcome_of(self._stage(_grown(self._hold, 1)))):
+            if not stores[self.store].down and (why := await outcome_of(self._stage(grown(self._hold, 1)))):
                 log.warning("A recall's pins could not be renewed: %s", why.reason)
             self._renewal_tried_at = time.monotonic()
 
