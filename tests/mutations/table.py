@@ -239,7 +239,7 @@ MUTATIONS = {
         "not fault and unread",
         "transfers/test_upload_safety.py::test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling",
     ),
-    "rucios-claim-waits": Mutation(
+    "rucios-command-waits-in-its-claim": Mutation(
         "api/routes/copies/rucio_uploads.py",
         "await _until_safe(call, store, await for_each(call, claim,",
         "(await for_each(call, claim,",
