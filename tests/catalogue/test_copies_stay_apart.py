@@ -9,10 +9,11 @@ import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.grid import store_removal
+from kestrel.catalogue.names import members
 from kestrel.catalogue.policy import neighbours, parts, planning, revision
 from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
-from kestrel.model.rules import Grouping
+from kestrel.model.rules import Clause, Grouping
 from tests.catalogue.test_undo_model import TAPES, World, as_of_the_last_release, drain
 from tests.support.rig import eventually
 from tests.support.rule_steps import add_as, change_store, new_account, revising, settle, sql
@@ -144,6 +145,47 @@ async def test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file(rig, monkey
         await world.copy()
     assert (await on_tapes(world))[-1] == {"U", "SLOW"}
     assert not await sql(rig, "SELECT FROM surveys")
+
+
+@pytest.mark.parametrize("grouping", [Grouping.ALL, Grouping.DATASET])
+@pytest.mark.parametrize("wide", [False, True])
+@pytest.mark.parametrize("begun", ["before", "meanwhile"])
+async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_its_survey(
+    rig, monkeypatch, grouping, wide, begun
+):
+    world = await World(rig).fill(3)
+    rule = await rig.add_rule("box.set", "T", grouping=grouping)
+    await rig.add_rule("set.2", "B")
+    await world.copy()
+    await rig.db.run(revising(rule, where="type=tape"))
+    await settle(rig)
+    monkeypatch.setattr(neighbours, "MOST_READ", 2)
+    if wide:
+        monkeypatch.setattr(planning, "MOST_REPLACED", 0)
+    await change_store(rig, "SLOW", capacity=3 * len(DATA))  # So U is the better home, whatever the luck.
+    await change_store(rig, "T", draining=True)
+    await change_store(rig, "B", draining=begun == "before")
+    survey, pairs = neighbours.survey, members.pairs
+
+    async def then_the_drain_begins(*arguments):
+        async for page in pairs(*arguments):
+            yield page
+        await change_store(rig, "B", draining=True)
+
+    async def then_the_other_moves(*arguments):
+        await survey(*arguments)
+
+        async def move(tx):
+            await revision.redirect(tx, await revision.take(tx, 2), (Clause(1, "U"),))
+
+        await rig.db.run(move)
+
+    monkeypatch.setattr(members, "pairs", then_the_drain_begins)
+    monkeypatch.setattr(neighbours, "survey", then_the_other_moves)
+    await revision.replace_counted(rig.db, 1, (), at_leisure=False)
+    await world.copy()
+    await world.reap()
+    assert (await on_tapes(world))[-1] == {"U", "SLOW"}
 
 
 async def test_the_only_source_of_a_rule_that_may_come_back_is_removed_only_once_a_drain_has_widened_it(rig):

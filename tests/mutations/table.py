@@ -64,6 +64,19 @@ MUTATIONS = {
         "pass",
         "catalogue/test_copies_stay_apart.py::test_a_large_rule_keeps_apart_from_a_rule_on_its_last_file",
     ),
+    "survey-read-again": Mutation(
+        "catalogue/policy/neighbours.py",
+        "found |= dict.fromkeys(ids, moving)",
+        "pass",
+        "catalogue/test_copies_stay_apart.py"
+        "::test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_its_survey",
+    ),
+    "rivals-keep-apart": Mutation(
+        "decisions/draining.py",
+        "(rule.redirected or other.redirected)",
+        "False",
+        "catalogue/test_later_data_stays_apart.py::test_later_datasets_get_both_copies",
+    ),
     "ended-rules-avoided": Mutation(
         "catalogue/policy/neighbours.py",
         "draining.as_locks(stores for of, stores, back in former if of != uuid and not back)",

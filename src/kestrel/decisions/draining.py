@@ -9,6 +9,7 @@ from kestrel.decisions.sparing import awaits_replacement, spare
 from kestrel.model.errors import InsufficientTargetRSEs
 from kestrel.model.files import DISCARDED, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
+from kestrel.model.rules import Rule
 
 
 class Cause(StrEnum):
@@ -94,6 +95,11 @@ def beside(
     sharing = {lock.rule for lock in locks if lock.store in own}
     others = (lock for lock in locks if lock.rule not in sharing and not lock.leaving)
     return [lock for lock in others if not _went_ahead(lock, own, departures, since)]
+
+
+def rivals(rule: Rule, other: Rule) -> bool:
+    """Whether they keep new data apart, since it may be only by a drain's words that they allow the same stores."""
+    return (rule.redirected or other.redirected) and rule.terms.clauses != other.terms.clauses
 
 
 def elsewhere(destination: str, taken: Collection[int], grid: Grid) -> str:

@@ -240,7 +240,8 @@ def merged(units: list[Unit]) -> Unit:
     whole_at = Counter(store for unit in filled for store in unit.present if unit.complete_at(store))
     partial = [store for store in present if whole_at[store] < len(filled)]
     shared = set.intersection(*(set(unit.shared) for unit in units)) if units else ()
-    return Unit(first, files, size, present, current, paid, None, awaited, taken, partial, shared)
+    contested = {store: odds for unit in units for store, odds in unit.contested.items()}
+    return Unit(first, files, size, present, current, paid, None, awaited, taken, partial, shared, contested)
 
 
 def hopeless(grouping: Grouping, units: list[Unit], budget: Budget, placer: Placer) -> bool:

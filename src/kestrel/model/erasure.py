@@ -24,11 +24,13 @@ class EndedRule(msgspec.Struct):
     stores: tuple[int, ...] | None = None
     ended_at: datetime | None = None  # None if version 0.2 ended it.
     unrecorded: bool = True  # As in `CameBack`.
+    redirected: bool = False
 
     @classmethod
     def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
-        return cls(rule.uuid, rule.account, rule.terms, *kept, bool(rule.came_back and rule.came_back.unrecorded))
+        unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
+        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, rule.redirected)
 
 
 class Undoable(NamedTuple):

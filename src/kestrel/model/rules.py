@@ -110,6 +110,7 @@ class CameBack(Struct, frozen=True):
     unrecorded: bool = False  # Version 0.2 ended it, and kept no record of its locks.
     taken: tuple[int, ...] = ()  # The chosen stores of the other rules that were ended with it.
     rivals: tuple[Clause, ...] = ()  # The clauses of those among them whose stores are not on record.
+    redirected: bool = False  # As it was before.
 
 
 @dataclass(frozen=True, slots=True)

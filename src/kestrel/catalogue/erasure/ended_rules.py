@@ -56,7 +56,7 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
             taken = set[int]().union(*(stores for uuid, stores in chosen.items() if uuid != one.uuid))
             unknown = (other for other in due if other is not one and not chosen[other.uuid])
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
-            came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals)
+            came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals, one.redirected)
             wanted.append((id_, _request(Did(*name), one, one.ended_at or began, person, came_back, placed[one.uuid])))
     restored, refused = [], []
     requests = [request for _, request in wanted]

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Collection, Hashable, Iterable, Set
+from collections.abc import Collection, Hashable, Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import replace
 from operator import itemgetter
@@ -89,7 +89,7 @@ class _Coverage:
         former: FormerLocks,
     ) -> None:
         self._grid, self._draining = tx.grid, neighbours.draining_stores(tx.grid)
-        self._rules = found
+        self._rules, self._any_redirected = found, any(rule.redirected for rule in found.values())
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
         self._purse, self._former = purse, former
         self._placers: dict[int, Placer] = {}
@@ -175,6 +175,8 @@ class _Coverage:
             had = set[int]().union(*(self._former.stores(file, rule) for file in own))
             shared = () if rule.came_back else self._chosen_by_the_same(rule, dataset)
             unit = replace(unit, current=had, awaited=before or awaited[dataset], shared=shared)
+            if not (had or before):
+                unit = replace(unit, contested=self._contested(rule, self._above[dataset]))
             if closed := had - self._placer(rule).stores.keys():
                 unit = replace(unit, taken=self._taken(rule, ((file, file.locks) for file in own), had, closed))
             if stores := self._choose_beside_others(rule, unit, left[rule.account]):
@@ -185,6 +187,26 @@ class _Coverage:
     def _chosen_by_the_same(self, rule: Rule, dataset: int) -> Stores:
         chosen = ((self._rules[id_], stores) for id_, stores in self._above[dataset].items() if stores)
         return next((stores for other, stores in chosen if other.terms.clauses == rule.terms.clauses), ())
+
+    def _contested(self, rule: Rule, choices: Mapping[int, Collection[int] | None]) -> dict[int, float]:
+        """`choices` are by rule. A rival that has yet to choose counts for its share of each store that it allows."""
+        odds: dict[int, float] = defaultdict(float)
+        for id_, chosen in choices.items():
+            if draining.rivals(rule, other := self._rules[id_]):
+                stores = chosen or self._placer(other).stores
+                for store in stores:
+                    odds[store] += 1 if chosen else other.terms.copies / len(stores)
+        return odds
+
+    def _choices_for(self, file: File, locks: Iterable[Lock]) -> dict[int, set[int]]:
+        choices: dict[int, set[int]] = defaultdict(set)
+        for route in self._routes(file).values():
+            for id_, stores in route.items():
+                choices[id_].update(stores or ())
+        for lock in locks:
+            if lock.rule in choices and lock.store > 0:
+                choices[lock.rule].add(lock.store)
+        return choices
 
     def _may_move(self, rule: Rule, unit: Unit) -> bool:
         if not rule.in_parts or rule.stores is not None:
@@ -258,6 +280,9 @@ class _Coverage:
             unit = replace(unit, taken=self._taken(rule, locks, regained, left))
         elif regained:
             unit = replace(unit, taken=self._former.of_others(lot[0], rule, regained))
+        elif self._any_redirected and not (current or unit.awaited):
+            choices = self._choices_for(lot[0], relocking.locks_of(lot[0]))
+            unit = replace(unit, contested=self._contested(rule, choices))
         leaving = [store for store in held if store in rule.avoid or store not in placer.stores]
         self._purse.refund_unmet(rule.account, lot, leaving)
         chosen = self._choose(rule, unit)

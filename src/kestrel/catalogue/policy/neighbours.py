@@ -78,24 +78,57 @@ def read_in_part(units: Collection[Unit]) -> set[int]:
 
 async def survey(db: Database, rule: Rule) -> None:
     """Reads all the rule's files, in many transactions, and records for each dataset what `taken` would find."""
+    known: set[int] = set()
+    while True:  # A drain that begins meanwhile may move rules that were taken to stay.
+        known |= draining_stores(db.grid)
+        await _survey(db, rule)
+        await db.refresh_grid()
+        if draining_stores(db.grid) <= known:
+            return
+
+
+async def _survey(db: Database, rule: Rule) -> None:
     began, found = await db.read(Tx.now), dict[int, set[int]]()
+    again: dict[int, dict[frozenset[int], int]] = defaultdict(dict)  # By dataset and the rules that a file stands for.
     datasets = await db.read(lambda tx: tx.column(SQL.beneath, rule.did))
     async for pairs in members.pairs(db, datasets, SURVEYED_AT_ONCE):
+        if rule.avoid or rule.came_back or len(draining_stores(db.grid)) > 1:
+            moving = await db.read(partial(_about_to_move, id_=rule.id, files={file for _, file in pairs}))
+            for dataset, file in pairs:
+                if file in moving and len(again[dataset]) < _share_of(len(again)):
+                    again[dataset][moving[file]] = file
         read = partial(_taken, id_=rule.id, uuid=rule.uuid, units=(), left=_left(rule, db.grid), files=pairs)
         for dataset, stores in (await db.read(read)).items():
             found.setdefault(dataset, set()).update(stores)
-    rows = [(dataset, array_text(stores)) for dataset, stores in found.items() if stores]
+    rows = [
+        (dataset, array_text(stores), array_text(again[dataset].values()))
+        for dataset, stores in found.items()
+        if stores or again[dataset]
+    ]
     for start in range(0, len(rows), SURVEYED_AT_ONCE):
         await db.run(partial(_note_survey, rule=rule.id, began=began, rows=rows[start : start + SURVEYED_AT_ONCE]))
     await db.run(lambda tx: tx.execute(SQL.end_survey, rule.id, began))
 
 
-async def _note_survey(tx: Tx, rule: int, began: datetime, rows: Sequence[tuple[int, str]]) -> None:
+async def _about_to_move(tx: Tx, id_: int, files: Collection[int]) -> dict[int, frozenset[int]]:
+    """By file: the rules that have a separate copy at a draining store."""
+    drains, found = draining_stores(tx.grid), dict[int, frozenset[int]]()
+    async for packed, *_, ids in tx.paced(await tx.rows(SQL.locks, list(files), 0, False, [], [])):
+        locks = packing.unpack_locks(packed)
+        others = drains - {lock.store for lock in locks if lock.rule == id_}
+        if moving := frozenset(lock.rule for lock in locks if lock.store in others):
+            found |= dict.fromkeys(ids, moving)
+    return found
+
+
+async def _note_survey(tx: Tx, rule: int, began: datetime, rows: Sequence[tuple[int, str, str]]) -> None:
     await tx.execute(SQL.note_survey, rule, began, *zip(*rows, strict=True))
 
 
 async def surveyed_in_all(tx: Tx, rule: Rule) -> set[int]:
-    return set(await tx.column(SQL.surveyed_in_all, rule.id))
+    files = await tx.column(SQL.all_to_read_again, rule.id, MOST_READ)
+    since = await _taken(tx, rule.id, rule.uuid, files, _left(rule, tx.grid))
+    return set(await tx.column(SQL.surveyed_in_all, rule.id)).union(*since.values())
 
 
 async def taken(
@@ -111,9 +144,18 @@ async def taken(
     if briefly and len(units) > MOST_READ:
         raise Lengthy("It has too many datasets.")
     found = await _taken(tx, rule.id, rule.uuid, units, left, briefly=briefly)
-    for unit, stores in await tx.rows(SQL.surveyed, rule.id, list(units)):
-        found.setdefault(unit, set()).update(stores)
+    surveyed = await tx.rows(SQL.surveyed, rule.id, list(units))
+    again = {file for _, _, files in surveyed for file in files}  # Their other rules may have moved since.
+    since = await _taken(tx, rule.id, rule.uuid, again, left, briefly=briefly) if again else {}
+    for unit, stores, files in surveyed:
+        found.setdefault(unit, set()).update(stores, *(since.get(file, ()) for file in files))
     return found
+
+
+async def contested(tx: Tx, rule: Rule, units: Collection[int]) -> dict[int, dict[int, float]]:
+    """For units with no copy to go by: the stores that the rule's `draining.rivals` have chosen."""
+    rows = await tx.rows(SQL.chosen_by_rivals, list(units), rule.id) if units else ()
+    return {unit: dict.fromkeys(stores, 1.0) for unit, stores in rows}
 
 
 async def of_returning(

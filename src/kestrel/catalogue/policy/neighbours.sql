@@ -34,18 +34,29 @@ SELECT unit, coalesce(r.stores, CASE WHEN r.grouping = 'DATASET' THEN ARRAY(
 FROM unnest($1::bigint[], $2::bigint[]) pair (unit, rule),
     LATERAL (SELECT stores, grouping FROM rules WHERE id = pair.rule AND ended IS NOT TRUE OFFSET 0) r;
 
+-- name: chosen_by_rivals
+SELECT up.did, array_agg(DISTINCT store) FROM rules own, above($1::bigint[]) up
+JOIN rules r ON r.did = up.ancestor AND NOT r.ended,
+    unnest(coalesce(r.stores, (SELECT stores FROM placements p
+                               WHERE r.grouping = 'DATASET' AND (p.rule, p.dataset) = (r.id, up.did)))) store
+WHERE own.id = $2 AND (own.redirected OR r.redirected) AND r.clauses <> own.clauses GROUP BY up.did;
+
 -- name: beneath
 SELECT did FROM beneath($1);
 
 -- name: note_survey
-INSERT INTO surveys AS s SELECT $1, dataset, stores::int[], $2 FROM unnest($3::bigint[], $4::text[]) new (dataset, stores) ORDER BY 2
-ON CONFLICT (rule, dataset) DO UPDATE SET stores = excluded.stores, began = greatest(s.began, excluded.began);
+INSERT INTO surveys AS s SELECT $1, dataset, stores::int[], $2, files::bigint[]
+FROM unnest($3::bigint[], $4::text[], $5::text[]) new (dataset, stores, files) ORDER BY 2
+ON CONFLICT (rule, dataset) DO UPDATE SET stores = excluded.stores, files = excluded.files, began = greatest(s.began, excluded.began);
 
 -- name: end_survey
 DELETE FROM surveys WHERE rule = $1 AND began < $2;
 
 -- name: surveyed
-SELECT dataset, stores FROM surveys WHERE rule = $1 AND dataset = ANY($2::bigint[]);
+SELECT dataset, stores, files FROM surveys WHERE rule = $1 AND dataset = ANY($2::bigint[]);
+
+-- name: all_to_read_again
+SELECT DISTINCT unnest(files) FROM surveys WHERE rule = $1 LIMIT $2;
 
 -- name: surveyed_in_all
 SELECT DISTINCT unnest(stores) FROM surveys WHERE rule = $1;

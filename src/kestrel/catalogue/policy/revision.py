@@ -197,6 +197,8 @@ async def _place_again(
         return await in_parts()
     placed: dict[int, Stores] = {row[0]: tuple(row[1]) for row in await tx.rows(SQL.placements, old.id)}
     units = (await planning.units_beneath(tx, [old.did]))[old.did]
+    if new.redirected and grouping is Grouping.DATASET:  # Empty ones wait for a file, when all rules choose together.
+        units = [unit for unit in units if unit.files]
     if was is not Grouping.NONE:
         units = [changed(unit, current=placed.get(unit.id, ()) if old.stores is None else old.stores) for unit in units]
     forced = by_drain or inherited
@@ -218,6 +220,9 @@ async def _place_again(
         if not surveyed and taken.keys() & neighbours.read_in_part(moving):
             _ask_for_survey(tx, new)
         units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
+        bare = [one.id for one in moving if one.id not in taken and not (one.files and one.current)]
+        contested = await neighbours.contested(tx, new, bare)
+        units = [changed(unit, contested=contested[unit.id]) if unit.id in contested else unit for unit in units]
     stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)
     placer = await room.placer_for(tx, new, seed=None if best_effort else old.did, stays=stays)
     reserved, counted = await quotas.cancel_reservations(tx, [old.id])

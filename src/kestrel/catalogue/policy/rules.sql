@@ -32,7 +32,8 @@ UPDATE rules r SET shortfall = new.shortfall FROM unnest($1::bigint[], $2::text[
 WHERE r.id = new.id AND r.id = ANY($1);
 
 -- name: note_return
-UPDATE rules r SET came_back = new.came_back::jsonb FROM unnest($1::bigint[], $2::text[]) new (id, came_back)
+UPDATE rules r SET came_back = new.came_back::jsonb, redirected = (new.came_back::jsonb -> 'redirected')::boolean
+FROM unnest($1::bigint[], $2::text[]) new (id, came_back)
 WHERE r.id = new.id AND r.id = ANY($1);
 
 -- name: place

@@ -1,0 +1,99 @@
+"""What joins a container after a drain has reworded its rules gets as many copies as what was there before."""
+
+from functools import partial
+from itertools import product
+
+import pytest
+
+from kestrel.catalogue.admin import draining
+from kestrel.model.rules import Grouping
+from tests.catalogue.test_undo_model import World
+from tests.support.rig import running_rig
+from tests.support.rule_steps import add_as, change_store, new_account, settle, sql
+from tests.support.tapes import DATA, erase, undo
+
+
+@pytest.fixture
+async def rig(database_url, tmp_path):
+    async with running_rig(database_url, tmp_path, {name: {} for name in "ABCDE"}) as rig:
+        await rig.set("upload.keep", "0s")
+        yield rig
+        assert await rig.breaches() == []
+
+
+async def drain(world, name):
+    rig = world.rig
+    await rig.db.run(partial(draining.start, name=name, destination="D|E", move_rules=True, dead=False))
+    await rig.db.refresh_grid()
+    await settle(rig)
+    for _ in range(2):
+        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await draining.advance(rig.db)
+    await world.copy()
+    await world.reap()
+
+
+async def copies_of_later_files(world, datasets):
+    """Away from where they are uploaded."""
+    world.ids = [(await world.rig.upload(f"{name}.f", "A", DATA, name)).id for name in datasets]
+    await world.copy()
+    return {len(stores - {"A"}) for stores in await world.copies()}
+
+
+async def join(rig, prefix):
+    for name in (names := [f"{prefix}{n}" for n in range(8)]):
+        await rig.create(name)
+        await rig.attach("box.set", name)
+    return names
+
+
+@pytest.mark.parametrize("groupings", [*product([Grouping.DATASET, Grouping.NONE], repeat=2)], ids="-".join)
+@pytest.mark.parametrize("history", ["two drains", "one drain", "undone"])
+async def test_later_datasets_get_both_copies(rig, groupings, history):
+    world = await World(rig).fill(1)
+    await rig.add_rule("box.set", "B", grouping=groupings[0])
+    await change_store(rig, "E", can_write=False)
+    await rig.add_rule("box.set", "D|E" if history == "one drain" else "C", grouping=groupings[1])
+    await world.copy()
+    await change_store(rig, "E", can_write=True)
+    for name in "B" if history == "one drain" else "BC":
+        await drain(world, name)
+    assert (await world.copies())[0] - {"A"} == {"D", "E"}
+    if history == "undone":
+        await erase(rig, "box.set")
+        await settle(rig)
+        await undo(rig, "box.set")
+        await settle(rig)
+    assert await copies_of_later_files(world, await join(rig, "later")) == {2}
+
+
+async def test_datasets_that_were_empty_during_the_drains_get_both_copies(rig):
+    world = await World(rig).fill(1)
+    empty = await join(rig, "empty")
+    for name in "BC":
+        await rig.add_rule("box.set", name)
+    await world.copy()
+    for name in "BC":
+        await drain(world, name)
+    assert await copies_of_later_files(world, empty) == {2}
+
+
+@pytest.mark.parametrize("second", ["B", "C"])
+async def test_two_accounts_keep_as_many_copies_as_before(rig, second):
+    world = await World(rig).fill(1)
+    await rig.add_rule("box.set", "B")
+    await add_as(rig, await new_account(rig, "bob", {"*": None}), "box.set", second)
+    await world.copy()
+    for name in "BC":
+        await drain(world, name)
+    assert await copies_of_later_files(world, await join(rig, "later")) == {len({"B", second})}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-drains-merge-later-datasets")
+async def test_two_accounts_whose_rules_had_no_files_during_the_drains_keep_both_copies(rig):
+    world = await World(rig).fill(0)
+    await rig.add_rule("box.set", "B")
+    await add_as(rig, await new_account(rig, "bob", {"*": None}), "box.set", "C")
+    for name in "BC":
+        await drain(world, name)
+    assert await copies_of_later_files(world, await join(rig, "later")) == {2}
