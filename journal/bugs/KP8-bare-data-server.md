@@ -11,7 +11,6 @@ Kestrel makes markers only once, when the store is added. It then leaves out a s
 empty while others have files. A server that is first seen later is ambiguous, so it is refused until the site makes its marker. `kestrel status` names it.
 
 **Cost.** A `mkdir` at the site for each new server or replaced disk. Until then a redirector that sends all writers to the emptiest server gives the store no new files.
-Until the redirector forgets that a server had the marker, the whole store may count as down.
 
 **Still open:** the store's folder is itself the mount point, it is empty on every server, and one lacks its mount at the moment of `kestrel store add`.
 Every answer of that server is then the same as a sound one's, so only the site can tell, as for a single server that is added so.

@@ -11,12 +11,12 @@ it, and that choice was then used for a minute. Relayed bytes and new folders we
 **Fix** (`storage/server_markers.py`). Every write goes to a server that has just shown the marker, and a path of Kestrel's making passes
 a check only at a server that shows it, on record or not. Kestrel makes markers only once for a cluster, before its first write
 (`runner/first_markers.py`), so a marker is older than the files beside it. For later servers see [KP8](KP8-bare-data-server.md).
-A cluster of 0.2 gets that one round at the upgrade, which marks every server that has files. One server's refusal no longer ends the round.
+A cluster of 0.2 [gets no new markers](upgrade-marks-bare-server.md). One server's refusal no longer ends the round.
 
 An adopted file still passes at a server that has never shown the marker. Kestrel did not put it there, and such a server may be read-only.
 
 **Cost.** A request for each write, whose effect on throughput was not measured. A column. Each verifier asks every server once a minute, for `kestrel status`.
-Two processes that mark at once leave a spare empty folder. A server with files that 0.2 never marked, and that is away at the upgrade, needs its marker from the site.
+Two processes that mark at once leave a spare empty folder. A server with files that 0.2 never marked needs its marker from the site.
 
 **Not built.** Marking each server before its first file. That would also mark a bare one.
 

@@ -8,7 +8,8 @@ import pytest
 from kestrel.launcher import unprivileged
 from kestrel.launcher.certificates import Authority
 from kestrel.model.names import replica_path
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import OffMarker, StorageError
+from kestrel.storage.server_markers import new_marker
 from tests.support.cluster import wait_until
 from tests.support.xrootd import running_xrootd_cluster
 
@@ -66,13 +67,38 @@ async def test_a_server_that_refuses_the_marker_does_not_keep_it_from_the_others
     assert marked(sites, roll.marker) == [True, False, True] and len(roll.lacking) == 1
 
 
-async def test_a_cluster_of_the_last_release_keeps_its_marker_and_every_server_with_files(driver, sites):
+async def test_a_cluster_of_the_last_release_gets_no_more_markers(driver, sites):
+    """The file may lie on a bare mount point, or on a sound disk. So it neither passes nor counts as missing."""
     store = replace(sites[0].store, marker=".kestrel-0123456789abcdef")
     (sites[0].root / store.marker).mkdir()
     sites[1].plant(path := replica_path("demo", "unmarked", 1, 1), b"physics")
     roll = await mark_first(driver, store)
-    assert roll.marker == store.marker and marked(sites, store.marker) == [True, True, False]
-    await driver.require_own_mount(replace(store, marked_at=roll.shown), path)
+    assert roll.marker == store.marker and marked(sites, store.marker) == [True, False, False]
+    assert (len(roll.shown), len(roll.lacking)) == (1, 2)
+    with pytest.raises(OffMarker):
+        await driver.require_own_mount(store := replace(store, marked_at=roll.shown), path)
+    (sites[1].root / store.marker).mkdir()
+    await driver.require_own_mount(store, path)
+
+
+async def test_the_site_is_told_what_to_do_if_only_an_empty_server_could_take_the_marker(driver, sites):
+    sites[0].plant("old/file", b"physics")
+    sites[0].root.chmod(0o555)
+    with pytest.raises(StorageError, match="put any file in the store's folder at https"):
+        await mark_first(driver, sites[0].store)
+    assert not any(sites[1].root.iterdir())
+    sites[1].plant("README", b"")
+    assert marked(sites, (await mark_first(driver, sites[0].store)).marker) == [False, True, False]
+
+
+async def test_a_marker_that_the_redirector_has_not_heard_of_shows_the_mount(driver, sites):
+    store = replace(sites[0].store, marker=new_marker())
+    with pytest.raises(StorageError, match="lacks its marker"):
+        await driver.require_mount(store)
+    for site in sites:
+        (site.root / store.marker).mkdir()
+    assert not await driver.has_folder(store, store.marker)
+    await driver.require_mount(store)
 
 
 async def test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked(driver, sites):

@@ -20,11 +20,11 @@ DEEP = "experiments/kestrel/production/reconstruction/disk-only/managed-by-kestr
 async def test_a_cluster_answers_pings_while_any_of_its_servers_does(hung, answers):
     servers = cycle(hung)
 
-    async def has_folder(*_):
+    async def has_marker(*_):
         await asyncio.sleep(3600 * next(servers))
         return True
 
-    breakers = Breakers(SimpleNamespace(sightings=Sightings(1), pinger=SimpleNamespace(has_folder=has_folder)))
+    breakers = Breakers(SimpleNamespace(sightings=Sightings(1), pinger=SimpleNamespace(has_marker=has_marker)))
     store = Store(1, "X", "https://127.0.0.1:1/data/", kind=StoreKind.XROOTD_CLUSTER, marker=".kestrel-1")
     assert [await breakers._ping(store, 2) is None for _ in hung] == [answers] * len(hung)
 

@@ -666,6 +666,12 @@ MUTATIONS = {
         "incarnation_of(path)",
         "drivers/test_new_data_server.py::test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked",
     ),
+    "marker-after-first-write": Mutation(
+        "storage/server_markers.py",
+        "if not store.marker:",
+        "if True:",
+        "drivers/test_new_data_server.py::test_a_cluster_of_the_last_release_gets_no_more_markers",
+    ),
     "write-to-unmarked-server": Mutation(
         "storage/driver.py",
         "await self.server_markers.require(store, root)",

@@ -226,7 +226,7 @@ class Breakers:
 
     async def _has_marker(self, store: Store, timeout: float) -> bool:
         """A redirector may send a ping to a data server that hangs. So more are sent, and the first answer counts."""
-        ask = partial(self._context.pinger.has_folder, store, store.marker or "")
+        ask = partial(self._context.pinger.has_marker, store)
         if not is_redirector(store):
             return await ask()
         asked: list[asyncio.Task[bool]] = []

@@ -7,6 +7,7 @@ new or has lost its mount, so only the site can mark it. A marker is thus older 
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 from kestrel.model.names import incarnation_of
@@ -16,6 +17,7 @@ from kestrel.storage.redirectors import Redirectors
 from kestrel.storage.session import Session, refusal
 from kestrel.storage.tokens import url_of
 
+_MOST_ASKED = 4  # Servers, for a marker that their redirector does not show.
 T = TypeVar("T")
 Lister = Callable[[Store, str], Awaitable[list[str] | None]]  # The names in the store's root at one server.
 
@@ -65,22 +67,48 @@ class ServerMarkers:
     async def mark_first(self, store: Store, roots: set[str]) -> Roll:
         """For a cluster that has no server on record. Raises if none shows the marker in the end.
 
-        A server that lacks the root folder, or is empty beside others that are not, may have lost its mount.
+        One that has a marker already has been written to, perhaps on a bare mount point, so it gets no more of them.
         """
         marker = store.marker or new_marker()
         listings = _answers(await _at_each(roots, lambda root: self._names_at(store, root)))
-        shown = {root for root, names in listings.items() if marker in (names or ())}
-        if store.marker and not shown:
+        if not store.marker:
+            return _roll(marker, roots, await self._mark_mounted(store, marker, listings))
+        if not (shown := {root for root, names in listings.items() if marker in (names or ())}):
             message = f"{store.name} lacks its marker folder, so it may have lost its mount."
             raise StorageError(message, store=store.id, kind=Failure.OTHER)
-        rooted = {root: names for root, names in listings.items() if names is not None}
-        mounted = {root for root, names in rooted.items() if any(map(_is_content, names))} or set(rooted)
-        made = await _at_each(mounted - shown, lambda root: self._make(store, marker, root))
-        shown |= {root for root in made if made[root] is None} if shown else set(_answers(made))
-        if not shown:
+        return _roll(marker, roots, shown)
+
+    async def _mark_mounted(self, store: Store, marker: str, listings: dict[str, list[str] | None]) -> set[str]:
+        """A server that lacks the root folder, or is empty beside others that are not, may have lost its mount."""
+        if not (rooted := {root: names for root, names in listings.items() if names is not None}):
             message = f"No data server of {store.name} has the store's folder, so they may lack their mounts."
             raise StorageError(message, store=store.id, kind=Failure.MISSING)
-        return _roll(marker, roots, shown)
+        mounted = {root for root, names in rooted.items() if any(map(_is_content, names))} or set(rooted)
+        try:
+            return set(_answers(await _at_each(mounted, lambda root: self._make(store, marker, root))))
+        except StorageError as error:
+            if not (empty := sorted(set(rooted) - mounted)):
+                raise
+            message = (
+                f"The servers of {store.name} that have files take no marker, and an empty one may lack its mount. "
+                f"Once it has its mount, put any file in the store's folder at {' or '.join(empty)}. {error}"
+            )
+            raise StorageError(message, store=store.id, kind=error.kind) from None
+
+    async def shown_at_a_server(self, store: Store) -> bool:
+        """A redirector remembers for hours that a server lacked a name, and hears of no `mkdir` or mount there.
+
+        Only a server that it names now counts: if it has lost them all, it finds no file, whatever they have.
+        """
+        for _ in range(_MOST_ASKED):
+            try:
+                root = await self._redirectors.find(store, "") or await self._redirectors.server_for_new_file(store)
+            except StorageError:
+                return False
+            with suppress(StorageError):
+                if await self._redirectors.find(store, store.marker or "", root):
+                    return True
+        return False
 
     async def servers(self, store: Store) -> set[str]:
         """The roots at those that the redirector names now. Raises if it names none."""
