@@ -3,9 +3,11 @@
 import json
 import resource
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from select import select
 from uuid import uuid4
 
 import psutil
@@ -15,6 +17,7 @@ import pytest
 from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
+from kestrel.api.crowds import CROWD
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.merging import MOST_MERGED, SHARED_FOR
 from kestrel.api.routes.policy.rule_lists import FEW_RULES
@@ -226,3 +229,26 @@ def test_a_write_that_only_waits_for_another_is_not_called_too_large(postgres_se
     )
     with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root, locked(url, "scopes"):
         assert root("POST", "/accounts/root/scopes/new").status_code == 503
+
+
+UPLOADS = {"store": "A", "files": [{"did": f"s:crowd{n}", "bytes": 1, "adler32": "00010001"} for n in range(600)]}
+
+
+@pytest.mark.parametrize(
+    "crowding", [Heavy("GET", "/subscriptions"), Heavy("POST", "/v1/uploads", UPLOADS)], ids=["connection", "body"]
+)
+def test_calls_behind_a_crowd_of_their_own_kind_are_refused_rather_than_left_waiting(root, catalogue_url, crowding):
+    """The first of the crowd keep their places, as do a client that would rather wait and another account."""
+    heavy, light = root.acting_as("heavy"), root.acting_as("light")
+    with ThreadPoolExecutor() as threads, ExitStack() as calls:
+        with locked(catalogue_url, "subscriptions, scopes"):
+            crowd = [calls.enter_context(sent(heavy, crowding)) for _ in range(CROWD + 5)]
+            wait_until(lambda: select([one.sock for one in crowd], [], [], 0)[0], 10)
+            patient = threads.submit(heavy, *crowding[:3], headers={"Prefer": "wait"})
+            other = threads.submit(light, *crowding[:3])
+            time.sleep(0.5)
+            refusal = heavy(*crowding[:3], timeout=10)
+            assert refusal.status_code == 503 and refusal.headers["Retry-After"]
+        assert Counter(one.getresponse().status for one in crowd) == {200: CROWD, 503: 5}
+        assert patient.result().ok and other.result().ok
+    assert heavy(*crowding[:3]).ok

@@ -6,7 +6,7 @@ import re
 import socket
 import ssl
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from email.utils import parsedate_to_datetime
 from itertools import pairwise
 
@@ -291,6 +291,35 @@ async def test_a_backlog_is_greeted_newest_first_and_those_that_have_gone_cost_n
         with say_hello("new"):
             assert [await greeted.get(), await greeted.get()] == ["new", "old"]
     await server.close()
+
+
+async def test_a_loop_whose_turns_are_long_makes_up_the_greetings_that_it_owes():
+    server, (port,) = Server(handle, patience=60), free_ports(1)
+    await server.listen("127.0.0.1", port, None, shared=False)
+    with ExitStack() as clients:
+        for _ in range(100):
+            clients.enter_context(socket.create_connection(("127.0.0.1", port)))
+        for _ in range(20):
+            time.sleep(0.1)
+            await asyncio.sleep(0)
+        assert len(server.connections) == 100
+    await server.close()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="KH5-new-connections-wait-behind-flood")
+async def test_a_connection_is_greeted_though_newer_ones_keep_coming():
+    server, (port,) = Server(handle, patience=60), free_ports(1)
+    await server.listen("127.0.0.1", port, None, shared=False)
+    with ExitStack() as clients:
+        first = clients.enter_context(socket.create_connection(("127.0.0.1", port))).getsockname()
+        for newer in [100] + [20] * 20:
+            for _ in range(newer):
+                clients.enter_context(socket.create_connection(("127.0.0.1", port)))
+            time.sleep(0.1)
+            await asyncio.sleep(0)
+        greeted = {connection.transport.get_extra_info("peername") for connection in server.connections}
+        await server.close()
+    assert first in greeted
 
 
 async def test_an_answer_is_dated(server):

@@ -44,6 +44,7 @@ class Call:
     party: Hashable = ""  # Its account, or its address on a public route.
     room = unread = 0
     turn: tuple[Turns, Turn] | None = None
+    crowded = False  # It came behind many of its kind, and has had no connection yet.
     overran = False
     tried_to_write = committed = False
     slow = False  # It has had to give up a connection for others.

@@ -18,7 +18,8 @@ from contextlib import suppress
 
 BACKLOG = 4096
 _IDLE_TURN = 0.0001  # Seconds. A turn of the loop that is this short had next to nothing to do.
-_LONGEST_GAP = 0.02  # Between handshakes, however busy the loop is.
+_LONGEST_GAP = 0.02  # Between handshakes on average, however busy the loop is.
+_MOST_OWED = 50  # Handshakes that one turn makes up for.
 _EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 _REST = 0.1
 _ESTABLISHED = b"\x01"  # The first byte of TCP_INFO is the connection's state.
@@ -79,7 +80,8 @@ class Listener:
 
     def _take_turn(self) -> None:
         now = time.monotonic()
-        if now - self._turned_at < _IDLE_TURN or now - self._greeted_at > _LONGEST_GAP:
+        owed = min(int((now - self._greeted_at) / _LONGEST_GAP), _MOST_OWED)
+        for _ in range(owed or now - self._turned_at < _IDLE_TURN):
             self._greeted_at = now
             self._greet_newest()
         self._turned_at = now
