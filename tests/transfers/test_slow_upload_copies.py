@@ -4,6 +4,7 @@ import asyncio
 from datetime import timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.api import claims
 from kestrel.catalogue.copies import files
@@ -91,3 +92,20 @@ async def test_an_erased_files_upload_is_neither_copied_nor_announced(start, mon
         await rig.checker.claimed(file, replica, None)
     assert len(copies) == (when == "meanwhile") and not await kinds(rig)
     assert not await rig.value("SELECT count(*) FROM replicas WHERE state = 'uploading'")
+
+
+async def test_one_accounts_backlog_of_claims_is_not_ahead_of_anothers_claim(start, monkeypatch):
+    rig = await start()
+    monkeypatch.setattr(claims, "CHECKS_AT_ONCE", 2)
+    checks, store, checked = claims.Claims(rig.context), asyncio.Lock(), []
+
+    async def one_at_a_time(file, *_):
+        async with store:
+            await asyncio.sleep(0)
+            checked.append(file.owner)
+
+    checks._checker.claimed = one_at_a_time
+    file, replica, _ = await written(rig)
+    owners = enumerate([1] * 20 + [2])
+    await asyncio.gather(*(checks.check(replace(file, id=n, owner=owner), replica, "ada") for n, owner in owners))
+    assert len(checked) == 21 and checked.index(2) == 2
