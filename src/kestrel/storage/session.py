@@ -1,7 +1,7 @@
 """Requests to stores: tokens, a bounded number at a time for each store, and errors that name the store."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from itertools import count
@@ -202,7 +202,7 @@ class Session:
                 return answer
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
-    async def download(self, store: Store, url: str, timeout: float) -> AsyncIterator[bytes]:
+    async def download(self, store: Store, url: str, timeout: float) -> AsyncGenerator[bytes]:
         give_up, plain = None, habits_of(store).plain_data_servers
         while True:
             if self.busy.paces:

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Iterable
+from contextlib import aclosing
 from functools import partial
 
 from kestrel.catalogue.lifecycle import replicas, transfers
@@ -121,7 +122,7 @@ class Copier:
         finally:
             self._talking.discard(copy)
         if mishap:
-            raise await self._give_up(copy, file, replica, mishap)
+            raise await self._give_up(copy, file, source, replica, mishap)
         self._scheduler.succeeded(copy, file.bytes, now := time.monotonic())
         self._outcomes.succeeded(lane, file.bytes, now)
         detail = f"from {stores[lane.source].name}"
@@ -130,7 +131,7 @@ class Copier:
             raise Later("Another mover took this copy over.", delay=0.25)
         self._scheduler.backlog.note_present(lane.store, file.id, now)
 
-    async def _give_up(self, copy: Copy, file: File, replica: Replica, mishap: Mishap) -> Later:
+    async def _give_up(self, copy: Copy, file: File, source: Replica, replica: Replica, mishap: Mishap) -> Later:
         self._blame(copy, mishap)
         self._scheduler.release(copy)
         # An unchecked one stays open, and the next try checks it as an orphan.
@@ -142,8 +143,25 @@ class Copier:
             if copy.task.keeps_pins:
                 self._scheduler.turned_away(copy, time.monotonic(), BUSY_REST, briefly=True)
             return Later(mishap.text, delay=BUSY_REST)
-        blamed = copy.lane.store if mishap.side is Side.DESTINATION else copy.lane.source
+        blamed = copy.lane.store if await self._is_destinations(copy, file, source, mishap) else copy.lane.source
         return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
+
+    async def _is_destinations(self, copy: Copy, file: File, source: Replica, mishap: Mishap) -> bool:
+        """A stuck copy whose fault may be at either end blames each in turn, if its source sends us bytes.
+
+        Blaming the source makes it try another. Only blaming the destination ever makes its rule leave.
+        """
+        ticket, store = copy.task.ticket, self._context.db.grid.stores.get(source.store)
+        if mishap.side is not Side.EITHER:
+            return mishap.side is Side.DESTINATION
+        if mishap.suspect or not store or ticket.attempts < STUCK_AFTER or ticket.blamed == ticket.store:
+            return False
+        try:
+            async with asyncio.timeout(LOOK_FOR), aclosing(self._context.driver.get(store, file.path(source))) as body:
+                await anext(body, None)
+        except (StorageError, TimeoutError):
+            return False
+        return True
 
     async def _left(self, file: File, replica: Replica, mishap: Mishap) -> Ending:
         """Only what may hold bytes keeps its room, since the witness for its deletion may be the source that fails."""
