@@ -66,3 +66,17 @@ No run broke a promise. Skipping is paid for by the look-ups, since daemons that
 - Uploads into a dataset whose rule belongs to another account are not slowed by that account's queue at the movers. Its quota bounds that queue.
 - Deletions that fall behind slow nobody.
 - The first ten seconds are the worst, probably because some 200 new backends each plan every statement. Rules accepted then may expire unmet.
+
+## On one core
+A whole cluster with three stand-ins was pinned to one core of a busy machine, and one account flooded it for 40 s, giving each try 60 s. Every 2 s another account
+looked up a dataset, its replicas and its rules, and uploaded two files with a rule. [`one_core.py`](overload/one_core.py) does that. These are single runs, and `kestrel check` passed after each, within 4 s.
+
+| The flood | Code | Its calls | The other account's slowest | All had ended after |
+|---|---|---|---|---|
+| `starts 100`: 100 calls a second that start 100 uploads | Before | 1,788 answered, none refused, 2,212 with no answer | Look-up: none in 60 s | 101 s |
+| | [Crowds are refused](bugs/KH5-flood-waits-for-minutes.md) | 1,119 answered, 2,881 refused; slowest 18 s | Look-up: 11 s at first, then 1 s | 44 s |
+| `reads 150`: listings of 400 files' replicas | The same | 3,337 answered, 2,663 refused; slowest 38 s | Look-up: 26 s at first, then under 1 s | 44 s |
+| `jobs 25`: a dataset, ten uploads and a rule for two copies | Before | All answered; slowest 24 s | Look-up: 15 s. Upload and rule: 280 s | Stopped at about 340 s, with 282 of 1,000 done |
+| | Also [checks in turn](bugs/KH5-uploads-wait-behind-flood.md) | All answered, 656 with 503; slowest 13 s | Look-up: 3 s. Upload and rule: 33 s | 298 s, with all 854 that were accepted done |
+
+Those 503s said that the catalogue was not answering, since its fence took over a second. Nothing slows the intake for uploads that wait for their store, so such a backlog takes minutes to end.

@@ -1,0 +1,16 @@
+# Clients that give up do not recover from a long pause of the API
+
+**Status: open.**
+
+**Found by** running `benchmarks.impatience` again for the admitted bug KH9, by a model.
+
+**How it showed.** One API process with OpenSSL 3.0 was paused for 16 s, on a busy machine. At 1,300 calls a second, and at 600, more tries timed out than were answered until the run ended,
+30 to 50 s later. That was so before and after [the fix of a flood's waits](KH5-flood-waits-for-minutes.md). With no pause it carried 1,300.
+A pause of 8 s at 1,000 was not made up in 24 s either, at a load of 50 to 85, and both versions did alike side by side. Kestrel's and Rucio's clients were not part of the load.
+
+**Cause.** As in [impatient-clients.md](../impatient-clients.md). These clients count the wait for one of their own connections against a try's 4 s, and repeat within half a second for ever. Their queue is
+longer than that, so tries run out as they are sent and break their connections. The API never sees that queue, and refusals do not shorten it.
+
+**Not fixed.** That page has what was tried in the server, and nothing new was. Clients that back off, or time a try from when it is sent, should avoid it. That was not run.
+
+**Test.** `tests/known/load/KH9-impatient-clients-after-long-pause.py`.
