@@ -32,8 +32,8 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KH1 | An empty `pg_control` | [Fixed](bugs/one-bad-disk-stops-up.md) |
 | KH2 | Two fixes that were never confirmed | They held in later runs on one machine. Not run on separate machines |
 | KH3 | Calls that are never answered | The fault test now judges them. See [its runs](fault-testing/runs.md#wider-faults) |
-| KH4, KH5 | Calls fail, or work does not end, under overload | Shown [on one core](overload.md#on-one-core). Fixed: [calls with no answer](bugs/KH5-flood-waits-for-minutes.md), and [uploads behind a flood](bugs/KH5-uploads-wait-behind-flood.md). [Open for new connections](bugs/KH5-new-connections-wait-behind-flood.md). Past the limit, calls get 503 by design. All accepted work then ended. Not run: the mix at K = 130 or more, floods by many accounts, and rules that expire unmet |
-| KH6 | Calls wait long after an overload | Shown in those runs, for 60 s. With the fixes, the last of a flood of calls was answered 4 s after its end, and `kestrel check` took 3 s at most. Not run on separate machines |
+| KH4, KH5 | Calls fail, or work does not end, under overload | Shown [on one core](overload.md#on-one-core). Fixed: [calls with no answer](bugs/KH5-flood-waits-for-minutes.md), and [uploads behind a flood](bugs/KH5-uploads-wait-behind-flood.md). [Open for new connections](bugs/KH5-new-connections-wait-behind-flood.md). Past the limit, calls get 503 by design. All accepted work then ended. Not run: the mix at K = 130 or more, floods by more than ten accounts, and rules that expire unmet |
+| KH6 | Calls wait long after an overload | Shown in those runs, for 60 s. With the fixes, the last of a flood of calls was answered 4 to 10 s after its end, and `kestrel check` took 3 s at most. Not run on separate machines |
 | KH7 | A crawling disk; a standing queue after a failover | [One cause is fixed](bugs/short-stall-starves-uploads.md), and [such a queue](bugs/KH5-flood-waits-for-minutes.md) now refuses after 3 s. Neither was run again under a crawling disk or a failover, so the goal of 10 s still counts as missed |
 | KH8 | Sick parts that nothing takes out | A store that moves no bytes: a source was left, and [a destination now is](bugs/KH8-stalled-destination-not-left.md). [Open for one that trickles](bugs/KH8-trickling-store-not-left.md). Refuted for a mover whose requests to stores are 0.8, 2.5, 5 or 20 s late: 400 copies were made within 40 s. Not run: a disk at 150 operations a second, and a hung system disk |
 | KH9 | Few answers after a long pause of the API | Shown again, and [open](bugs/KH9-impatient-clients-after-long-pause.md) |

@@ -76,6 +76,7 @@ looked up a dataset, its replicas and its rules, and uploaded two files with a r
 | `starts 100`: 100 calls a second that start 100 uploads | Before | 1,788 answered, none refused, 2,212 with no answer | Look-up: none in 60 s | 101 s |
 | | [Crowds are refused](bugs/KH5-flood-waits-for-minutes.md) | 1,119 answered, 2,881 refused; slowest 18 s | Look-up: 11 s at first, then 1 s | 44 s |
 | `reads 150`: listings of 400 files' replicas | The same | 3,337 answered, 2,663 refused; slowest 38 s | Look-up: 26 s at first, then under 1 s | 44 s |
+| `starts 100`, shared among ten accounts | The same | 1,441 answered, 2,559 refused; slowest 41 s | Look-up: 26 s at first, then 1 s | 50 s |
 | `jobs 25`: a dataset, ten uploads and a rule for two copies | Before | All answered; slowest 24 s | Look-up: 15 s. Upload and rule: 280 s | Stopped at about 340 s, with 282 of 1,000 done |
 | | Also [checks in turn](bugs/KH5-uploads-wait-behind-flood.md) | All answered, 656 with 503; slowest 13 s | Look-up: 3 s. Upload and rule: 33 s | 298 s, with all 854 that were accepted done |
 
