@@ -34,6 +34,7 @@ without an acknowledged table.
 **Fix.** While a member runs, its supervisor counts twice a second, first on the member's disk and then in the machine's folder
 (`ha/odometer.py`). A disk that is behind the folder counts as none: the member does not start until the other two have a majority and admit it
 as a stranger. That covers a disk at `catalogue-N/`, or that folder, put back by more than half a second of running.
+The watchdog [counts too](uncounted-etcd-disk-votes.md).
 
 **Cost.** Four small synced writes a second. After all three disks are put back on purpose, the operator removes `catalogue-N.etcd-count`.
 

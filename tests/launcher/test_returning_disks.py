@@ -2,12 +2,16 @@
 
 import json
 import shutil
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 
+from kestrel.launcher.ha import odometer
 from kestrel.launcher.ha.node import NODE_NAMES
+from kestrel.launcher.plan import Plan
+from kestrel.launcher.roster import Roster
 from tests.launcher.test_failover import CLUSTER, nodes, probe  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -70,6 +74,34 @@ def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, node
         away.close()
         refused()
         assert not cluster.processes(f"{primary}-etcd") and not cluster.processes(primary)
+
+
+def put_back_uncounted_disk(cluster, name, *also_paused):
+    """Copies etcd's, and later puts it back, while the supervisor stands still. Returns whether it passes."""
+    (supervisor := Roster.load(cluster.directory).find_supervisor()).suspend()
+    try:
+        with cluster.paused(*also_paused) if also_paused else ExitStack():
+            time.sleep(1)  # For a count that is under way.
+            record = cluster.dir / f"{name}.etcd-count"
+            shutil.copytree(etcd := cluster.directory.etcd_data(name), snapshot := cluster.dir / "etcd.snapshot")
+            counts = {record.read_bytes()}
+            with suppress(AssertionError):
+                cluster.wait_until(lambda: counts.add(record.read_bytes()) or len(counts) > 2, 15)
+            cluster.kill(f"{name}-etcd", f"{name}-watchdog")
+        shutil.rmtree(etcd)
+        snapshot.rename(etcd)
+        return not odometer.was_put_back(Plan.load(cluster.directory).catalogue.node(cluster.directory, name))
+    finally:
+        supervisor.resume()
+
+
+def test_a_snapshot_from_while_the_supervisor_stood_still_does_not_vote(cluster, nodes, probe):  # noqa: F811
+    spare = nodes.settle()[2]
+    replaced = wait_for_words(cluster, f"The etcd member of {spare} has no usable disk")
+    assert not put_back_uncounted_disk(cluster, spare)
+    replaced()
+    node = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare)
+    cluster.wait_until(lambda: not odometer.was_put_back(node))  # The new member's disk passes.
 
 
 def test_a_standby_that_dies_just_before_its_promotion_keeps_its_disk(cluster, nodes):  # noqa: F811

@@ -428,9 +428,15 @@ MUTATIONS = {
     ),
     "old-etcd-disk-votes": Mutation(
         "launcher/ha/odometer.py",
-        "return _read(record(node)) > _read(_on_disk(node))",
+        "return any(_read(record(node), slot) > _read(_on_disk(node), slot) for slot in _SLOTS)",
         "return False",
         "launcher/test_returning_disks.py::test_an_old_disk_does_not_vote_with_a_node_that_was_away_since",
+    ),
+    "uncounted-etcd-disk-votes": Mutation(
+        "launcher/ha/watchdog.py",
+        "odometer.count_as_watchdog(node),",
+        "",
+        "launcher/test_returning_disks.py::test_a_snapshot_from_while_the_supervisor_stood_still_does_not_vote",
     ),
     "restore-unmarked-dump": Mutation(
         "launcher/backup.py",
