@@ -10,11 +10,13 @@ import psycopg
 import pytest
 
 from kestrel.client import Client
+from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.roster import Roster, family, postmaster_pid, wait_until_gone
 from kestrel.model.errors import ServiceUnavailable
+from tests.launcher.test_deploy import MACHINES, some_ports, write
 from tests.support.backups import as_admin
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.nodes import Nodes
 from tests.support.probe import Probe
 from tests.support.traffic import GRID
@@ -69,6 +71,47 @@ def test_a_full_catalogue_disk_loses_nothing_and_work_resumes_when_there_is_room
             probe.wait_for_writes()
         assert not probe.lost() and not probe.stale_reads
         cluster.check()
+
+
+@pytest.mark.parametrize("emptied", [False, True], ids=["record kept", "record emptied by the power loss"])
+def test_a_machine_whose_own_folder_is_full_starts_its_watchdog(tmp_path, emptied):
+    """A primary's watchdog must answer, and lend its WAL, before the standby may lead."""
+    machine = write(tmp_path, MACHINES + some_ports()).machine("127.0.0.11")
+    mount = f"mkdir -p disk && mount -t tmpfs -o size=300m none disk && cp -r {machine.root}/. disk"
+    if subprocess.run(["env", *PRIVATELY, mount], cwd=tmp_path, capture_output=True).returncode:
+        pytest.skip("a small disk needs user namespaces")
+    up = [sys.executable, "-m", "kestrel", "up", f"--dir={tmp_path}/disk", f"--until-exit-of={os.getpid()}"]
+    command = [*PRIVATELY, f'{mount} && {{ "$@"; read _; exec "$@"; }}', "sh", *up]
+    with psutil.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE) as shell:
+        disk = Directory(Path(f"/proc/{shell.pid}/root{tmp_path}/disk"))
+
+        def watchdog_runs():
+            assert shell.poll() is None
+            with suppress(psutil.Error):
+                return any("watchdog" in each.cmdline() for each in shell.children(recursive=True))
+
+        def recorded():
+            entry = Roster.load(disk).entries.get("catalogue-1-watchdog")
+            return entry and entry.find()
+
+        try:
+            wait_until(recorded)
+            (supervisor := Roster.load(disk).find_supervisor()).terminate()
+            wait_until_gone([supervisor])
+            if emptied:
+                disk.roster.write_bytes(b"")
+            with suppress(OSError), (disk.root / "filler").open("wb", buffering=0) as filler:
+                while True:
+                    filler.write(bytes(2**16))
+            shell.stdin.close()
+            wait_until(watchdog_runs)
+            if emptied:
+                (disk.root / "filler").unlink()
+            wait_until(recorded)
+        finally:
+            for process in [*shell.children(recursive=True), shell] if shell.poll() is None else []:
+                with suppress(psutil.Error):
+                    process.kill()
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from kestrel.client.private_files import write_private
+from kestrel.client.private_files import NO_ROOM, write_private
 from kestrel.launcher.directory import Directory
 from kestrel.net.clock import boot
 
@@ -88,7 +88,15 @@ class Roster(msgspec.Struct):
         return roster
 
     def save(self, directory: Directory) -> None:
-        write_private(directory.roster, msgspec.json.encode(self), durable=False)
+        """On a full disk it is written in place, if it fits the blocks that the file has."""
+        content, path = msgspec.json.encode(self), directory.roster
+        try:
+            write_private(path, content, durable=False)
+        except OSError as error:
+            if error.errno not in NO_ROOM or not path.exists() or len(content) > path.stat().st_blocks * 512:
+                raise
+            with path.open("r+b") as file:
+                file.write(content.ljust(path.stat().st_size))
 
     def find_supervisor(self) -> psutil.Process | None:
         return self.supervisor.find() if self.supervisor else None

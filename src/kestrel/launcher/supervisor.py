@@ -58,7 +58,7 @@ class Supervisor:
         self.failure: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # Set if a start is hopeless.
 
     async def __aenter__(self) -> "Supervisor":
-        self._roster.save(self._directory)
+        self._save()
         self._recorder = asyncio.create_task(self._record())
         return self
 
@@ -76,18 +76,22 @@ class Supervisor:
 
     def declare_ready(self) -> None:
         self._roster.ready = True
-        self._roster.save(self._directory)
+        self._save()
+
+    def _save(self) -> bool:
+        """A full disk must neither prevent the supervision nor end it. The record follows when there is room."""
+        try:
+            self._roster.save(self._directory)
+        except OSError as error:
+            log.warning("Cannot record the processes: %s", error)
+            self._changed.set()
+            return False
+        return True
 
     async def _record(self) -> None:
         while await self._changed.wait():
             self._changed.clear()
-            try:
-                self._roster.save(self._directory)
-            except OSError as error:  # A full disk must not end the supervision.
-                log.warning("Cannot record the processes: %s", error)
-                self._changed.set()
-                await asyncio.sleep(1)
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.01 if self._save() else 1)
 
     async def _keep_running(self, program: Program) -> None:
         entry = self._roster.entries[program.name] = Entry(

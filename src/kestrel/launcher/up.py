@@ -32,7 +32,8 @@ def up(
     previous = Plan.load(directory) if directory.plan.exists() else None
     own_options = _own_options(directory)
     if previous and previous.deployed:
-        previous.given_options = own_options | previous.given_options
+        # In the order in which they are stored: a full disk can take the plan only if no byte changes.
+        previous.given_options |= own_options | previous.given_options
     plan, changes = local.revise(previous, request)
     let_go = _detach(directory) if detach else lambda: None
     if let_go is None:
