@@ -254,3 +254,18 @@ async def test_a_cache_that_was_once_full_of_locked_files_is_not_called_full_aga
         await rig.until(EVICTED)
         await asyncio.sleep(1)
         assert await rig.value("SELECT max(attempts) FROM tasks WHERE job = 'copy'") == 0
+
+
+async def test_a_deletion_that_waits_for_its_witness_to_settle_is_room(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=400)
+    async with rig.running():
+        await cache(rig, "old", "A", 4)
+    await rig.change("A", settling=timedelta(hours=1))
+    assert await make_room(rig, 100)
+    async with rig.running(reaper):
+        await rig.until("SELECT count(*) FROM tasks WHERE job = 'reap' AND error LIKE '%settling%'")
+    for waited in (timedelta(), timedelta(minutes=30)):
+        await sql(rig, "UPDATE tasks SET since = since - $1::interval", waited)
+        assert await make_room(rig, 100)
+        assert await rig.value(EVICTED) == 1

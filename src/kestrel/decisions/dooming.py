@@ -14,6 +14,7 @@ from kestrel.model.tasks import LONGEST_RETRY, Kept, Later
 WITNESS_VALIDITY = timedelta(seconds=30)
 LEAVING_RETRY = 20.0
 AS_SOURCE = "An unfinished copy needs it as its source."
+SETTLING = "is still settling"
 FOR_UNDO = "An undo may want it."
 
 

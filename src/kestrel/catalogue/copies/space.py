@@ -10,7 +10,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions.dooming import AS_SOURCE
+from kestrel.decisions.dooming import AS_SOURCE, SETTLING
 from kestrel.decisions.sparing import spare, waiting_rules
 from kestrel.model.events import Event
 from kestrel.model.files import File, Replica, ReplicaState
@@ -70,14 +70,17 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
     """Gives up a cache's least recently used replicas, until files of these sizes fit or are about to.
 
     Returns whether room is on its way. What is being deleted counts as free, so slow deletes do not empty the cache.
-    A deletion that waits for something else does not. If the cache itself has `refused` them, its books are ignored.
+    A deletion that waits for more than a settling does not.
+    If the cache itself has `refused` them, its books are ignored.
     """
     cache = tx.grid.stores[store]
     if (cache.limit is None and not refused) or not await tx.try_lock(Gate.EVICTION, store):
         return True
     closed = _unreadable(tx) - {store}
     bearable = int(UNDELETABLE * (await written(tx, [store]))[store])
-    [(going, put_off, failing)] = await tx.rows(SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON)
+    [(going, put_off, failing)] = await tx.rows(
+        SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON, SETTLING
+    )
     free = 0 if refused else (await free_at(tx, [store]))[store]
     while put_off and free + going < sum(sizes):
         page, put_off = put_off[:EVICTED_AT_ONCE], put_off[EVICTED_AT_ONCE:]
