@@ -1,6 +1,7 @@
 """What a recall pins in a tape store's buffer is given back, whatever becomes of the recall."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -211,3 +212,31 @@ async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recal
         first = await rig.value("SELECT min(recall::text) FROM tasks")
         await rig.until("SELECT min(recall::text) <> $1 FROM tasks", first)  # The first trial.
         await rig.place("good", "B")
+
+
+async def test_a_long_copy_from_a_disk_does_not_hide_that_no_recalled_file_gets_on(start, monkeypatch):
+    monkeypatch.setattr(stalls, "PATIENCE", 1)
+    monkeypatch.setattr("kestrel.decisions.scheduling.links.LASTING", 0)
+    rig = await start(T={"tape": TapeSpec(buffer=300, mount_delay=0.01)})
+    copy, moving = Driver.copy, asyncio.Event()
+
+    async def only_the_long_one_moves(driver, source, source_path, destination, path, progress, *rest):
+        if destination.name != "B":
+            return await copy(driver, source, source_path, destination, path, progress, *rest)
+        for done in itertools.count(1):
+            await asyncio.sleep(0.05)
+            if source.name == "A":
+                progress(done)
+                moving.set()
+
+    await rig.fill("long", "A", 1, size=10_000)
+    async with rig.running():
+        await archive(rig, "large", 10)
+        await archive(rig, "small", 2)
+        monkeypatch.setattr(Driver, "copy", only_the_long_one_moves)
+        await rig.add_rule("long", "B")
+        await moving.wait()
+        await rig.add_rule("large", "B")
+        await rig.until("SELECT count(*) >= 4 FROM replicas WHERE state = 'copying'")
+        async with asyncio.timeout(25):
+            await rig.place("small", "C")

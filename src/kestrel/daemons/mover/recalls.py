@@ -89,13 +89,13 @@ class Recalls:
                 queue.add(path)
 
     def _watch_destinations(self, now: float) -> None:
-        """Invariant: a destination at which no copy gets on keeps only its trials pinned, whatever is wrong with it."""
+        """Invariant: a link on which no copy gets on keeps only its trials pinned, whatever is wrong with it."""
         stalls, fruitless_since = self._stalls, self._scheduler.fruitless_since
-        for link in [link for link, stall in stalls.at.items() if fruitless_since(link[1]) != stall.since]:
+        for link in [link for link, stall in stalls.at.items() if fruitless_since(*link) != stall.since]:
             stalls.end(link, now)
         for request, _, _ in self._running.values():
             _, store = link = request.link
-            if (staged := request.staged_since) is None or (tried := fruitless_since(store)) is None:
+            if (staged := request.staged_since) is None or (tried := fruitless_since(*link)) is None:
                 continue
             if request.trial and link in stalls.at:
                 stalls.at[link].waited = max(stalls.at[link].waited, now - staged)

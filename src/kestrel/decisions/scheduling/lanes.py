@@ -79,10 +79,16 @@ class Port(Barrier):
     throughput: Throughput = field(default_factory=Throughput)
     reports: int = 0  # Since the last tick.
     fruitless_since: float | None = None  # At a destination: the first try since any copy got on there.
+    fruitless_from: dict[int, float] = field(default_factory=dict)  # Likewise for the copies from each source.
 
-    def tried(self, now: float) -> None:
+    def tried(self, source: int, now: float) -> None:
+        self.fruitless_from.setdefault(source, now)
         if self.fruitless_since is None:
             self.fruitless_since = now
+
+    def got_on(self, source: int) -> None:
+        self.fruitless_from.pop(source, None)
+        self.fruitless_since = None
 
 
 @dataclass(eq=False, slots=True)

@@ -152,7 +152,7 @@ class Links:
             port.throughput.advanced(whole, gain)
         copy.owed, copy.done, copy.heard_at, lane.heard_at = copy.owed - gain, done, now, now
         if whole or now - copy.since > LASTING:
-            lane.inlet.fruitless_since = None
+            lane.inlet.got_on(lane.source)
         if whole:
             pace = (now - copy.since) / cost_of(done)
             lane.pace = pace if lane.pace is None else lane.pace + SMOOTHING * (pace - lane.pace)

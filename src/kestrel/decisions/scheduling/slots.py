@@ -39,7 +39,7 @@ class Slots:
                 lane.window.restart_epoch(now)
             lane.heard_at, self.busy[lane] = now, None
         copy.running, copy.since = True, now
-        lane.inlet.tried(now)
+        lane.inlet.tried(lane.source, now)
         _count(copy, 1)
 
     def free(self, copy: Copy) -> None:

@@ -1,7 +1,7 @@
 """When a destination is taken not to be using what is recalled for it at one tape store.
 
 Those requests then give back their pins and their part of `transfer.recalls`, and one file at a time is recalled as a
-trial, until some copy gets on there. The tape store may be what is at fault, so no other is judged by it.
+trial, until one of them gets on there. The tape store may be what is at fault, so no other is judged by it.
 """
 
 from dataclasses import dataclass
