@@ -11,7 +11,7 @@ writing has failed too, the rule is STUCK. It leaves when `transfer.relocate_aft
 fails a few files. A sole copy moves no rule, since it could be copied nowhere.
 
 **Cost:** A table, which the evaluator reads again and again while it has rows. A store that reports no failure is left only after twice
-`verify.archive_deadline`, 6 days by default. The abandoned copy stays in its buffer until it is archived, and is then deleted.
+`verify.archive_deadline`, 6 days by default. The abandoned copy stays in its buffer until it is archived or has failed, and is then deleted.
 
 **Test:** `tests/transfers/test_leaving_stores.py`, `test_a_rule_leaves_a_tape_store_that_takes_its_files_and_never_archives_them`, which failed
 without the fix, and `test_one_failed_archival_moves_no_rule`.

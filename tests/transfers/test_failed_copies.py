@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from kestrel.catalogue.copies import files, space
+from kestrel.catalogue.lifecycle import transfers
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
@@ -158,4 +159,24 @@ async def test_a_copy_that_outages_have_cut_is_tried_again_once_its_source_is_ba
         )
         await asyncio.sleep(2)
         rig.fault(source, "ok")
+        await rig.until_state(rule)
+
+
+async def test_a_file_is_not_charged_with_the_movers_that_cut_others_of_its_task(start, monkeypatch):
+    monkeypatch.setattr("kestrel.daemons.mover.copier.DEADLY", 2)
+    monkeypatch.setattr("kestrel.daemons.mover.copier.FIRST_REST", 3600)
+    rig = await start()
+    *earlier, last = await rig.fill("set", "A", 4)
+    rule = await rig.add_rule("set", "B")
+    await rig.evaluate()
+    task = await rig.value("SELECT id FROM tasks WHERE job = 'copy' AND cardinality(files) = 4")
+
+    async def cut(tx):
+        for gone, file in enumerate(earlier):
+            assert await transfers.note_cut(tx, -gone, [(task, file.id)]) == [1]
+        async with files.hold(tx, [last.id]) as held:
+            transitions.begin(held[last.id], rig.store("B").id, ReplicaState.COPYING)
+
+    await rig.db.run(cut)
+    async with rig.running():
         await rig.until_state(rule)

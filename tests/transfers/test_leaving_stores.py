@@ -361,3 +361,43 @@ async def test_a_rule_is_met_after_stores_have_filled_died_closed_and_returned(s
         await eventually(met, timeout=120)
     for name in (f"f{step}" for step in range(10)):
         assert set(rig.on_disk(name)) >= set(await locked_at(rig, name)) > {"A"}, refuge
+
+
+async def test_a_copy_that_failed_to_archive_is_not_written_again_once_no_rule_wants_it(start):
+    rig = await start(T=TAPE)
+    await rig.fill("set", "A", 1)
+    await rig.add_rule("set", "A")
+    rule = await rig.add_rule("set", "T")
+    async with rig.running(evaluator, mover):
+        await rig.until("SELECT count(*) FROM replicas WHERE state = 'archiving'")
+    await rig.remove_rule(rule)
+    await rig.evaluate()
+    await rig.set("verify.archive_deadline", "1s")
+    async with rig.running():
+        await rig.until("SELECT count(*) = 0 FROM replicas WHERE state = 'archiving'")
+    assert len(rig.events("T")) == 1
+
+
+async def test_a_rule_leaves_a_store_that_spoils_files_too_large_to_read_directly(start):
+    rig = await start()
+    await rig.fill("set", "A", 1)
+    await rig.set("verify.read_directly", "10B")
+    await rig.set("transfer.relocate_after", "1s")
+    rule = await chosen(rig, "set", "C", "B|C")
+    rig.fault("B", "corrupt")
+    async with rig.running():
+        await rig.until_state(rule)
+    assert "C" in await locked_at(rig, "set-0")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="spoilt-recall-blames-tape")
+async def test_a_store_that_spoils_a_large_file_from_tape_is_blamed(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=0.01)})
+    await rig.fill("set", "T", 1)
+    async with rig.running():
+        await rig.place("set", "T")
+        await rig.set("verify.read_directly", "10B")
+        rig.fault("B", "corrupt")
+        await rig.add_rule("set", "B")
+        blamed = await rig.until("SELECT min(blamed) FROM tasks WHERE job = 'copy' AND attempts >= 3")
+    assert blamed == rig.store("B").id

@@ -129,7 +129,7 @@ class Verifier:
     async def _write_again(self, task: Task, file: File, replica: Replica, cause: str) -> None:
         """A store archives a path only once. The new one is filled from the buffer, which may have the only copy."""
         store = self._context.db.grid.stores[replica.store]
-        if store.draining and file.available:
+        if file.available and (store.draining or all(lock.store != store.id for lock in file.locks)):
             await self._record(Observation(file.id, replica, Verdict.FAULTY, cause))
             return
         await self._note_unarchived((file.id, store.id, replica.incarnation))

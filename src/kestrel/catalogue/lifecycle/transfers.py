@@ -229,7 +229,7 @@ async def note_recall(tx: Tx, ids: Collection[int], store: int, request: str) ->
     await tx.execute(SQL.note_recall, list(ids), store, request)
 
 
-async def note_cut(tx: Tx, mover: int, ids: list[int]) -> list[int]:
-    """An earlier mover left a copy of each of these tasks unfinished. Returns how many have found it so, up to 20."""
-    counts = dict(map(tuple, await tx.rows(SQL.note_cut, mover, ids)))
-    return [counts.get(id_, 0) for id_ in ids]
+async def note_cut(tx: Tx, mover: int, cuts: list[tuple[int, int]]) -> list[int]:
+    """An earlier mover left these copies, by task and file, unfinished. Returns how many have found each so."""
+    noted = dict(map(tuple, await tx.rows(SQL.note_cut, mover, *map(list, zip(*cuts, strict=True)))))
+    return [noted.get(task, []).count(file) for task, file in cuts]

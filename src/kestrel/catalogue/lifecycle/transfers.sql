@@ -8,6 +8,10 @@ SELECT id, files FROM tasks WHERE id = ANY($1::bigint[]) ORDER BY id FOR UPDATE;
 UPDATE tasks SET recall = jsonb_build_array($2::int, $3::text) WHERE id = ANY($1::bigint[]);
 
 -- name: note_cut
-UPDATE tasks SET found_cut_by = ($1::bigint || array_remove(found_cut_by, $1))[:20]
+UPDATE tasks t SET (found_cut_by, cut_files) = (
+    SELECT array_agg(mover), array_agg(file) FROM (
+        SELECT * FROM unnest(t.found_cut_by, t.cut_files)
+        UNION SELECT $1::bigint, file FROM unnest($2::bigint[], $3::bigint[]) new (task, file) WHERE task = t.id
+    ) cuts (mover, file) WHERE file = ANY(t.files))
 WHERE id = ANY(ARRAY(SELECT id FROM tasks WHERE id = ANY($2::bigint[]) ORDER BY id FOR NO KEY UPDATE))
-RETURNING id, cardinality(found_cut_by);
+RETURNING id, coalesce(cut_files, '{}');

@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Iterable
 from contextlib import aclosing
+from datetime import datetime
 from functools import partial
 
 from kestrel.catalogue.lifecycle import replicas, transfers
@@ -30,7 +31,8 @@ from kestrel.verification.checks import MISSING, fault_of
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
 SPOILT = "checksum mismatch"  # The words of a destination that has had all the bytes, and checks them itself.
 LOOK_FOR = 2.0  # Seconds that a store is given to say what a failed copy has left.
-DEADLY, FIRST_REST = 5, 10.0  # Movers that found a task cut short, and the seconds for which it then rests.
+MOST_DOUBTED = 100_000  # Sources. Forgetting one only has it read once more before it is cleared.
+DEADLY, FIRST_REST = 5, 10.0  # Movers that found a copy cut short, as if it ended them, and its rest in seconds.
 
 
 class Copier:
@@ -40,9 +42,10 @@ class Copier:
         self._context, self._scheduler, self._writer = context, scheduler, writer
         self._outcomes, self._room = outcomes, space
         self._suspect = batched_writes(context.db, replicas.suspect)
-        self._found_cut: Batcher[int, int] = batched_writes(
-            context.db, lambda tx, ids: transfers.note_cut(tx, context.worker, ids)
+        self._found_cut: Batcher[tuple[int, int], int] = batched_writes(
+            context.db, lambda tx, cuts: transfers.note_cut(tx, context.worker, cuts)
         )
+        self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
         self._talking: set[Copy] = set()  # To stores. Only these can be stopped.
@@ -96,8 +99,8 @@ class Copier:
                 await self._writer.record(copy, replica, Ending.FAILED)
             raise
         await self._writer.record(copy, replica, Ending.FAILED if fault else Ending.ADOPTED, "adopted")
-        if fault and (beyond := await self._found_cut(copy.task.ticket.id) - DEADLY) >= 0:
-            rest = min(LONGEST_RETRY, FIRST_REST * 2**beyond) * random.uniform(0.5, 1)  # It may be what ends them.
+        if fault and (beyond := await self._found_cut((copy.task.ticket.id, copy.file)) - DEADLY) >= 0:
+            rest = min(LONGEST_RETRY, FIRST_REST * 2 ** min(beyond, 20)) * random.uniform(0.5, 1)
             raise Obstructed("Several movers ended while they made this copy.", delay=rest)
 
     async def _copy(self, copy: Copy, file: File, replica: Replica) -> None:
@@ -216,9 +219,9 @@ class Copier:
         text = str(complaint or f"The copy from {origin.name} to {destination.name} is wrong: {fault}.")
         if complaint and complaint.store == destination.id:
             return Mishap(text, Side.DESTINATION)
-        return await self._find_side(file, source, text, arrived=not complaint or SPOILT in text.lower())
+        return await self._find_side(copy, file, source, text, arrived=not complaint or SPOILT in text.lower())
 
-    async def _find_side(self, file: File, source: Replica, text: str, *, arrived: bool) -> Mishap:
+    async def _find_side(self, copy: Copy, file: File, source: Replica, text: str, *, arrived: bool) -> Mishap:
         """Asks the source directly. If it serves us the right bytes, a wrong copy is the destination's fault."""
         grid = self._context.db.grid
         read = file.bytes <= grid[READ_DIRECTLY]
@@ -231,7 +234,14 @@ class Copier:
             return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)
         if read and arrived:
             return Mishap(text, Side.DESTINATION)
-        return Mishap(text, Side.EITHER, suspect=arrived)
+        cleared = arrived and not grid.stores[source.store].tape and self._read_since_doubted(copy, source)
+        return Mishap(text, Side.DESTINATION if cleared else Side.EITHER, suspect=arrived)  # It may yet rot.
+
+    def _read_since_doubted(self, copy: Copy, source: Replica) -> bool:
+        """Whether its bytes have been found sound since this task first made a wrong copy of it."""
+        if len(self._doubted) > MOST_DOUBTED:
+            self._doubted.clear()
+        return source.read_at != self._doubted.setdefault((copy.task.ticket.id, source.incarnation), source.read_at)
 
     def _progress(self, copy: Copy, done: int) -> None:
         self._scheduler.progressed(copy, done, now := time.monotonic())

@@ -1,0 +1,12 @@
+# A store that spoils large files from tape is never left, and the tape store is blamed
+
+**Found by:** a reading of the code, by a model, while fixing [spoiling-store-never-left](spoiling-store-never-left.md)
+
+**How it shows:** In the test. A file is only on tape, and is too large to read directly. Its rule stays at a store that spoils each copy.
+
+**Cause:** A wrong copy is held against its destination only once its source has been read and found sound. The verifier reads no bytes
+when it probes a tape store, so the side stays unclear.
+
+**Fix:** None yet. The recalled file would have to be read while it is pinned. Nothing is lost, and the rule shows as STUCK.
+
+**Test:** `tests/transfers/test_leaving_stores.py`, `test_a_store_that_spoils_a_large_file_from_tape_is_blamed`, which is expected to fail.
