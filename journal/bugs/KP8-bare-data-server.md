@@ -14,6 +14,7 @@ empty while others have files. A server that is first seen later is ambiguous, s
 
 **Still open:** the store's folder is itself the mount point, it is empty on every server, and one lacks its mount at the moment of `kestrel store add`.
 Every answer of that server is then the same as a sound one's, so only the site can tell, as for a single server that is added so.
+By the code, a guard file such as `NOT_MOUNTED` on that mount point counts as content, so that server is then the only one marked.
 When the mount returns its marker is gone, so it is reported and bears no more witness.
 
 **Tried and dropped.** Asking the site to mark the servers of every new cluster too: the steps of 0.2 for adding a store would no longer give one that works.

@@ -1,5 +1,6 @@
 """A real XRootD cluster, one of whose data servers Kestrel has not marked."""
 
+import asyncio
 import shutil
 from dataclasses import replace
 
@@ -99,6 +100,12 @@ async def test_a_marker_that_the_redirector_has_not_heard_of_shows_the_mount(dri
         (site.root / store.marker).mkdir()
     assert not await driver.has_folder(store, store.marker)
     await driver.require_mount(store)
+
+
+async def test_a_redirector_that_holds_requests_for_the_marker_does_not_hide_the_mount(driver, sites, monkeypatch):
+    store = replace(sites[0].store, marker=(await mark_first(driver, sites[0].store)).marker)
+    monkeypatch.setattr(driver, "has_folder", lambda *_: asyncio.Event().wait())
+    assert await asyncio.wait_for(driver.has_marker(store), 20)
 
 
 async def test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked(driver, sites):

@@ -678,6 +678,12 @@ MUTATIONS = {
         "if True:",
         "drivers/test_new_data_server.py::test_a_cluster_of_the_last_release_gets_no_more_markers",
     ),
+    "missing-beside-bare-server": Mutation(
+        "verification/looks.py",
+        "set(store.unmarked) & set(store.marked_at)",
+        "set()",
+        "audit/test_write_offs.py::test_nothing_is_written_off_while_a_server_has_lost_its_marker",
+    ),
     "write-to-unmarked-server": Mutation(
         "storage/driver.py",
         "await self.server_markers.require(store, root)",

@@ -18,6 +18,7 @@ from kestrel.storage.session import Session, refusal
 from kestrel.storage.tokens import url_of
 
 _MOST_ASKED = 4  # Servers, for a marker that their redirector does not show.
+_HEAD_START = 0.3  # Seconds for the redirector, before they are asked.
 T = TypeVar("T")
 Lister = Callable[[Store, str], Awaitable[list[str] | None]]  # The names in the store's root at one server.
 
@@ -95,11 +96,27 @@ class ServerMarkers:
             )
             raise StorageError(message, store=store.id, kind=error.kind) from None
 
-    async def shown_at_a_server(self, store: Store) -> bool:
+    async def shown(self, store: Store, by_redirector: Awaitable[bool]) -> bool:
         """A redirector remembers for hours that a server lacked a name, and hears of no `mkdir` or mount there.
 
-        Only a server that it names now counts: if it has lost them all, it finds no file, whatever they have.
+        It then denies the marker or holds the request, so servers are asked too. If none shows it, its word stands.
         """
+        looks = [asyncio.ensure_future(by_redirector)]
+        try:
+            done, pending = await asyncio.wait(looks, timeout=_HEAD_START)
+            if not any(map(_says_yes, done)):
+                looks.append(asyncio.create_task(self._shown_at_a_server(store)))
+                pending.add(looks[1])
+            while pending and not any(map(_says_yes, done)):
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            return any(map(_says_yes, done)) or looks[0].result()
+        finally:
+            for look in looks:
+                if not look.cancel() and not look.cancelled():
+                    look.exception()  # Else it would be logged.
+
+    async def _shown_at_a_server(self, store: Store) -> bool:
+        """Only one that the redirector names now counts: if it has lost them all, it finds none of their files."""
         for _ in range(_MOST_ASKED):
             try:
                 root = await self._redirectors.find(store, "") or await self._redirectors.server_for_new_file(store)
@@ -121,6 +138,10 @@ class ServerMarkers:
         answer = await self._session.call(store, "MKCOL", url, headers)
         if answer.status not in (200, 201, 405):
             raise refusal(store, "MKCOL", url, answer)
+
+
+def _says_yes(look: asyncio.Future[bool]) -> bool:
+    return not look.exception() and look.result()
 
 
 def _is_content(name: str) -> bool:
