@@ -24,6 +24,7 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 28101 | `6cad057` | 150 s, K = 0.6 | 86 | 72,965 | 0 | No breach |
 | 92002 | `6cad057` | 335 s, K = 1, wide | 199 | 196,921 | 68 | No breach. The moment was in a downtime of DISK0 |
 | 41001 | `c42163e` | 335 s, K = 1, the other guess | 203 | 195,856 | 0 | No breach |
+| 53017 | `b35bc4f` | 240 s, K = 0.5 | 143 | 102,057 | 0 | No breach |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
