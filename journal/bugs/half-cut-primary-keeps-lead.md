@@ -1,6 +1,6 @@
 # A network fault at the primary alone stopped all writes, and nothing failed over
 
-**Status:** fixed while a synchronous standby is named. Open if none is.
+**Status:** fixed in the three forms that were found. Open if no synchronous standby is named, and in [two more](closed-port-keeps-lead.md).
 
 **Found by:** an independent test of failover and upgrades, by a model.
 

@@ -1,6 +1,6 @@
 # After an orderly stop of one machine after another, only the last could lead
 
-**Status:** fixed for stops by this version. Open for a stop by 0.2, as in the upgrade from it.
+**Status:** fixed for stops by this version, unless they [overlap](overlapping-stops-need-one-machine.md). Open for a stop by 0.2, as in the upgrade from it.
 
 **Found by:** an independent test of failover and upgrades, by a model.
 
