@@ -57,7 +57,7 @@ class SingleRecalls:
     """One request for each replica, however often its task comes back. A store allows only so many to be open.
 
     All of a process's recalls must go through one of these, since its sweep ends the requests that it does not know.
-    A store's requests are made one at a time, so a process that ends leaves at most one that nobody can end.
+    A store's requests are made one at a time, since nobody can end those that a stopped process had not recorded.
     """
 
     def __init__(self, context: Context) -> None:
