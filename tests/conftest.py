@@ -32,22 +32,19 @@ LONGEST_FILES = (
 )
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Importing Patroni sets the process's umask, and the modes of files matter to other tests."""
+    os.umask(mask := os.umask(0o022))
+    try:
+        return (yield)
+    finally:
+        os.umask(mask)
+
+
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: not item.path.as_posix().endswith(LONGEST_FILES))
-
-
-@pytest.fixture(scope="session")
-def first_umask():
-    os.umask(mask := os.umask(0o022))
-    return mask
-
-
-@pytest.fixture(autouse=True)
-def same_umask(first_umask):
-    """Patroni's code sets the process's, and the modes of files matter to later tests in that worker."""
-    yield
-    os.umask(first_umask)
 
 
 @pytest.fixture(scope="session")
