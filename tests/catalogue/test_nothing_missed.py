@@ -203,3 +203,72 @@ async def test_a_subscription_takes_what_was_made_before_it_became_inactive(rig)
     await update(rig, active=True)
     await sql(rig, "UPDATE matches SET due = now()")
     assert list(await ruled(rig)) == ["raw1"]
+
+
+async def waiting_for_quota(rig, **fields):
+    await rig.set_quota("B", 1)
+    await subscribe(rig, **fields)
+    await rig.create("raw1")
+    await rig.upload("f", "A", dataset="raw1")
+
+
+async def with_quota(rig):
+    await rig.set_quota("B", 100)
+    await sql(rig, "UPDATE matches SET due = now() WHERE due IS NOT NULL")
+    return [where for where, _ in await rules_of(rig)]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "kept"),
+    [
+        ({"stage": "valid"}, {"stage": ["valid", "checked"]}, True),
+        ({"stage": "valid"}, {"stage": "valid", "pattern": "raw"}, True),
+        ({"stage": "valid"}, {"stage": "valid", "stream": "muon"}, True),
+        ({"stage": None}, {"stage": None, "pattern": "raw"}, True),
+        ({"stage": ["valid", "checked"]}, {"stage": "checked"}, True),
+        ({"stage": "valid"}, {"stage": "valid", "pattern": "sim"}, False),
+        ({"stage": "valid"}, {"stage": "valid", "stream": None}, False),
+        ({"stage": ["valid", "golden"]}, {"stage": "golden"}, False),
+    ],
+)
+async def test_a_new_filter_judges_a_waiting_match_by_the_metadata_for_which_it_was_taken(rig, old, new, kept):
+    await waiting_for_quota(rig, filter=old)
+    for stage in ("valid", "checked", "published"):
+        await describe(rig, stage=stage, stream="muon")
+        assert await ruled(rig) == {}
+    await update(rig, filter=new)
+    assert await with_quota(rig) == ["B"] * kept
+
+
+async def test_a_waiting_match_stands_if_the_new_filter_took_it_while_it_rested(rig):
+    await waiting_for_quota(rig, filter={"stage": "valid"})
+    await describe(rig, stage="valid")
+    assert await ruled(rig) == {}
+    await sql(rig, "UPDATE matches SET due = now() + '1 minute'")
+    await update(rig, filter={"stage": "checked"})
+    for stage in ("checked", "published"):
+        await describe(rig, stage=stage)
+    await ruled(rig)
+    assert await with_quota(rig) == ["B"]
+
+
+@pytest.mark.parametrize(("pattern", "kept"), [("raw", True), ("sim", False)])
+async def test_a_match_of_the_last_release_is_not_dropped_for_metadata_that_it_did_not_record(rig, pattern, kept):
+    await waiting_for_quota(rig, filter={"stage": "valid"})
+    for stage in ("valid", "published"):
+        await describe(rig, stage=stage)
+    assert await ruled(rig) == {}
+    await sql(rig, "UPDATE matches SET taken_as = DEFAULT")
+    await update(rig, filter={"stage": "valid", "pattern": pattern})
+    assert await with_quota(rig) == ["B"] * kept
+
+
+async def test_a_match_that_was_dropped_half_served_gets_the_rest_when_it_matches_again(rig):
+    await waiting_for_quota(rig, rules=[Template(copies=1, rse_expression=store) for store in "ABC"])
+    assert await rules_of(rig) == [("A", False), ("C", False)]
+    await rig.remove_rule(*(await sql(rig, "SELECT uuid FROM rules ORDER BY id"))[0])
+    await update(rig, filter={"pattern": "raw2"})
+    assert await with_quota(rig) == ["C"]
+    await update(rig, filter={"pattern": "raw"})
+    await describe(rig, stage="raw")
+    assert await with_quota(rig) == ["C", "B"]

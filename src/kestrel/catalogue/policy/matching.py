@@ -20,7 +20,7 @@ from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import subscriptions, twins
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError, Lengthy
-from kestrel.model.filters import Candidate, Filter, Matcher
+from kestrel.model.filters import OWN_KEYS, Candidate, Filter, Matcher
 from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
 from kestrel.model.sentences import Sentence
@@ -31,6 +31,7 @@ SQL = statements_beside(__file__)
 MATCHED_AT_ONCE = 1000
 MOST_MATCHES = 10_000  # After so many, a transaction takes no further collection.
 MATCHING_TIME = 2.0  # Seconds, after which it takes none either.
+MOST_NOTED = 10_000_000  # Characters of the metadata that its matches remember. Likewise.
 VALUES_AT_ONCE = 200  # Of metadata. As the catalogue spells numbers, one can have 100 kB.
 APPLIED_AT_ONCE = 50
 # Seconds by which a match stands back in the queue, so that one that comes alone passes a crowd. Neither is a wait.
@@ -57,6 +58,10 @@ def _matcher(filters: Iterable[tuple[int, str]]) -> Matcher:
 _matcher_of_all = lru_cache(maxsize=1)(_matcher)
 
 
+def _matcher_of(wanted: Mapping[str, object]) -> Matcher:
+    return _matcher([(0, json.dumps(wanted))])
+
+
 async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
@@ -64,25 +69,31 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()))}
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
     anew = {row["did"] for row in offered if row["anew"]}
-    matches: dict[Match, bool] = {}
+    matches: dict[Match, list[str]] = defaultdict(list)
     accounts: dict[int, str] = {}
-    passed = []
+    passed, noted = [], 0
     async for (did, offer), states in _candidates(tx, [(row["did"], row["id"]) for row in offered], matcher):
         passed.append(offer)
         for candidate in states:
             accounts[did] = candidate.account
             due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
             in_time = (id_ for id_ in due if live[id_]["active"] or since[offer] <= live[id_]["active_until"])
-            matches |= {(id_, did): did in anew for id_ in in_time}
-        if len(matches) >= MOST_MATCHES:
+            for id_ in in_time:
+                matches[id_, did].insert(0, note := _note(candidate, matcher.keys_of[id_]))
+                noted += len(note)
+        if len(matches) >= MOST_MATCHES or noted >= MOST_NOTED:
             break
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
     rows = []
     for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
         crowd = live[id_]["account"], accounts[did]
-        rows.append((id_, did, matches[id_, did], ahead[crowd] * STAGGER, live[id_]["filter_version"]))
+        taken_as = f"[{','.join(dict.fromkeys(matches[id_, did]))}]"
+        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"], taken_as))
         ahead[crowd] += 1
     await tx.for_all(SQL.match, sorted(rows))
+    if again := [row for row in rows if row[1] in anew]:  # Only now, since `match` locks the rows in order.
+        await tx.for_all(SQL.begin_anew, (row[:3] for row in again))
+        await tx.for_all(SQL.match, again)
     await tx.execute(SQL.pass_offered, passed)
     return len(passed) < len(offered) or len(offered) == MATCHED_AT_ONCE
 
@@ -97,21 +108,41 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     else:
         page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
-    seen = await _taken_by(tx, subscription, ids)
-    matched, digests = [did for did in seen if seen[did]], list(map(subscription.digest, subscription.rules))
-    await tx.execute(SQL.reopen, row["id"], matched, digests, EXISTING_BEHIND)
-    await tx.for_all(SQL.match, [(row["id"], did, False, EXISTING_BEHIND, row["filter_version"]) for did in matched])
+    matcher, matched, seen = _matcher_of(subscription.filter), dict[int, str](), 0
+    async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
+        seen += 1
+        if any(map(matcher.matching, states)):
+            matched[did] = f"[{_note(states[0], matcher.metadata_keys)}]"
+    digests = list(map(subscription.digest, subscription.rules))
+    await tx.execute(SQL.reopen, row["id"], list(matched), digests, EXISTING_BEHIND)
+    await tx.for_all(
+        SQL.match, [(row["id"], did, EXISTING_BEHIND, row["filter_version"], matched[did]) for did in matched]
+    )
     if not share.alone:
         next_page = page[-1] + 1 if len(page) == MATCHED_AT_ONCE else None
-        await tx.execute(SQL.advance, row["id"], ids[len(seen)] if len(seen) < len(ids) else next_page)
+        await tx.execute(SQL.advance, row["id"], ids[seen] if seen < len(ids) else next_page)
     return True
 
 
+def _note(candidate: Candidate, keys: Iterable[str]) -> str:
+    """One of a match's `taken_as`."""
+    return json.dumps({key: [candidate.metadata[key]] if key in candidate.metadata else [] for key in keys})
+
+
+def _as_noted(candidate: Candidate, note: Mapping[str, list[object]]) -> Candidate:
+    others = {key: value for key, value in candidate.metadata.items() if key not in note}
+    return candidate._replace(metadata=others | {key: value for key in note for value in note[key]})
+
+
 async def _taken_by(tx: Tx, subscription: Subscription, ids: Sequence[int]) -> dict[int, bool]:
-    """Whether each matches it now, for as many as there is time."""
-    matcher = _matcher([(subscription.id, json.dumps(subscription.filter))])
-    found = _candidates(tx, [(id_, None) for id_ in ids], matcher)
-    return {did: any(map(matcher.matching, states)) async for (did, _), states in found}
+    """Whether it takes each of its waiting matches, as that is or as it was taken. For as many as there is time."""
+    matcher, verdicts = _matcher_of(subscription.filter), {}
+    but_metadata = _matcher_of({key: value for key, value in subscription.filter.items() if key in OWN_KEYS})
+    async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
+        notes = await tx.value(SQL.taken_as, subscription.id, did)
+        states += [_as_noted(now, note) for now in states for note in notes]
+        verdicts[did] = any(map((matcher if notes else but_metadata).matching, states))
+    return verdicts
 
 
 async def _candidates(
@@ -209,7 +240,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     await share.leave(tx, ((did, id_) for id_, did in lengthy))
     await tx.for_all(
         SQL.conclude,
-        ((*one, errors.get(one), array_text(made[one])) for one in made.keys() - lengthy),
+        ((*one, errors.get(one), array_text(made[one]), not standing[one]) for one in made.keys() - lengthy),
     )
     await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if (row[0], row[1]) not in made))
     return len(taken) == APPLIED_AT_ONCE

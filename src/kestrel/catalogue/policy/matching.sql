@@ -26,15 +26,24 @@ WHERE d.id = ANY($1::bigint[]);
 SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(metadata) WHERE key = ANY($2::text[]))
 FROM unmatched WHERE id = ANY($1::bigint[]) AND metadata IS NOT NULL;
 
+-- name: begin_anew
+UPDATE matches SET due = now(), turn = now() + make_interval(secs => new.behind), made = '{}', stated = '{}'
+FROM unnest($1::bigint[], $2::bigint[], $3::float8[]) new (subscription, did, behind)
+WHERE (matches.subscription, matches.did) = (new.subscription, new.did);
+
 -- name: match
-WITH new AS (
-    SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::float8[], $5::int[])
-        new (subscription, did, anew, behind, filter_version))
-INSERT INTO matches AS m (subscription, did, turn, filter_version)
-SELECT subscription, did, now() + make_interval(secs => behind), filter_version FROM new
+-- One that waits keeps its place, and remembers the latest 20 ways in which it was taken.
+INSERT INTO matches AS m (subscription, did, turn, filter_version, taken_as)
+SELECT subscription, did, now() + make_interval(secs => behind), filter_version, ARRAY(SELECT jsonb_array_elements(taken_as::jsonb))
+FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[], $5::text[]) new (subscription, did, behind, filter_version, taken_as)
 ON CONFLICT (subscription, did) DO UPDATE
-SET due = now(), turn = excluded.turn, filter_version = excluded.filter_version, made = '{}', stated = '{}'
-WHERE (m.subscription, m.did, true) IN (SELECT subscription, did, anew FROM new);
+SET due = coalesce(m.due, now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
+    filter_version = excluded.filter_version, taken_as = ARRAY(
+        SELECT one FROM unnest(excluded.taken_as || m.taken_as) WITH ORDINALITY known (one, n) GROUP BY one ORDER BY min(n) LIMIT 20)
+WHERE m.dropped OR m.due IS NOT NULL AND NOT (m.filter_version = excluded.filter_version AND m.taken_as @> excluded.taken_as);
+
+-- name: taken_as
+SELECT taken_as FROM matches WHERE (subscription, did) = ($1, $2);
 
 -- name: reopen
 -- Version 0.2 forgot what a finished match had made. The history has those that were removed or changed since.
@@ -67,11 +76,12 @@ FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() AND in_
 JOIN dids d ON d.id = m.did;
 
 -- name: conclude
-UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[],
+UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
+    taken_as = CASE WHEN new.error IS NULL THEN '{}' ELSE taken_as END,
     stated = CASE WHEN new.error IS NULL THEN '{}' ELSE stated END,
     due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
     turn = now() + make_interval(secs => 2 ^ least(attempts, 9))
-FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[]) new (subscription, did, error, made)
+FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
 
 -- name: note_filter
