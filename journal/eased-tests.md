@@ -65,6 +65,34 @@ A second model, which wrote none of these, read each. None hid a fault, and one 
 
 - `_failed_on_wrong_reads` in `faults/checker.py` was read by someone who did not write it, and is kept. It excuses only a path whose client heard nothing
   but `failed`, during a spell of corruption at that store, and that was deleted before the file was ever verified.
-- `audit/test_stale_dumps.py` now starts no story while 100 are open. All its daemons and stories share one event loop, which an upload's real check
-  has filled. On a busy machine the stories piled up until the test timed out, four times. Its assertions are unchanged, and the last of them still demands
-  that dumps were stale. **Nobody else has checked this.**
+- `audit/test_stale_dumps.py` starts no story while 100 are open, since on a busy machine they piled up until the test timed out. A second model read
+  that, and it is kept. With a load of 50 to 77 on 32 cores, one run skipped 38 stories of 791, and its dumps showed 225 unlisted paths where 25 are demanded.
+  A run without the limit passed too. Every story that starts must still end, so a stall cannot hide behind it.
+
+## Changes that came with the last fixes
+
+Another model, which wrote none of these, read each. None hid a fault, and four cases were brought back. Those pass, but for the open bug that one shows.
+
+| Change | Outcome | Reason |
+|---|---|---|
+| `test_full_stores.py` lost its tests of divided datasets, when that division was undone | **Cases brought back** | Only one of four kinds of rule was left with an expected failure of [the open bug](bugs/kp2-rooms-add-up.md), and the check that such a rule keeps its terms went too. All four have both now. The latter fails if a locked rule is divided |
+| There, a store is full and no longer nearly full | **A case brought back** | It was changed because it passed while its bug was open. Both cases run now |
+| There, the store that a rule waits for has 500 bytes and not 900 | Rightly changed (read) | With 900 the rooms add up and the rule is divided, which the next test demands |
+| `test_access.py` pauses the verifier while it looks for names that lead out of a root | **A case brought back** | It then saw only the client's paths. It now finishes the uploads, and checks the paths of Kestrel's copies too |
+| There, the owner's URL is a listed one | Rightly changed (read) | An upload's URL no longer names the replica |
+| `test_lost_answers.py` used Rucio's class in place of its command | **A case brought back** | The command may log the cut connection, and no other error. It fails without the fix, although the command then still exits 0 |
+| The attach test of `test_repeats.py` no longer demands the attach before the wait | Rightly changed (read) | That order was undone, and [its bug](bugs/restart-orphans-rucio-upload.md) is a known issue with an expected failure. The wait, the outcome and the final attach are still demanded |
+| Three restore tests expect a "delete after" in `erase --list` | Rightly changed (read) | Leaving it out was [a bug](bugs/erase-list-omits-delete-after.md). Whole lists are compared, so they now also show that a cancelled one stays away |
+| A restore over an unreadable catalogue no longer keeps its erasures | Rightly changed (read) | `test_restoring_blind.py` has that case, and demands that they are called off, as the manual says |
+| `test_redirector_limits.py` fakes `has_marker` | Kept | The method was renamed. The test fails if only one ping is sent |
+| `test_set_aside.py` excuses `count_buffered` from running as a step | Kept (read) | It has its own loop, and takes nothing from a queue. Its failure would stop only those counts, and the moves from a tape that rest on them |
+| `test_leaving_for_good.py` expects no brackets around a widened source; `test_space.py` passes a list of sizes | Kept (read) | Expressions are read from left to right, so the meaning is the same, and the copies are still checked. The sizes are the same |
+| The scripts of four bugs in caches and recalls, the test of a deadly copy, and that of a full primary were replaced; the script of repeated Rucio uploads was narrowed | Kept | We ran all seven in their old form, and each passes |
+| A pending upload that was never seen is a lost file only if its client said `written` | Narrower, and stated (read) | Kestrel cannot tell otherwise that it was written, and confirmed nothing. [api.md](../docs/api.md) says so |
+| A rule no longer moves to a cache that is full of last copies | Rightly changed (read) | Those cannot be evicted. The case with spare copies runs beside it |
+| The fault test counts deletions on a bare mount point, and repeats a lost drain after a restore | Kept (read) | Only a logged deletion that removed something counts, and writes there now count against "written once". The manual has the operator repeat lost changes, and any other than a drain is a breach |
+| The fault test hands in more dumps if no dark file has gone by its end | Kept (read) | It gives P5 something to judge, and excuses nothing. It does not show that dark files go while faults last |
+| `test_clock.py` dates its brief rule back | Kept (read) | That rule only shows that the expirer has looked. The rule that must stay is untouched, and the reboot is still an expected failure |
+
+Two tests had never been seen to fail, and both do without their fix. With cuts counted by task, that of
+[restarts](bugs/restarts-rest-a-healthy-copy.md) fails. If any dataset that had a file forgives its attach, `test_a_repeat_at_tape_sends_the_rest_however_late` fails.

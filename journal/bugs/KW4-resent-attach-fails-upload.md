@@ -12,4 +12,4 @@ is the only one that the file has joined since, or [had it already](rucio-repeat
 **Cost:** For a day, a script that repeats that very attach gets a success, where Rucio gives `FileAlreadyExists`. Its request is the same, byte for byte.
 
 **Test:** `tests/rucio/test_lost_answers.py`, `test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost`. It failed without the fix.
-It uses the Python class, since the command logs the cut connection as an error whatever the server does.
+It runs the Python class and the command, which logs the cut connection as an error whatever the server does.

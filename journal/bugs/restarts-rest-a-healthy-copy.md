@@ -12,4 +12,5 @@ since its task began.
 **Cost:** A column. A clean stop still counts like a death, so one file whose own copy is cut five times rests, for 10 s at first.
 
 **Test:** `tests/transfers/test_failed_copies.py`, `test_a_file_is_not_charged_with_the_movers_that_cut_others_of_its_task`. It plants the
-earlier cuts through the changed function, so it cannot be run on the old code.
+earlier cuts through the changed function, so it cannot be run on the old code. With that function counting by task again it fails, also if only the
+real mover's call counts so.

@@ -14,3 +14,4 @@ early: the client counts a file as uploaded only if its claim has succeeded as w
 **Cost:** A column. For a day after such a write, a script of that account that repeats the attach gets a success, where Rucio gives `FileAlreadyExists`.
 
 **Test:** `tests/rucio/test_repeats.py`, `test_a_repeat_succeeds_although_the_run_whose_wait_failed_has_attached_the_file`.
+It fails without the fix. Without the words "with no listed copy", `test_a_repeat_at_tape_sends_the_rest_however_late` fails.

@@ -2,6 +2,7 @@
 
 import secrets
 from collections import defaultdict
+from functools import partial
 
 import pytest
 import requests
@@ -127,10 +128,12 @@ def test_a_storage_token_opens_only_its_own_path_and_operation(anyone, stranger)
 def test_no_name_leads_out_of_a_stores_root(cluster, anyone):
     mei = anyone.log_in("mei", "mei-secret")
     with cluster.paused("verifier"):  # It would copy them.
-        for name in ("/../../../escape", "a/../../escape"):
-            start_upload(mei, name, "A")
-        found = list(cluster.dir.rglob("*escape*"))
-    assert len(found) == 2 and all(path.is_relative_to(cluster.directory.store_root("A") / "mei") for path in found)
+        attempts = [start_upload(mei, name, "A")["attempt"] for name in ("/../../../escape", "a/../../escape")]
+        written = set(cluster.dir.rglob("*escape*"))
+    finish = partial(mei.ok, "POST", "/v1/uploads/finish", {"attempts": attempts})
+    cluster.wait_until(lambda: {one["state"] for one in finish()} == {"available"})
+    copied, root = set(cluster.dir.rglob("*escape*")) - written, cluster.directory.store_root("A")
+    assert len(written) == 2 <= len(copied) and all(path.is_relative_to(root / "mei") for path in written | copied)
 
 
 def test_no_secret_reached_a_log(cluster):

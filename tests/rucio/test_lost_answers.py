@@ -56,11 +56,12 @@ def test_a_repeated_attachment_does_not_override_anothers_detachment(cluster, pe
     assert detached and not cluster.sql("SELECT FROM links")
 
 
-def test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost(cluster, people, tmp_path, new_file):
-    lost = []
+@pytest.mark.parametrize("by", ["class", "command"])
+def test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost(cluster, people, tmp_path, new_file, by):
+    lost, path = [], new_file()
 
     def lose_once():
-        if lost or not cluster.sql("SELECT FROM contents"):
+        if lost or not cluster.sql("SELECT FROM contents JOIN dids ON id = file WHERE name = %s", [path.name]):
             return False
         lost.append(True)
         return True
@@ -69,5 +70,11 @@ def test_an_upload_succeeds_although_the_answer_to_its_attachment_is_lost(cluste
         losing_answers(cluster, lose_once) as url,
         Rucio(tmp_path / "home", url, cluster.ca_file, "mei", password="mei-secret") as mei,
     ):
-        mei.upload([item(new_file(), "uploaded")])  # The command would log the cut connection as an error.
+        if by == "class":
+            mei.upload([item(path, by)])
+        else:
+            done = mei.run("upload", "--rse", "GENEVA_DISK", "--scope", "mei", f"mei:{by}", path)
+            errors = [line for line in done.stderr.splitlines() if "ERROR" in line]
+            assert done.returncode == 0 and all("ConnectionError" in line for line in errors), done.stderr
+        assert [one["name"] for one in mei.list_content("mei", by)] == [path.name]
     assert lost

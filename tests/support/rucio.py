@@ -59,10 +59,13 @@ class Rucio:
             self._child.kill()
             self._child.communicate()
 
+    def run(self, *arguments):
+        command = [sys.executable, Path(sys.executable).with_name("rucio"), *map(str, arguments)]
+        return subprocess.run(command, env=self._environment, capture_output=True, text=True)
+
     def cli(self, *arguments, succeeds=True):
         """What it printed. Some commands exit 0 when they fail, so an error in the output counts as failure too."""
-        command = [sys.executable, Path(sys.executable).with_name("rucio"), *map(str, arguments)]
-        done = subprocess.run(command, env=self._environment, capture_output=True, text=True)
+        done = self.run(*arguments)
         output = done.stdout + done.stderr
         assert (done.returncode == 0 and "ERROR" not in done.stderr) == succeeds, output
         return done.stdout if succeeds else output

@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from kestrel.catalogue.policy import crowding, revision, rules
+from kestrel.catalogue.policy import crowding, planning, revision, rules
 from kestrel.daemons import evaluator
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Grouping
@@ -142,7 +142,57 @@ async def test_a_dataset_that_fits_no_store_whole_is_divided_under_a_containers_
     assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B", "C"}
 
 
-async def test_rules_that_ask_the_same_share_their_store_though_it_was_full_in_between(start):
+KEEPING_THEIR_TERMS = pytest.mark.parametrize(
+    ("top", "terms", "wide"),
+    [
+        ("top", {}, False),
+        ("top", {}, True),
+        ("set", {"locked": True}, False),
+        ("top", {"grouping": Grouping.ALL, "locked": True}, True),
+    ],
+)
+
+
+async def outgrown(rig, monkeypatch, top, terms, wide):
+    """A rule that has tried to leave B, and its terms at the start. B and C have room only together."""
+    rule = await placed_at_b(rig, top, **terms)
+    stated = (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms
+    await rig.change("C", can_write=True, capacity=700)
+    await grow(rig)
+    if wide:
+        monkeypatch.setattr(planning, "MOST_REPLACED", 0)
+    async with rig.running():
+        stranded = await eventually(lambda: rig.db.read(crowding.stranded))
+        await eventually(lambda: sql(rig, "SELECT FROM replicas WHERE state = 'available' OFFSET 13"))
+    await sql(rig, "UPDATE tasks SET since = since - $1::interval", crowding.PATIENCE)
+    await evaluator.replace_all(rig.db, list(stranded), dict.fromkeys(stranded, (rig.store("B").id,)))
+    await rig.evaluate()
+    return rule, stated
+
+
+@KEEPING_THEIR_TERMS
+async def test_a_rule_that_cannot_be_divided_keeps_its_terms_and_copies_and_says_that_it_is_stuck(
+    start, monkeypatch, top, terms, wide
+):
+    rig = await start()
+    rule, stated = await outgrown(rig, monkeypatch, top, terms, wide)
+    assert (await rig.db.read(lambda tx: rules.get(tx, [rule])))[rule].terms == stated
+    assert {await locked_at(rig, f"f{n}") for n in range(10)} == {"B"} and len(rig.files_at("B")) == 4
+    assert (await rig.progress(rule)).state == "STUCK"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="kp2-rooms-add-up")
+@KEEPING_THEIR_TERMS
+async def test_a_rule_that_keeps_its_terms_is_divided_if_a_dataset_fits_no_store_whole(
+    start, monkeypatch, top, terms, wide
+):
+    await outgrown(rig := await start(), monkeypatch, top, terms, wide)
+    if {await locked_at(rig, f"f{n}") for n in range(10)} != {"B", "C"}:
+        pytest.fail("It stays at the full store.")
+
+
+@pytest.mark.parametrize("capacity", [500, 1000], ids=["full", "nearly full"])
+async def test_rules_that_ask_the_same_share_their_store_though_it_was_full_in_between(start, capacity):
     rig = await start()
     await rig.upload("filler", "B", bytes(990))
     await rig.change("C", can_write=False)
@@ -151,7 +201,7 @@ async def test_rules_that_ask_the_same_share_their_store_though_it_was_full_in_b
     await rig.attach("top", "set")
     await rig.add_rule("top", "B|C")
     await rig.change("C", can_write=True)
-    await rig.change("B", capacity=500)
+    await rig.change("B", capacity=capacity)
     await rig.add_rule("set", "B|C")
     await rig.change("B", capacity=10**6)
     await rig.upload("f", "A", dataset="set")
