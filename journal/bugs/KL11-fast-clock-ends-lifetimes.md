@@ -18,8 +18,7 @@ trusted after an hour too: before, one leap that had been believed left the next
 while Kestrel was stopped. The catalogue gains a row for each boot.
 
 **Still open:** a clock that is wrong on most machines from a reboot on, or for over an hour, cannot be told from an outage. Rules then end early and
-their spare copies go. A store's settling, and the day for which `--register-after-upload` keeps an unregistered path, go by the catalogue alone.
-Settling by the doubted time would hold up every upload that is made during the doubt for up to an hour.
+their spare copies go. The same goes for [a store's settling](leap-ends-settling.md). The day for which `--register-after-upload` keeps an unregistered path goes by the catalogue alone.
 
 A model that had not written it checked the change to the expected failure: the rule that shows that the expirer has looked is backdated, and the assertion is the same.
 

@@ -20,8 +20,8 @@ same connection.
 from every caller would break programs that register a file and then ask for it. The file is kept as a held copy.
 
 **Cost:** One more write and three more reads for each `rucio upload`. For a day, that account must pass `operation="read"` to
-`lfns2pfns` for such a file. A script that lists its scopes and at once asks for such a file does not find it. By a reading of the code, behind a proxy that shares
-connections the listing may be another client's, of the same account.
+`lfns2pfns` for such a file. A script that lists its scopes and at once asks for such a file does not find it. Behind a proxy that shares
+connections the listing [may be another client's](pooled-metadata-not-found.md).
 
 **Test:** `tests/rucio/test_daily_work.py`, `test_repeating_an_upload_of_a_file_that_another_dataset_has_attaches_it`, and `tests/rucio/test_repeats.py`.
 They failed without the fix, and the find's script exits 0. For what is left: `tests/known/clients/rucio-upload-repeat-does-not-finish.py`.

@@ -73,6 +73,22 @@ def test_a_leap_ahead_gives_up_no_upload(start_with_clock):
     cluster.wait_until(lambda: finish(cluster.client, ticket) == "available")
 
 
+def test_a_leap_ahead_confirms_no_upload_that_is_settling(start_with_clock):
+    cluster, set_clock = start_with_clock()
+    cluster.cli("store", "set", "GENEVA_DISK", "--settling", "10min")
+    put(cluster, ticket := start(cluster.client, "demo:young", b"physics", "GENEVA_DISK"), b"physics")
+    cluster.wait_until(
+        lambda: finish(cluster.client, ticket) and cluster.sql("SELECT FROM tasks WHERE job = 'archive'")
+    )
+    later = cluster.sql("SELECT now() + interval '2 hours' AS at")[0]["at"]
+    set_clock(7200)
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM tasks WHERE job = 'archive' AND due < %s", [later]))
+    assert cluster.sql("SELECT FROM replicas WHERE state = 'archiving'")
+    cluster.cli("store", "set", "GENEVA_DISK", "--settling", "1s")
+    set_clock(0)
+    cluster.wait_until(lambda: finish(cluster.client, ticket) == "available")
+
+
 OF_ANOTHER_BOOT = """
     CREATE FUNCTION elsewhen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.boot = 'other'; RETURN NEW; END $$;
     CREATE TRIGGER elsewhen BEFORE INSERT ON trusted_clocks FOR EACH ROW EXECUTE FUNCTION elsewhen();

@@ -375,7 +375,7 @@ async def claim_by_rucio(rig, monkeypatch, file, check):
 
     monkeypatch.setattr(rucio_uploads, "WRITTEN", Mock(one=note))
     monkeypatch.setattr(rucio_uploads, "FILES", Mock(one=look))
-    call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read_at=time.monotonic())
+    call = Mock(shared=lambda _: Mock(check=check), grid=rig.db.grid, read=rig.db.read, read_at=time.monotonic())
     await rucio_uploads._await_safety(call, rig.store("A"), await rucio_uploads._checked(call, rig.store("A"), file))
 
 

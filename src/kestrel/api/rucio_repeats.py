@@ -9,6 +9,8 @@ from kestrel.catalogue.names import dids
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.names import Did
 
+_CLIENT_HEADERS = (b"x-rucio-auth-token", b"authorization", b"x-rucio-script", b"x-forwarded-for")
+
 
 def _is_upload_command(call: Call) -> bool:
     """The client sends the first two words of its command line, without `--legacy`."""
@@ -16,9 +18,14 @@ def _is_upload_command(call: Call) -> bool:
 
 
 def _is_from_an_upload(call: Call) -> bool:
-    """The Python class does not name itself, but has just listed its account's scopes, on the same connection."""
-    scopes = f"/accounts/{call.caller.account}/scopes"
-    return _is_upload_command(call) or unquote(call.request.follows).rstrip("/") == scopes
+    """The Python class does not name itself, but has just listed its account's scopes, on the same connection.
+
+    Behind a proxy, that connection's last call may have been another client's.
+    """
+    path, headers = call.request.follows
+    listed = unquote(path).rstrip("/") == f"/accounts/{call.caller.account}/scopes"
+    itself = listed and all(headers.get(name) == call.request.headers.get(name) for name in _CLIENT_HEADERS)
+    return _is_upload_command(call) or itself
 
 
 async def hide_unfinished(call: Call, id_: int, did: Did) -> None:

@@ -12,13 +12,14 @@ from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
-from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Task, Urgency
+from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Obstructed, Task, Urgency
 from kestrel.model.units import format_duration
+from kestrel.net.clock import clock
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
-from kestrel.storage.errors import StorageError
+from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.looks import Looks
@@ -35,6 +36,7 @@ from kestrel.verification.uploads import UploadChecker
 
 # Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
 UNHURRIED_READINGS = 8
+FAILED_WRITES = 2  # Of a sole copy at a tape store, after which its wait is a problem.
 REWRITE_REST, LONGEST_REWRITE_REST = 1.0, 86400.0  # Seconds from one write of a file within a store until the next.
 
 
@@ -55,8 +57,20 @@ class Verifier:
         self._unhurried: Counter[int] = Counter()
 
     async def confirm_on_tape(self, task: Task, id_: int) -> None:
+        """A sole copy holds up no rule and gets a new task with each writing, so only this shows that they fail."""
         if not (file := await self._look(id_)):
             return
+        try:
+            await self._confirm(task, file)
+        except Later as wait:
+            store = self._context.db.grid.stores[task.store]
+            failed = len(upload_copies.rewrites(file, store.id))
+            if file.available or not goes_to_tape(file, store) or failed < FAILED_WRITES or wait.delay is None:
+                raise
+            why = f"Its only copy is not yet safe on tape, and {failed} writings have failed. {wait.reason}"
+            raise Obstructed(why, delay=wait.delay, blamed=store.id) from None
+
+    async def _confirm(self, task: Task, file: File) -> None:
         for replica in file.at(task.store, ReplicaState.ARCHIVING):
             if not goes_to_tape(file, store := self._context.db.grid.stores[task.store]):
                 await self._confirm_settled(task, file, replica)
@@ -79,7 +93,7 @@ class Verifier:
                 raise Later(f"The store reports it as {locality}.", blamed=task.store)
             if not fault and unread:
                 fault = await self._fault_when_read_back(task, file, replica, locality)
-            await self._record(Observation(id_, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
+            await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.ON_TAPE, fault))
 
     async def _confirm_settled(self, task: Task, file: File, replica: Replica) -> None:
         """Real stores give a checksum before they sync, and still give it after a power cut. So the bytes are read."""
@@ -89,23 +103,36 @@ class Verifier:
         await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
 
     def _require_settled(self, task: Task, file: File, replica: Replica) -> None:
-        if left := left_to_settle(file, replica, self._context.db.grid.stores[replica.store]).total_seconds():
+        store = self._context.db.grid.stores[replica.store]
+        if left := left_to_settle(file, replica, store, clock.leap_since).total_seconds():
             raise Later("It is settling.", delay=min(left, _patience(task, file)))
 
     async def _fault_when_read_back(self, task: Task, file: File, replica: Replica, locality: Locality) -> str | None:
         """Of a sole copy that reached tape unread. What a power cut left in the buffer may have been archived."""
         self._require_settled(task, file, replica)
-        await self.recalls.require_on_disk(file, replica, locality)
-        fault = await self._looks.reading(file, replica)
+        try:
+            await self.recalls.require_on_disk(file, replica, locality)
+        except Later as wait:
+            if not (wait.blamed and (fault := await self._never_recalled(file, replica, wait))):
+                raise
+        else:
+            fault = await self._looks.reading(file, replica)
         await self.recalls.end(replica)
         return fault
 
+    async def _never_recalled(self, file: File, replica: Replica, failure: Later) -> str | None:
+        """None until its recalls have failed for `verify.patience`."""
+        error = StorageError(failure.reason.rstrip("."), store=replica.store, kind=Failure.OTHER)
+        try:
+            return await self._looks.unserved(file, replica, error)
+        except Later:
+            return None
+
     async def _spoilt_in_buffer(self, task: Task, file: File, replica: Replica) -> bool:
         """Reads a sole copy once it has settled, and records the outcome. One that is not served waits for tape."""
-        due = buffer_reading_due(file, replica, self._context.db.grid.stores[replica.store])
-        if not due:
+        if not buffer_reading_due(file, replica, store := self._context.db.grid.stores[replica.store]):
             return False
-        if (left := (due - file.seen_at).total_seconds()) > 0:
+        if left := left_to_settle(file, replica, store, clock.leap_since).total_seconds():
             raise Later("It is in the buffer, waiting for tape.", delay=min(left, _patience(task, file)))
         facts = await self._looks.facts(file, replica)
         fault = fault_in(file, facts)

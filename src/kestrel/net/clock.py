@@ -6,7 +6,7 @@ Between heartbeats it runs on `steady`.
 
 import time
 from collections.abc import Iterable
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -61,6 +61,16 @@ class Clock:
         """No date after this has come, whatever the catalogue's clock says. What cannot be undone goes by both."""
         seconds = min(self.seconds(), self.trust.origin + steady()) if self.trust else self.seconds()
         return datetime.fromtimestamp(seconds + LEAP, UTC)
+
+    def leap_since(self, stamp: datetime, now: datetime) -> timedelta:
+        """How much of the time between these two readings of the catalogue's clock may never have passed.
+
+        None of it if they agree with the trusted time, or are both from after the leap.
+        """
+        reached = self.surely_reached()
+        if not stamp <= reached < now:
+            return timedelta()
+        return now - max(stamp, reached - timedelta(seconds=LEAP))
 
     def error(self) -> float:
         """Seconds by which this machine's own clock is wrong."""

@@ -51,6 +51,7 @@ class _Wanted:
     polled_at: float = 0
     lapses: int = 0  # Pins that ran out before it was used.
     failing: bool = False
+    error: str | None = None  # The store's, unless it has only forgotten the request, as in a restart.
 
 
 class SingleRecalls:
@@ -80,6 +81,8 @@ class SingleRecalls:
             await self._follow(file, wanted, open_[replica.incarnation])
         if replica.incarnation not in open_:
             await self._make(file, wanted)
+        if wanted.error:
+            raise Later(f"Its bytes could not be recalled from tape: {wanted.error}.", blamed=replica.store)
         quiet = now - max(wanted.since, self._advanced_at[replica.store])
         delay = min(LONGEST_WAIT, max(SHORTEST_WAIT, quiet / 4, len(open_) / LOOKS_A_SECOND))
         raise Later("Its bytes are being recalled from tape.", delay=None if wanted.failing else delay)
@@ -89,6 +92,7 @@ class SingleRecalls:
         store, replica = self._context.db.grid.stores[request.store], wanted.replica
         recall = (await self._context.tape.poll(store, request.id) or {}).get(file.path(replica))
         wanted.polled_at, wanted.failing = time.monotonic(), not recall or bool(recall.error)
+        wanted.error = recall.error if recall else None
         lapsed = recall is not None and recall.on_disk and await self._locality(file, replica) is Locality.TAPE
         if wanted.failing or lapsed:
             wanted.lapses += lapsed

@@ -3,7 +3,7 @@
 That client skips a file that it finds at its URL, and then never attaches it.
 """
 
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import files
@@ -22,6 +22,7 @@ class Signed(NamedTuple):
     incarnation: int
     account: int
     datasets: list[int]  # The file's at that moment.
+    at: datetime
 
 
 async def note(tx: Tx, file: File, replica: Replica, account: int) -> None:
@@ -34,7 +35,7 @@ async def note(tx: Tx, file: File, replica: Replica, account: int) -> None:
 
 
 async def at(tx: Tx, file: int, store: int) -> list[Signed]:
-    return [Signed(*row) for row in await tx.rows(SQL.at, file, store)]
+    return [Signed(*row) for row in await tx.rows(SQL.at, file, store, KEPT)]
 
 
 async def may_be_for(tx: Tx, id_: int, account: int, dataset: int) -> bool:

@@ -7,7 +7,8 @@ DELETE FROM signed_uploads WHERE (file, incarnation) IN (
     FOR UPDATE SKIP LOCKED);
 
 -- name: at
-SELECT incarnation, account, datasets FROM signed_uploads WHERE file = $1 AND store = $2 AND now() - expires_at < '0';
+SELECT incarnation, account, datasets, expires_at - $3::interval FROM signed_uploads
+WHERE file = $1 AND store = $2 AND now() - expires_at < '0';
 
 -- name: latest
 SELECT datasets, unlisted FROM signed_uploads WHERE file = $1 AND account = $2 AND now() - expires_at < '0'

@@ -36,6 +36,7 @@ from kestrel.model.tasks import INTERNAL_ERROR, STUCK_AFTER
 SQL = statements_beside(__file__)
 
 HIDDEN_EXAMINED = 20_000  # Replicas. A whole server's may be hidden, and the status must still answer.
+UPLOADS_EXAMINED = 5_000  # Likewise, while no verifier runs.
 
 
 async def take(tx: Tx, survey: Survey) -> Measures:
@@ -44,7 +45,9 @@ async def take(tx: Tx, survey: Survey) -> Measures:
         grid=tx.grid,
         time=await tx.now(),
         workers=[Worker(*row) for row in await tx.rows(SQL.workers, SILENCE)],
-        queues=[Queue(*row) for row in await tx.rows(SQL.queues)],
+        queues=[
+            Queue(*row) for row in (*await tx.rows(SQL.queues), *await tx.rows(SQL.upload_queue, UPLOADS_EXAMINED))
+        ],
         waits=Waits(*waits),
         failing=[Failing(*row) for row in await tx.rows(SQL.failing, STUCK_AFTER, INTERNAL_ERROR)],
         unevaluated=[Unevaluated(*row) for row in await tx.rows(SQL.unevaluated)],

@@ -8,7 +8,20 @@ SELECT 'evaluate', coalesce(sum(size), 0)::bigint, 0::bigint, coalesce(extract(e
 FROM pending
 UNION ALL
 SELECT job::text, sum(cardinality(files)), sum(bytes)::bigint, extract(epoch FROM now() - min(since))::float8
-FROM tasks WHERE due <= now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive' GROUP BY job;
+FROM tasks WHERE job <> 'upload' AND (due <= now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive') GROUP BY job;
+
+-- name: upload_queue
+-- Each attempt and each first `pending` adds a task, which outlasts the upload. Beyond $1 entries, the tasks are believed.
+WITH queued AS MATERIALIZED (
+    SELECT *, sum(cardinality(files)) OVER (ORDER BY since, id) <= $1 AS examined FROM (
+        SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NULL AND (due <= now() OR attempts > 0)
+        UNION ALL SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NOT NULL) t)
+SELECT 'upload', sum(files)::bigint, sum(bytes)::bigint, extract(epoch FROM now() - min(since))::float8 FROM (
+    SELECT 1, (SELECT bytes FROM dids WHERE id = q.file), since
+    FROM (SELECT store, file, min(since) AS since FROM queued, unnest(files) file WHERE examined GROUP BY 1, 2) q,
+        LATERAL (SELECT FROM replicas r WHERE (r.file, r.store) = (q.file, q.store) AND state = 'uploading' LIMIT 1) open
+    UNION ALL SELECT cardinality(files), bytes, since FROM queued WHERE NOT examined) counted (files, bytes, since)
+HAVING count(*) > 0;
 
 -- name: stuck_rules
 SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK' AND NOT ended;
@@ -26,9 +39,12 @@ SELECT extract(epoch FROM now() - (SELECT since FROM unmatched ORDER BY id LIMIT
 
 -- name: failing
 -- Failing copies show as stuck rules, and fruitless rescues as lost files. What blames nobody only waits its turn.
-SELECT job::text, store, blamed, sum(cardinality(files)), min(error) FROM tasks
+-- An upload can be in several tasks.
+SELECT job::text, store, blamed, CASE WHEN job <> 'upload' THEN sum(cardinality(files)) ELSE (
+    SELECT count(DISTINCT file) FROM tasks u, unnest(u.files) file WHERE u.attempts > 0 AND u.attempts >= $1
+        AND (u.job, u.store) = (t.job, t.store) AND u.blamed IS NOT DISTINCT FROM t.blamed) END, min(error) FROM tasks t
 WHERE attempts > 0 AND attempts >= $1 AND job::text NOT IN ('copy', 'rescue')
-    AND (blamed IS NOT NULL OR starts_with(error, $2)) GROUP BY 1, 2, 3;
+    AND (blamed IS NOT NULL OR starts_with(error, $2)) GROUP BY t.job, 2, 3;
 
 -- name: unevaluated
 SELECT (SELECT scope || ':' || name FROM dids WHERE id = did), min(error)

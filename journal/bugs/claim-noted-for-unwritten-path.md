@@ -1,0 +1,14 @@
+# A claim by Rucio's client was noted for a path that nobody had written
+
+**Found by:** a lead from an independent test of the fixes to uploads, by a model
+
+**How it showed:** In the test. The owner looked a file's path up during its upload, which opened a second attempt, and the store was silent at the claim.
+The empty attempt was recorded as pending and written, and the one with the bytes as neither.
+
+**Cause:** The claim names no path, and was taken to mean the latest open one.
+
+**Fix:** Paths that were signed for the caller's account come first, and if there are any, its word counts for no other.
+
+**Cost:** A read more for each claim. Of two runs of one account that write the same file to one silent store, the later still gets the note.
+
+**Test:** `tests/rucio/test_claims.py`, `test_a_claim_at_a_silent_store_is_not_noted_for_a_path_that_was_only_looked_up`. It failed without the fix.
