@@ -62,6 +62,21 @@ def test_rules_are_listed_by_a_scope_with_a_wildcard(root):
     assert rule["id"] in [one["id"] for one in root.ok("GET", "/rules/?scope=s*")]
 
 
+@pytest.mark.parametrize(
+    ("path", "hint"),
+    [
+        ("/v1/events?kind=rule.added&kind=file.lots", "Did you mean file.lost?"),
+        ("/v1/events?kind=rules&after=now", "Did you mean rule?"),
+        ("/v1/events?kind=rule.replicating", "no kind of event"),
+        ("/rules/?did_type=datset", "DATASET"),
+        ("/rules/?subscription_id=raw", "subscription_id"),
+    ],
+)
+def test_a_filter_that_nothing_could_meet_is_refused(root, path, hint):
+    reply = root("GET", path)
+    assert reply.status_code == 400 and hint in reply.json()["ExceptionMessage"]
+
+
 def test_a_file_is_not_attached_as_one_of_another_size_or_checksum(root):
     root.ok("POST", "/dids/s/merged", {"type": "DATASET"})
     for wrong in ({"bytes": 7}, {"bytes": 10, "adler32": "1"}):

@@ -34,7 +34,7 @@ class RuleFilter(Input):
     did_type: str | None = None
     rse_expression: str | None = None
     activity: str | None = None
-    subscription_id: str | None = None
+    subscription_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")] | None = None
 
     def sift(self, found: list[RuleInfo]) -> list[RuleInfo]:
         if self.scope is not None:
@@ -62,6 +62,7 @@ class LockInfo(msgspec.Struct):
 
 
 _STATES = ("OK", "REPLICATING", "STUCK", "SUSPENDED", "WAITING_APPROVAL", "INJECT", "O", "R", "S", "U", "W", "I")
+_TYPES = ("FILE", "DATASET", "CONTAINER", "ARCHIVE", "F", "D", "C", "A")
 FEW_RULES = 10
 
 
@@ -102,6 +103,8 @@ async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleIn
     state, account = (query.state or "").upper(), query.account
     if state and state not in _STATES:
         raise InvalidObject(f"A rule is OK, REPLICATING or STUCK, not {query.state!r}.")
+    if query.did_type is not None and query.did_type.upper() not in _TYPES:
+        raise InvalidObject(f"A rule is on a FILE, DATASET or CONTAINER, not {query.did_type[:100]!r}.")
     if query.name and not query.scope:
         raise InvalidObject("The filter 'name' needs the filter 'scope'.")
     did = await ENTRIES.one(call, Did(query.scope, query.name)) if query.scope and query.name else None

@@ -9,6 +9,7 @@ from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.views import feed, history
 from kestrel.catalogue.views.history import Happening
+from kestrel.model.events import check_kinds
 from kestrel.model.names import Did
 
 
@@ -34,6 +35,7 @@ async def read_events(call: Call, query: Following) -> EventPage:
 
     Events about accounts, tokens and settings are shown to administrators only.
     """
+    check_kinds(query.kind)
     if query.after == "now":
         return EventPage([], str(await call.read(feed.head)), more=True)
     after = None if query.after == "start" else feed.parse_cursor(query.after)
