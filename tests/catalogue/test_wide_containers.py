@@ -1,17 +1,19 @@
 """Work on wide containers, and on very many rules, is done in bounded parts. The bounds are lowered here."""
 
+import re
 from functools import partial
 
 import pytest
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db import questions, transaction
-from kestrel.catalogue.names import metadata
+from kestrel.catalogue.names import metadata, search
 from kestrel.catalogue.policy import evaluation, matching, neighbours, pending, planning, progress, rules, subscriptions
 from kestrel.catalogue.queues import steps
 from kestrel.daemons import evaluator
 from kestrel.model.errors import RequestTooLarge
 from kestrel.model.files import DidKind
+from kestrel.model.metadata import Condition
 from kestrel.model.rules import Grouping
 from kestrel.model.subscriptions import Template
 from tests.catalogue.test_subscriptions import describe, ruled
@@ -216,3 +218,33 @@ async def test_matching_reads_only_the_keys_that_filters_name_and_stops_in_time(
     assert await rig.db.run(matching.match_existing if existing else matching.match_new)
     assert read == ["project"]
     assert sorted(await ruled(rig)) == list("abc")
+
+
+@pytest.mark.parametrize("recursive", [False, True])
+async def test_a_search_does_not_go_through_a_whole_container_for_each_member(rig, monkeypatch, recursive):
+    """The statistics say that every link has the parent that is asked for, and that no name is left after a page."""
+    await rig.create("all", DidKind.CONTAINER)
+    members = """WITH made AS (
+            INSERT INTO dids (scope, name, kind, owner, state)
+            SELECT 't', 'set' || n, 'dataset', 1, 'registered' FROM generate_series(1, 1000) n RETURNING id),
+        listed AS (INSERT INTO collections (id) SELECT id FROM made)
+        INSERT INTO links (parent, child) SELECT (SELECT id FROM dids WHERE name = 'all'), id FROM made"""
+    await sql(rig, members)
+    await sql(rig, "ANALYZE links, dids")
+    rows, passed_over = transaction.Tx.rows, []
+
+    async def counting(tx, statement, *arguments):
+        explained = await rows(tx, f"EXPLAIN ANALYZE {statement}", *arguments) if "beneath" in statement else ()
+        plan = "".join(row[0] for row in explained)
+        for loops, node in re.findall(r"loops=(\d+)\)(.*?)(?=->|$)", plan):
+            passed_over.extend(int(loops) * int(count) for count in re.findall(r"Rows Removed by \D*(\d+)", node))
+        if explained:  # The plan does not show what a function reads.
+            passed_over.append(await rows_read(tx, "links"))
+        return await rows(tx, statement, *arguments)
+
+    monkeypatch.setattr(search, "PAGE", 600)
+    monkeypatch.setattr(transaction.Tx, "rows", counting)
+    conditions = [Condition("name", "=", "al*"), *([] if recursive else [Condition("length", "=", "0")])]
+    pages = search.names(rig.db, search.Search("t", "collection", [conditions], recursive))
+    assert sum([len(page) async for page in pages]) == (1001 if recursive else 1)
+    assert sum(passed_over) < 10_000

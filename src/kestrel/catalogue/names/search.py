@@ -108,7 +108,8 @@ class _Statement:
         if self._search.recursive:
             files = not any(kind.startswith(_KINDS["collection"]) for kind in kinds)
             beneath = _BENEATH.format(scope=self._given(self._search.scope), named=named, files=files)
-            return " AND ".join([beneath, "(d.scope, d.name) > ($1, $2)", *kinds, *tests])
+            # By the scope's statistics no name would be left, and each would then be sought among all the members.
+            return " AND ".join([beneath, "(d.scope || '', d.name) > ($1, $2)", *kinds, *tests])
         return " AND ".join(["d.scope = $1 AND d.name > $2", named, *kinds, *tests])
 
     def _kind(self, one: Condition) -> str:
@@ -182,6 +183,10 @@ async def _matches(db: Database, search: Search) -> AsyncIterator[list[asyncpg.R
     while True:
         async with db.snapshot() as tx:  # Only the planner can tell which index suits these values.
             await tx.execute(f"SET LOCAL statement_timeout = '{PATIENCE}s'")
+            if (
+                "beneath(" in statement.text
+            ):  # Where most links have one parent, it would read them all for each member.
+                await tx.execute("SET LOCAL enable_seqscan = off")
             found = await page(tx)
         yield found
         if len(found) < PAGE:
