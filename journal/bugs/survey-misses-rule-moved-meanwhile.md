@@ -10,6 +10,6 @@
 in its turn. A survey is repeated if a drain has begun during it. Repeating it whenever a neighbour has changed might never end.
 
 **Cost.** A column. With several drains at once, a survey reads the files twice. It is still a sample: about 20,000 files are read again, and one stands for all that
-have the same such rules in its dataset. A neighbour that leaves a full store during the survey is not followed.
+have the same such rules in its dataset.
 
 **Test.** `tests/catalogue/test_copies_stay_apart.py`, `test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_its_survey`. Seen to fail without the fix.

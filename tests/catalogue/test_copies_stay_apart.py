@@ -8,6 +8,7 @@ from itertools import product
 import pytest
 
 from kestrel.catalogue.admin import draining
+from kestrel.catalogue.erasure import unrecorded
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names import members
 from kestrel.catalogue.policy import neighbours, parts, planning, revision
@@ -63,6 +64,39 @@ async def test_a_drain_keeps_apart_from_a_rule_that_the_last_release_ended(rig, 
     await world.retry_stuck()
     await (drain(rig, world, "T") if where == "T" else world.copy())
     assert await on_tapes(world) == [{"U", "SLOW"}] * 12
+
+
+@pytest.mark.parametrize("evaluator_is", ["late", "failing"])
+async def test_a_drain_at_the_upgrade_waits_until_the_ended_rules_copies_are_known(rig, monkeypatch, evaluator_is):
+    world = await World(rig).fill(2)
+    rule = await add_as(rig, await new_account(rig, "bob", {"*": None}), "set", "T")
+    await rig.add_rule("set", "U")
+    await world.copy()
+    if evaluator_is == "failing":
+        await rig.db.run(revising(rule, where="type=tape"))
+    await erase(rig, "set")
+    await change_store(rig, "SLOW", capacity=2 * len(DATA))  # So U is the better home, whatever the luck.
+    await rig.db.run(lambda tx: draining.start(tx, "T", None, move_rules=True, dead=False))
+    await rig.db.refresh_grid()
+    if evaluator_is == "late":
+        await settle(rig)
+    else:
+        await rig.evaluate()
+    await as_of_the_last_release(rig)
+    await sql(rig, "DROP TABLE unrecorded")
+    await rig.db.run(lambda tx: tx.connection.execute(UPGRADE.read_text()))
+    if evaluator_is == "failing":
+        with monkeypatch.context() as patch:
+            patch.setattr(unrecorded, "shared_out", None)
+            await settle(rig)
+    for _ in range(2):
+        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await draining.advance(rig.db)
+    await sql(rig, "DELETE FROM set_aside")
+    await drain(rig, world, "T")
+    await undo(rig, "set")
+    await world.copy()
+    assert await on_tapes(world) == [{"U", "SLOW"}] * 2
 
 
 @pytest.mark.parametrize("order", ["together", "last first", "first moved", "never erased"])
@@ -181,6 +215,49 @@ async def test_a_large_rule_keeps_apart_from_one_that_another_drain_moves_after_
         await rig.db.run(move)
 
     monkeypatch.setattr(members, "pairs", then_the_drain_begins)
+    monkeypatch.setattr(neighbours, "survey", then_the_other_moves)
+    await revision.replace_counted(rig.db, 1, (), at_leisure=False)
+    await world.copy()
+    await world.reap()
+    assert (await on_tapes(world))[-1] == {"U", "SLOW"}
+
+
+@pytest.mark.parametrize("grouping", [Grouping.ALL, Grouping.DATASET])
+@pytest.mark.parametrize("wide", [False, True])
+@pytest.mark.parametrize("cause", ["undo", "undo, store removed", "full store"])
+async def test_a_large_rule_keeps_apart_from_one_that_moves_by_itself_after_its_survey(
+    rig, monkeypatch, grouping, wide, cause
+):
+    world = await World(rig).fill(3)
+    await add_as(rig, await new_account(rig, "bob", {"*": None}), "box.set", "T", grouping=grouping)
+    await world.copy()
+    other = await rig.add_rule("set.2", "B")
+    await (settle(rig) if cause == "full store" else world.copy())
+    await rig.db.run(revising(other, where="B|U"))
+    await sql(rig, """UPDATE rules SET clauses = jsonb_set(clauses, '{0,expression}', '"type=tape"') WHERE id = 1""")
+    await settle(rig)
+    if cause == "full store":
+        await sql(rig, "UPDATE rules SET redirected = true WHERE id = 2")
+    else:
+        await erase(rig, "set.2")
+        await drain(rig, world, "B")
+    if cause.endswith("removed"):
+        await world.forget_discarded()
+        await store_removal.remove(rig.db, "B", rig.db.run)
+    monkeypatch.setattr(neighbours, "MOST_READ", 2)
+    if wide:
+        monkeypatch.setattr(planning, "MOST_REPLACED", 0)
+    await change_store(rig, "SLOW", capacity=3 * len(DATA))  # So U is the better home, whatever the luck.
+    await change_store(rig, "T", draining=True)
+    survey = neighbours.survey
+
+    async def then_the_other_moves(*arguments):
+        await survey(*arguments)
+        if cause == "full store":
+            await rig.db.run(partial(revision.replace, id_=2, avoid=[rig.store("B").id]))
+        else:
+            await undo(rig, "set.2")
+
     monkeypatch.setattr(neighbours, "survey", then_the_other_moves)
     await revision.replace_counted(rig.db, 1, (), at_leisure=False)
     await world.copy()

@@ -94,8 +94,8 @@ async def replace_all(db: Database, rules: Iterable[int], avoid: Mapping[int, Co
 
 
 async def follow_stores(db: Database) -> bool:
-    if await db.peek(unrecorded.any_left) and await steps.attempt(db, RECORDING):
-        return True
+    if await db.peek(unrecorded.any_left):  # Also what is set aside must be done first.
+        return bool(await steps.attempt(db, RECORDING))
     pages = await db.read(drift.next_pages)
     for page in pages:
         await steps.each(db, FOLLOWING, [(rule, page.store) for rule in page.rules], at_once=REPLACED_AT_ONCE)

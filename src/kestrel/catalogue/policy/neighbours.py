@@ -26,6 +26,8 @@ SURVEYED_AT_ONCE = 5000
 MOST_PAIRS = 50_000  # Of a unit and another rule on its files. They are looked up during the turn.
 MOVING = 100  # Among the singletons.
 
+Movers = frozenset[int | UUID]  # Rules. One that an erasure has ended has no id.
+
 
 class Unsurveyed(Exception):
     """The rule cannot choose where to go before a `survey`."""
@@ -89,14 +91,13 @@ async def survey(db: Database, rule: Rule) -> None:
 
 async def _survey(db: Database, rule: Rule) -> None:
     began, found = await db.read(Tx.now), dict[int, set[int]]()
-    again: dict[int, dict[frozenset[int], int]] = defaultdict(dict)  # By dataset and the rules that a file stands for.
+    again: dict[int, dict[Movers, int]] = defaultdict(dict)  # By dataset and the rules that a file stands for.
     datasets = await db.read(lambda tx: tx.column(SQL.beneath, rule.did))
     async for pairs in members.pairs(db, datasets, SURVEYED_AT_ONCE):
-        if rule.avoid or rule.came_back or len(draining_stores(db.grid)) > 1:
-            moving = await db.read(partial(_about_to_move, id_=rule.id, files={file for _, file in pairs}))
-            for dataset, file in pairs:
-                if file in moving and len(again[dataset]) < _share_of(len(again)):
-                    again[dataset][moving[file]] = file
+        moving = await db.read(partial(_about_to_move, rule=rule, files={file for _, file in pairs}))
+        for dataset, file in pairs:
+            if file in moving and len(again[dataset]) < _share_of(len(again)):
+                again[dataset][moving[file]] = file
         read = partial(_taken, id_=rule.id, uuid=rule.uuid, units=(), left=_left(rule, db.grid), files=pairs)
         for dataset, stores in (await db.read(read)).items():
             found.setdefault(dataset, set()).update(stores)
@@ -110,13 +111,21 @@ async def _survey(db: Database, rule: Rule) -> None:
     await db.run(lambda tx: tx.execute(SQL.end_survey, rule.id, began))
 
 
-async def _about_to_move(tx: Tx, id_: int, files: Collection[int]) -> dict[int, frozenset[int]]:
-    """By file: the rules that have a separate copy at a draining store."""
-    drains, found = draining_stores(tx.grid), dict[int, frozenset[int]]()
-    async for packed, *_, ids in tx.paced(await tx.rows(SQL.locks, list(files), 0, False, [], [])):
+async def _about_to_move(tx: Tx, rule: Rule, files: Collection[int]) -> dict[int, Movers]:
+    """By file: the other rules that may choose a store for a separate copy before this one does.
+
+    They have one at a draining store, or an undo may bring them back, or a drain may have sent them to a full store.
+    """
+    drains, found = draining_stores(tx.grid), dict[int, Movers]()
+    rows = await tx.rows(SQL.locks, list(files), 0, False, [], [])
+    locking = {lock.rule async for row in tx.paced(rows) for lock in packing.unpack_locks(row["locks"])}
+    redirected = set(await tx.column(SQL.redirected, locking))
+    async for packed, _, former, ids in tx.paced(rows):
         locks = packing.unpack_locks(packed)
-        others = drains - {lock.store for lock in locks if lock.rule == id_}
-        if moving := frozenset(lock.rule for lock in locks if lock.store in others):
+        own = {lock.store for lock in locks if lock.rule == rule.id}
+        apart = (lock for lock in locks if lock.store not in own)
+        live = (lock.rule for lock in apart if lock.store in drains or lock.rule in redirected)
+        if moving := frozenset((*live, *(of for of, _, _ in former if of != rule.uuid))):
             found |= dict.fromkeys(ids, moving)
     return found
 

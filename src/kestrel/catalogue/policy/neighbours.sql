@@ -41,6 +41,9 @@ JOIN rules r ON r.did = up.ancestor AND NOT r.ended,
                                WHERE r.grouping = 'DATASET' AND (p.rule, p.dataset) = (r.id, up.did)))) store
 WHERE own.id = $2 AND (own.redirected OR r.redirected) AND r.clauses <> own.clauses GROUP BY up.did;
 
+-- name: redirected
+SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND redirected;
+
 -- name: beneath
 SELECT did FROM beneath($1);
 
