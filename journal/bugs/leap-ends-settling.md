@@ -13,6 +13,7 @@ readings on the same side, and settles as usual.
 **Cost:** An upload that is made just after a leap may wait for up to twice the settling. A leap of under a minute still shortens it by as much.
 
 **Test:** `tests/transfers/test_pending_uploads.py`, the two tests of a leap, and `tests/faults/test_clock.py`,
-`test_a_leap_ahead_confirms_no_upload_that_is_settling`. They failed without the fix.
+`test_a_leap_ahead_confirms_no_upload_that_is_settling`. They failed without the fix. The last must wait for a look that succeeds,
+since a store refuses Kestrel's tokens for some seconds after a leap.
 
 **Not taken:** Timing every copy by the trusted time would hold up each upload that is made during the doubt for up to an hour.

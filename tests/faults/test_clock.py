@@ -82,7 +82,9 @@ def test_a_leap_ahead_confirms_no_upload_that_is_settling(start_with_clock):
     )
     later = cluster.sql("SELECT now() + interval '2 hours' AS at")[0]["at"]
     set_clock(7200)
-    cluster.wait_until(lambda: not cluster.sql("SELECT FROM tasks WHERE job = 'archive' AND due < %s", [later]))
+    # For some seconds the store refuses our tokens, and a look that fails for that decides nothing.
+    undecided = "SELECT FROM tasks WHERE job = 'archive' AND (due < %s OR attempts > 0)"
+    cluster.wait_until(lambda: not cluster.sql(undecided, [later]))
     assert cluster.sql("SELECT FROM replicas WHERE state = 'archiving'")
     cluster.cli("store", "set", "GENEVA_DISK", "--settling", "1s")
     set_clock(0)

@@ -179,6 +179,12 @@ MUTATIONS = {
         "self._least_age(file, witness)) > 1e9:",
         "catalogue/test_settling.py::test_a_spare_copy_goes_once_its_witness_has_settled",
     ),
+    "settling-after-leap": Mutation(
+        "net/clock.py",
+        "if not stamp <= reached < now:",
+        "if True:",
+        "transfers/test_pending_uploads.py::test_a_leap_of_the_clock_makes_no_witness_of_a_young_copy",
+    ),
     "witness-copy-checked": Mutation(
         "verification/scratch.py",
         "not await fault_of(self._context, file, scratch)",
