@@ -47,7 +47,7 @@ def main(names: tuple[str, ...], jobs: int) -> None:
             else:
                 verdict = "caught"
             missed += verdict != "caught"
-            click.echo(f"{name:32}{verdict}")
+            click.echo(f"{name:35} {verdict}")
     click.echo(f"{len(chosen) - missed} of {len(chosen)} were caught.")
     sys.exit(bool(missed))
 

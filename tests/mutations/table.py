@@ -381,9 +381,21 @@ MUTATIONS = {
     ),
     "founded-anew": Mutation(
         "launcher/machine.py",
-        "belonging.note_founded(self._directory)",
+        "raise belonging.gone(directory)",
         "pass",
         "launcher/test_belonging.py::test_a_database_that_was_dropped_is_not_founded_anew_unasked",
+    ),
+    "founding-noted-in-folder": Mutation(
+        "launcher/machine.py",
+        "belonging.note_founded(self._directory)",
+        "pass",
+        "launcher/test_belonging.py::test_an_empty_database_at_another_url_is_not_founded",
+    ),
+    "founding-noted-at-server": Mutation(
+        "launcher/machine.py",
+        "await founding.note_founded(admin_url)",
+        "pass",
+        "launcher/test_belonging.py::test_a_new_machine_folder_founds_nothing_over_a_dropped_database",
     ),
     "old-disk-kept-while-needed": Mutation(
         "launcher/ha/clone.py",
