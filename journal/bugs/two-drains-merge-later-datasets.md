@@ -11,8 +11,9 @@ those that a rival with few choices may need. A reworded rule leaves empty datas
 
 **Cost.** Rules that shared a copy, and now differ in their words, make one more of later data. A rule waits at a full or sick store rather than go to its rival's at once.
 
-**Still open.** Rules that had no files when they were reworded can get the same words, if they are of two accounts, and then share. With grouping `ALL` on a container
-with no dataset, each chooses blindly. Rules that 0.2 reworded have no mark. To treat rules with the same words as rivals too would give each account that shared
-a copy one of its own. A whole fix would record the store that each rule has left, and was not tried.
+**Still open.** Rules that 0.2 reworded have no mark. To treat rules with the same words as rivals too would give each account that shared a copy one of its own.
 
-**Test.** `tests/catalogue/test_later_data_stays_apart.py`. Seen to fail without the fix. Its last test is the expected failure.
+Rules that had no files were thought to get the same words and then share. Their test failed for another reason: [such a rule is not reworded](drain-skips-empty-rule.md) until it has a file,
+and then the two keep apart.
+
+**Test.** `tests/catalogue/test_later_data_stays_apart.py`. Seen to fail without the fix. `test_rules_that_the_last_release_reworded_keep_later_datasets_apart` is the expected failure. It takes the marks away.

@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from kestrel.catalogue.admin import draining
+from kestrel.catalogue.grid import store_removal
 from kestrel.model.rules import Grouping
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
@@ -89,11 +90,57 @@ async def test_two_accounts_keep_as_many_copies_as_before(rig, second):
     assert await copies_of_later_files(world, await join(rig, "later")) == {len({"B", second})}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-drains-merge-later-datasets")
-async def test_two_accounts_whose_rules_had_no_files_during_the_drains_keep_both_copies(rig):
+async def drained_while_empty(rig, grouping):
     world = await World(rig).fill(0)
-    await rig.add_rule("box.set", "B")
-    await add_as(rig, await new_account(rig, "bob", {"*": None}), "box.set", "C")
+    await rig.add_rule("box.set", "B", grouping=grouping)
+    await add_as(rig, await new_account(rig, "bob", {"*": None}), "box.set", "C", grouping=grouping)
     for name in "BC":
         await drain(world, name)
+    return world
+
+
+async def copies_once_the_drains_have_looked_again(world, datasets):
+    await copies_of_later_files(world, datasets)
+    for name in "BC":
+        await drain(world, name)
+    return {len(stores - {"A"}) for stores in await world.copies()}
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_two_accounts_whose_rules_had_no_files_during_the_drains_keep_both_copies(rig, grouping):
+    world = await drained_while_empty(rig, grouping)
+    assert await copies_once_the_drains_have_looked_again(world, ["set"]) == {2}
+    assert await copies_of_later_files(world, await join(rig, "later")) == {2}
+
+
+@pytest.mark.parametrize("order", ["BC", "CB"])
+async def test_a_rule_on_an_empty_dataset_keeps_apart_from_its_containers(rig, order):
+    world = await World(rig).fill(1)
+    await rig.add_rule("box.set", "B")
+    for name in (empty := await join(rig, "empty")):
+        await rig.add_rule(name, "C")
+    await world.copy()
+    for name in order:
+        await drain(world, name)
+    assert await copies_once_the_drains_have_looked_again(world, empty) == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-drains-merge-later-datasets")
+async def test_rules_that_the_last_release_reworded_keep_later_datasets_apart(rig):
+    world = await World(rig).fill(1)
+    for name in "BC":
+        await rig.add_rule("box.set", name)
+    await world.copy()
+    for name in "BC":
+        await drain(world, name)
+    await sql(rig, "UPDATE rules SET redirected = DEFAULT")
+    assert await copies_of_later_files(world, [n for prefix in "xyz" for n in await join(rig, prefix)]) == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="drain-skips-empty-rule")
+async def test_a_rule_that_had_no_files_is_moved_before_its_store_is_removed(rig):
+    world = await drained_while_empty(rig, Grouping.DATASET)
+    for name in "BC":
+        await store_removal.remove(rig.db, name, rig.db.run)
+    await rig.db.refresh_grid()
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}
