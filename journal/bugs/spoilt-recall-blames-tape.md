@@ -1,4 +1,4 @@
-# A store that spoils large files from tape is never left, and the tape store is blamed
+# A store that spoils large files from tape was never left, and the tape store was blamed
 
 **Found by:** a reading of the code, by a model, while fixing [spoiling-store-never-left](spoiling-store-never-left.md)
 
@@ -7,6 +7,8 @@
 **Cause:** A wrong copy is held against its destination only once its source has been read and found sound. The verifier reads no bytes
 when it probes a tape store, so the side stays unclear.
 
-**Fix:** None yet. The recalled file would have to be read while it is pinned. Nothing is lost, and the rule shows as STUCK.
+**Fix:** After a wrong copy from tape, the mover [reads the source itself](failing-source-moves-rule.md), beginning while the file is pinned. If it is sound, the task's wrong copies are the destination's fault.
 
-**Test:** `tests/transfers/test_leaving_stores.py`, `test_a_store_that_spoils_a_large_file_from_tape_is_blamed`, which is expected to fail.
+**Cost:** Such a file passes through the mover once for each task. The tape store is named until that reading ends.
+
+**Test:** `tests/transfers/test_leaving_stores.py`, `test_a_store_that_spoils_a_large_file_from_tape_is_blamed`, which failed without the fix.

@@ -2,17 +2,21 @@
 
 import shutil
 from contextlib import suppress
+from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.catalogue.grid import stores
+from kestrel.catalogue.lifecycle import lost_files
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
 from kestrel.daemons import reaper, verifier
 from kestrel.model.errors import Duplicate
+from kestrel.model.stores import StoreKind
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
-from kestrel.verification import nesting, overlaps
+from kestrel.verification import markers, nesting, overlaps
 from tests.support.rig import eventually
 from tests.support.rule_steps import change_store, sql
 
@@ -301,6 +305,7 @@ async def test_two_surveys_that_disagree_leave_one_name_in_use(rig):
 
 async def test_only_a_store_that_was_down_is_looked_at_again(rig, monkeypatch):
     monkeypatch.setattr(overlaps, "RETRY", 0)
+    monkeypatch.setattr(overlaps, "is_copy", AsyncMock(return_value=False))  # It lists only stores that overlap.
     listed, list_folder = [], rig.context.driver.list_folder
     monkeypatch.setattr(rig.context.driver, "list_folder", lambda *at: listed.append(at[0].name) or list_folder(*at))
     survey = overlaps.Survey(rig.context)
@@ -317,3 +322,47 @@ async def test_only_a_store_that_was_down_is_looked_at_again(rig, monkeypatch):
     await rig.db.run(lambda tx: health.reset(tx, rig.store("B").id, Direction.BOTH))
     assert [await step(), await step(), await step()] == [["B"], ["A", "B", "C"], []]
     assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("B",)]
+
+
+@pytest.mark.parametrize("folder", ["", "data", "backups/b"])
+@pytest.mark.parametrize(("original", "holder"), ["AB", "BA"])
+async def test_a_marker_that_was_copied_with_its_data_switches_no_store_off(rig, folder, original, holder):
+    root = rig.sites[original].root
+    for copies in (1, 2):  # The second takes along whatever the first surveys have written.
+        shutil.copytree(root, rig.sites[holder].root / folder, dirs_exist_ok=True)
+        for survey in (overlaps.Survey, nesting.Search):
+            await survey(rig.context).step()
+        assert not await sql(rig, "SELECT name FROM stores WHERE NOT can_read")
+        assert len(list(root.iterdir())) == 1 + copies
+
+
+@pytest.mark.parametrize("doubt", ["closed", "unmounted", "holder unmounted", "cluster"])
+async def test_a_second_name_is_not_taken_for_a_copy_on_a_doubtful_look(rig, monkeypatch, doubt):
+    alias(rig, "B", rig.sites["A"].root / "data")
+    make_folder = rig.context.driver.make_folder
+
+    async def unseen_at_a(store, path):
+        if doubt != "cluster":  # There it is made at a server that A does not include.
+            set_fault(rig.sites["B" if doubt == "unmounted" else "A"].state, "bare")
+            await make_folder(store, path)
+
+    monkeypatch.setattr(rig.context.driver, "make_folder", unseen_at_a)
+    if doubt in ("closed", "cluster"):
+        await change_store(rig, "B", **({"can_write": False} if doubt == "closed" else {"kind": StoreKind.OTHER}))
+    await overlaps.Survey(rig.context).step()
+    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("B",)]
+
+
+@pytest.mark.parametrize("accepted", ["A", "B", "AB"])
+async def test_a_second_name_is_found_once_wiped_storage_has_been_accepted(rig, accepted):
+    survey = overlaps.Survey(rig.context)
+    alias(rig, "B", rig.sites["A"].root)
+    for marker in list(rig.sites["A"].root.iterdir()):
+        marker.rmdir()
+    await survey.step()
+    for name in accepted:
+        await rig.db.run(partial(lost_files.accept_as_it_is, store=rig.store(name)))
+    for step in (survey.step, partial(markers.mark_new_stores, rig.context), survey.step):
+        await rig.db.refresh_grid()
+        await step()
+    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("A" if accepted == "B" else "B",)]

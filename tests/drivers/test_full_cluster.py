@@ -1,9 +1,13 @@
 """A real XRootD cluster without room. Its servers are told to keep more free than any disk has."""
 
+from dataclasses import replace
+from unittest.mock import AsyncMock
+
 import pytest
 
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.server_markers import new_marker
 from tests.support.xrootd import running_xrootd_cluster
 
 pytestmark = pytest.mark.slow
@@ -52,3 +56,28 @@ async def test_one_full_server_is_passed_over_and_only_the_last_makes_the_store_
         assert await failure_of_copy(driver, store) is Failure.FULL
         full.clear()
         await driver.copy(store, "file", store, "copy")
+
+
+@pytest.mark.parametrize("who_says", ["the server", "the redirector"])
+async def test_a_server_without_the_marker_is_no_room(issuer, driver, tmp_path, monkeypatch, who_says):
+    monkeypatch.setattr("kestrel.storage.driver._MOST_TRIES", 2)
+    with running_xrootd_cluster(tmp_path, issuer.url, issuer.identity, lookup=1) as (marked, _):
+        store = replace(marked.site.store, marker=new_marker())
+        (marked.site.root / store.marker).mkdir()
+        store = replace(store, marked_at=(await driver.server_markers.call_roll(store)).shown)
+        if who_says == "the server":
+            refusal = StorageError("No space left on device", store=store.id, kind=Failure.FULL)
+            monkeypatch.setattr(Driver, "_pull", AsyncMock(side_effect=refusal))
+            assert await failure_of_copy(driver, store) is Failure.FULL
+            return
+        marked.stop()
+        later = issuer.driver(timeout=5)
+        assert await failure_of_copy(later, store) is not Failure.FULL
+        with (marked.site.state / "xrootd.cfg").open("a") as configuration:
+            configuration.write("cms.space min 1000t 1001t\n")
+        marked.start()
+        for _ in range(10):  # Until it has joined.
+            if (kind := await failure_of_copy(later, store)) is Failure.FULL:
+                break
+        await later.close()
+        assert kind is Failure.FULL

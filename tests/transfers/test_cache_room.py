@@ -1,19 +1,23 @@
 """A cache makes room as long as anything in it can go, and gives up nothing in vain."""
 
 import asyncio
+import time
 from datetime import timedelta
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from kestrel.catalogue.copies import files, space
 from kestrel.catalogue.policy import room
 from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.daemons.mover.room import Room
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
+from kestrel.model.tasks import STUCK_AFTER, Obstructed
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.busy import Busy
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
 from tests.support.rule_steps import sql
 from tests.transfers.test_recalls import archive, stagings  # noqa: F401
 from tests.transfers.test_space import cache
@@ -269,3 +273,83 @@ async def test_a_deletion_that_waits_for_its_witness_to_settle_is_room(start):
         await sql(rig, "UPDATE tasks SET since = since - $1::interval", waited)
         assert await make_room(rig, 100)
         assert await rig.value(EVICTED) == 1
+
+
+def refusal_at_b(rig):
+    return Mock(store=rig.store("B").id, attempts=STUCK_AFTER)
+
+
+async def test_each_file_of_a_batch_gets_its_own_answer(start):
+    rig = await start()
+    await rig.change("B", cache=True, capacity=500)
+    async with rig.running(evaluator, mover):
+        await cache(rig, "old", "A", 2)
+        await rig.fill("locked", "A", 3)
+        await rig.place("locked", "A", "B")
+    asker, ticket = Room(rig.context), refusal_at_b(rig)
+    answers = await asyncio.gather(asker.ask(ticket, 1, 300), asker.ask(ticket, 2, 100))
+    assert [isinstance(answer, Obstructed) for answer in answers] == [True, False]
+
+
+async def test_a_cache_is_not_emptied_again_for_a_file_that_its_disk_cannot_hold(start):
+    rig = await start()
+    await rig.change("B", cache=True)
+    asker, ticket = Room(rig.context), refusal_at_b(rig)
+    await rig.fill("locked", "A", 1)
+    async with rig.running():
+        await rig.place("locked", "A")
+        await rig.until_state(pin := await rig.add_rule("locked", "B"))
+        assert not await asker.refused(ticket, 1, 1000)
+        await cache(rig, "later", "A", 2)
+        assert not await asker.refused(ticket, 1, 1000)
+        assert await rig.value(EVICTED) == 0
+        await rig.remove_rule(pin)
+        await rig.until_idle()
+        assert await asker.refused(ticket, 1, 1000)  # There is more to give up than there was.
+
+
+async def test_a_stuck_copy_that_is_larger_than_the_disk_lets_the_cache_fill_again(start, monkeypatch):
+    monkeypatch.setattr("kestrel.runner.worker.LONGEST_BACKOFF", 0.3)
+    rig = await start(B={"capacity": 350})
+    await rig.change("B", cache=True)
+    await rig.fill("huge", "A", 1, size=1000)
+    await rig.fill("small", "A", 2)
+    await rig.add_rule("small", "A")
+    tries = "SELECT max(attempts) FROM tasks WHERE job = 'copy'"
+    async with rig.running():
+        await rig.until_state(await rig.add_rule("huge", "B"), "STUCK")
+        await rig.until_state(rule := await rig.add_rule("small", "B"))
+        await rig.remove_rule(rule)
+        await rig.until(f"SELECT count(cached_at) = 2 OR ({EVICTED}) > 0 FROM replica_notes")
+        await rig.until(f"SELECT ({tries}) > $1 OR ({EVICTED}) > 0", await rig.value(tries) + 2)
+    assert await rig.value(EVICTED) == 0
+
+
+async def test_a_cache_gives_its_redirector_time_to_hear_of_the_room(start, monkeypatch):
+    rig = await start()
+    await rig.change("B", cache=True)
+    async with rig.running():
+        await cache(rig, "old", "A", 8)
+    asker, ticket, now = Room(rig.context), refusal_at_b(rig), [time.monotonic()]
+    monkeypatch.setattr("kestrel.daemons.mover.room.time", Mock(monotonic=lambda: now[0]))
+    for seconds, evicted in [(0, 1), (20, 1), (580, 1), (40, 3), (20, 3)]:
+        now[0] += seconds
+        assert await asker.refused(ticket, 1, 100, lagging=True)
+        assert await rig.value(EVICTED) == evicted
+        async with rig.running(reaper):
+            await rig.until_idle()
+
+
+async def test_a_copy_that_a_redirector_keeps_turning_away_has_room_made_once(start, monkeypatch):
+    rig = await start()
+    await rig.change("B", cache=True)
+    await rig.fill("wanted", "A", 1)
+    async with rig.running():
+        await cache(rig, "old", "A", 4)
+    copy = AsyncMock(side_effect=NoServerWithRoom("B is full.", store=rig.store("B").id, kind=Failure.FULL))
+    monkeypatch.setattr(Driver, "copy", copy)
+    monkeypatch.setattr("kestrel.daemons.mover.room.STUCK_AFTER", 1)
+    async with rig.running():
+        await rig.add_rule("wanted", "B")
+        await rig.until_true(lambda: copy.await_count >= 4)
+    assert await rig.value(EVICTED) == 1

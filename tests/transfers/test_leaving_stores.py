@@ -390,7 +390,6 @@ async def test_a_rule_leaves_a_store_that_spoils_files_too_large_to_read_directl
     assert "C" in await locked_at(rig, "set-0")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="spoilt-recall-blames-tape")
 async def test_a_store_that_spoils_a_large_file_from_tape_is_blamed(start):
     rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=0.01)})
     await rig.fill("set", "T", 1)

@@ -1,12 +1,14 @@
 """Parts that answer, and do little or nothing."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
 from kestrel.daemons import mover
 from kestrel.model.settings import READ_DIRECTLY
 from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
 from tests.support import standins
 from tests.support.rig import eventually
 from tests.transfers.test_one_machines_view import LEASED, TRIPPED, behind
@@ -101,3 +103,22 @@ async def test_rules_are_met_beside_a_mover_whose_way_to_the_stores_is_slow(star
         wire.delay = delay
         await asyncio.gather(*(rig.place("set", store) for store in "BCDE"))
     assert await rig.value(TRIPPED) is None
+
+
+async def test_a_rule_is_not_moved_for_a_source_that_fails_in_the_middle_of_a_file(start, collapse_to, monkeypatch):
+    async def first_half(_, store, path):
+        yield bytes(50)
+        raise StorageError("The connection was reset.", store=store.id, kind=Failure.UNREACHABLE)
+
+    rig = await start()
+    await rig.fill("set", "A", 1)
+    await rig.set(READ_DIRECTLY.key, "10B")
+    await rig.set("transfer.relocate_after", "1s")
+    copy = AsyncMock(side_effect=StorageError("failure: Connection reset by peer", store=None, kind=Failure.OTHER))
+    monkeypatch.setattr(Driver, "copy", copy)
+    monkeypatch.setattr(Driver, "get", first_half)
+    await rig.add_rule("set", "B|C")
+    async with rig.running():
+        while copy.await_count < 12:
+            assert await rig.until("SELECT min(blamed) FROM tasks WHERE job = 'copy'") == rig.store("A").id
+    assert await rig.value("SELECT count(*) FROM events WHERE kind = 'rule.replaced'") == 0

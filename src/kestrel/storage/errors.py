@@ -31,6 +31,10 @@ class OffMarker(StorageError):
     """The file was found, but not beside the marker. That is no sign of a loss, however long it lasts."""
 
 
+class NoServerWithRoom(StorageError):
+    """A redirector's word that its cluster is full. It hears of room that is made there only minutes later."""
+
+
 def without_secrets(text: str) -> str:
     """A store's words as one short line that is safe to log and to keep."""
     return " ".join(_SECRET.sub("[hidden]", text).replace("\0", "").split())[:500]

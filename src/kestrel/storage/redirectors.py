@@ -10,11 +10,12 @@ import random
 import secrets
 import time
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from kestrel.model.stores import Store, StoreKind
 from kestrel.net.wire import HttpError, NoConnection, Silent
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
 from kestrel.storage.session import Session, answer_of, no_answer, refusal
 from kestrel.storage.tokens import url_of
 
@@ -23,6 +24,8 @@ SCOUT_EVERY = 1.0  # Seconds, while there are copies.
 MOST_SCOUTS = 16  # At once.
 _NO_SERVER = b"No servers are available to write"
 _MOST_ROUNDS = 8  # Of asking who has a folder. A redirector has at most 64 servers.
+
+Unmarked = Callable[[Store, str], Awaitable[bool]]  # Whether the server with that root is known to lack the marker.
 
 
 def is_redirector(store: Store) -> bool:
@@ -93,15 +96,24 @@ class Redirectors:
         cluster = self._clusters[store.url]
         cluster.choices = [choice for choice in cluster.choices if choice[1] != root]
 
-    async def after_no_room(self, store: Store, root: str, error: StorageError) -> StorageError:
+    async def after_no_room(self, store: Store, root: str, error: StorageError, unmarked: Unmarked) -> StorageError:
         """The server is passed over for a while. The store is full only if the redirector names none with room."""
-        cluster = self._clusters[store.url]
-        cluster.full_at[root] = time.monotonic()
-        if not cluster.roomy(cluster.roots()):
-            await self.servers_for_new_files(store)
-        if not cluster.roomy(cluster.roots()):
+        self._clusters[store.url].full_at[root] = time.monotonic()
+        if not await self.names_room(store, unmarked):
             return error
         return StorageError(f"One data server is full. {error}", store=store.id, kind=Failure.OTHER)
+
+    async def names_room(self, store: Store, unmarked: Unmarked) -> bool:
+        """Whether it names a server for writing that has neither refused a file lately nor lacks the marker."""
+        cluster = self._clusters[store.url]
+        for scouted in (False, True):
+            if scouted:
+                await self.servers_for_new_files(store)
+            for root in set(cluster.roomy(cluster.roots())):
+                if not await unmarked(store, root):
+                    return True
+                self.forget(store, root)
+        return False
 
     async def servers_for_listing(self, store: Store, folder: str) -> set[str]:
         """The roots at the servers that may have the folder. A redirector names one at a time, and never says "all".
@@ -134,7 +146,7 @@ class Redirectors:
                 cluster.inquiry = asyncio.create_task(self._is_full(store))
             if await asyncio.shield(cluster.inquiry):
                 message = f"{store.name} is full: its redirector names data servers for reading, and none for writing."
-                return StorageError(message, store=store.id, kind=Failure.FULL)
+                return NoServerWithRoom(message, store=store.id, kind=Failure.FULL)
         return StorageError(str(error), store=store.id, kind=error.kind)
 
     async def _is_full(self, store: Store) -> bool:

@@ -47,6 +47,13 @@ class ServerMarkers:
             )
             raise OffMarker(message, store=store.id, kind=Failure.OTHER)
 
+    async def lacking_at(self, store: Store, root: str) -> bool:
+        try:
+            await self.require(store, root)
+        except StorageError as error:
+            return isinstance(error, OffMarker)
+        return False
+
     async def require_beneath(self, store: Store, path: str) -> None:
         """The file is asked for again at the end, since the mount may have returned and hidden it.
 

@@ -13,6 +13,7 @@ from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
+from kestrel.verification.copied_markers import is_copy
 
 log = logging.getLogger(__name__)
 
@@ -21,6 +22,7 @@ RETRY = 60.0
 AT_ONCE = 16
 
 Place = tuple[Store, str]  # A store, and a path under its root.
+Found = set[tuple[str, str]]  # Folders of a store, and the markers in them.
 
 
 def ends_with(long: str, short: str) -> bool:
@@ -75,12 +77,27 @@ class Survey:
         silent = [store for store in in_use if store.id not in self._shown and not store.down]
         markers, folders = {store.marker for store in in_use}, _likely_folders(in_use) if silent else set()
         found = await asyncio.gather(*(self._markers_at(store, markers, folders) for store in silent))
-        answers = {store.id: each for store, each in zip(silent, found, strict=True) if each is not None}
+        answers = {
+            store.id: await self._but_for_copies(store, each, in_use)
+            for store, each in zip(silent, found, strict=True)
+            if each is not None
+        }
         self._shown |= answers
         self._next_retry = time.monotonic() + RETRY
         return list(_twins(in_use, self._shown)) if answers else []
 
-    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> set[str] | None:
+    async def _but_for_copies(self, store: Store, found: Found, in_use: Sequence[Store]) -> set[str]:
+        owners, shown = {other.marker: other for other in in_use if other.id != store.id}, set()
+        for folder, name in found:
+            if name in owners and await is_copy(self._context.driver, owners[name], store, folder):
+                log.warning(
+                    "%s has a copy of the marker of %s. Remove %s", store.name, owners[name].name, folder + name
+                )
+            else:
+                shown.add(name)
+        return shown
+
+    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> Found | None:
         """Those at its root, and in as many of the folders as it has. None if it does not answer."""
         shown, unread = set(), [""]
         async with self._turns:
@@ -88,7 +105,7 @@ class Survey:
                 while unread:
                     folder = unread.pop()
                     names = {entry.name for entry in await self._context.driver.list_folder(store, folder) or ()}
-                    shown |= names & markers
+                    shown |= {(folder, name) for name in names & markers}
                     unread += folders.intersection(f"{folder}{name}/" for name in names)
             except StorageError as error:
                 log.warning("%s cannot be compared with the other stores: %s", store.name, error)

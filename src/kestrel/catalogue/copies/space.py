@@ -66,16 +66,17 @@ async def outlook(tx: Tx, store: int) -> tuple[int, int]:
     return (tx.grid.stores[store].limit or 0) - used, going
 
 
-async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool = False) -> bool:
+async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool = False) -> set[int]:
     """Gives up a cache's least recently used replicas, until files of these sizes fit or are about to.
 
-    Returns whether room is on its way. What is being deleted counts as free, so slow deletes do not empty the cache.
+    Returns the sizes for which room is on its way.
+    What is being deleted counts as free, so slow deletes do not empty the cache.
     A deletion that waits for more than a settling does not.
     If the cache itself has `refused` them, its books are ignored.
     """
     cache = tx.grid.stores[store]
     if (cache.limit is None and not refused) or not await tx.try_lock(Gate.EVICTION, store):
-        return True
+        return set(sizes)
     closed = _unreadable(tx) - {store}
     bearable = int(UNDELETABLE * (await written(tx, [store]))[store])
     [(going, put_off, failing)] = await tx.rows(
@@ -86,16 +87,30 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
         page, put_off = put_off[:EVICTED_AT_ONCE], put_off[EVICTED_AT_ONCE:]
         going += sum(_freed(file, store, on_disk=refused) for file in (await files.look(tx, page)).values())
     if sum(sizes) <= (room := free + going):
-        return True
+        return set(sizes)
     if tx.grid[DELETION_PAUSED] or not cache.can_delete:
-        return False
-    if store in failing:
-        return bool(going)
+        return set()
     if max(sizes) > room and not refused:  # Nothing is given up for a file that would not fit even then.
         reach = room + await tx.value(SQL.cached_bytes, store, max(sizes) - room, list(closed), MOST_EXAMINED)
-        if not (sizes := [size for size in sizes if size <= reach]):
-            return False
-    return sum(sizes) <= room or await _evict(tx, store, sum(sizes) - room, closed.union(failing)) or bool(going)
+        sizes = [size for size in sizes if size <= reach]
+    if not sizes or sum(sizes) <= room:
+        return set(sizes)
+    evicting = store not in failing and await _evict(tx, store, sum(sizes) - room, closed.union(failing))
+    return set(sizes) if evicting or going else set()
+
+
+async def taken(tx: Tx, store: int) -> int:
+    [(_, size)] = await tx.rows(SQL.used, [store])
+    return int(size)
+
+
+async def can_shrink_below(tx: Tx, store: int, size: int) -> bool:
+    """Whether a cache would hold less than that, if it gave up all that it can."""
+    if (excess := await taken(tx, store) - size + 1) <= 0:
+        return True
+    return bool(
+        excess <= await tx.value(SQL.cached_bytes, store, excess, list(_unreadable(tx) - {store}), MOST_EXAMINED)
+    )
 
 
 def _freed(file: File, store: int, *, on_disk: bool) -> int:

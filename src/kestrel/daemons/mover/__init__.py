@@ -99,6 +99,7 @@ class Mover:
                 repeat(intake.refresh_standings, every=1),
                 repeat(self._reviews.review, every=1, woken_by=self._reviews.wake),
                 repeat(self._room.mark_full, every=1),
+                repeat(self._room.forget, every=60),
                 repeat(self._recalls.admit, every=1, woken_by=self._recalls.wake),
                 repeat(self._recalls.stagings.sweep, every=SWEEP_EVERY),
                 repeat(lambda: outcomes.judge(self._leases.held), every=1, woken_by=outcomes.news),

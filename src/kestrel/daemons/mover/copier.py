@@ -4,7 +4,6 @@ import asyncio
 import random
 import time
 from collections.abc import Iterable
-from contextlib import aclosing
 from datetime import datetime
 from functools import partial
 
@@ -12,6 +11,7 @@ from kestrel.catalogue.lifecycle import replicas, transfers
 from kestrel.catalogue.lifecycle.transfers import Ending, NoRoom
 from kestrel.daemons.mover import room, strays
 from kestrel.daemons.mover.outcomes import Mishap, Outcomes, Side
+from kestrel.daemons.mover.source_readings import SourceReadings
 from kestrel.daemons.mover.writer import Writer
 from kestrel.decisions.scheduling.lanes import Copy
 from kestrel.decisions.scheduling.scheduler import Scheduler
@@ -23,7 +23,7 @@ from kestrel.net.clock import clock
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
 from kestrel.storage.session import SharedToken
 from kestrel.storage.third_party import token_ahead
 from kestrel.verification.checks import MISSING, fault_of
@@ -46,6 +46,7 @@ class Copier:
             context.db, lambda tx, cuts: transfers.note_cut(tx, context.worker, cuts)
         )
         self._doubted: dict[tuple[int, int], datetime | None] = {}  # By task and source: its last reading by then.
+        self._readings = SourceReadings(context)
         self._tasks: dict[Copy, asyncio.Task[None]] = {}
         self._parked: dict[Copy, asyncio.Future[None]] = {}
         self._talking: set[Copy] = set()  # To stores. Only these can be stopped.
@@ -64,6 +65,7 @@ class Copier:
                 self._tasks[copy].cancel()
 
     def close(self) -> None:
+        self._readings.close()
         for task in self._tasks.values():
             task.cancel()
 
@@ -150,7 +152,7 @@ class Copier:
         return Later(mishap.text, blamed=blamed) if mishap.side else Later(mishap.text, delay=0, blamed=blamed)
 
     async def _is_destinations(self, copy: Copy, file: File, source: Replica, mishap: Mishap) -> bool:
-        """A stuck copy whose fault may be at either end blames each in turn, if its source sends us bytes.
+        """A stuck copy whose fault may be at either end blames each in turn, if its source sends us the whole file.
 
         Blaming the source makes it try another. Only blaming the destination ever makes its rule leave.
         """
@@ -159,12 +161,7 @@ class Copier:
             return mishap.side is Side.DESTINATION
         if mishap.suspect or not store or ticket.attempts < STUCK_AFTER or ticket.blamed == ticket.store:
             return False
-        try:
-            async with asyncio.timeout(LOOK_FOR), aclosing(self._context.driver.get(store, file.path(source))) as body:
-                await anext(body, None)
-        except (StorageError, TimeoutError):
-            return False
-        return True
+        return await self._readings.is_sound(ticket.id, file, source)
 
     async def _left(self, file: File, replica: Replica, mishap: Mishap) -> Ending:
         """Only what may hold bytes keeps its room, since the witness for its deletion may be the source that fails."""
@@ -203,7 +200,9 @@ class Copier:
                 return Mishap(str(error), side, suspect=True)
             if error.store == destination.id and error.kind in SILENT:
                 return Mishap(str(error), Side.DESTINATION)
-            if error.kind is Failure.FULL and await self._room.refused(copy.task.ticket, file.id, file.bytes):
+            if error.kind is Failure.FULL and await self._room.refused(
+                copy.task.ticket, file.id, file.bytes, lagging=isinstance(error, NoServerWithRoom)
+            ):
                 return Mishap(f"{destination.name} is making room. {error}", Side.BUSY)
             complaint = error
         self._scheduler.transferred(copy, unchecked=not complaint)
@@ -234,7 +233,10 @@ class Copier:
             return Mishap(text, Side.FILE if fault == MISSING else Side.SOURCE, suspect=True)
         if read and arrived:
             return Mishap(text, Side.DESTINATION)
-        cleared = arrived and not grid.stores[source.store].tape and self._read_since_doubted(copy, source)
+        if grid.stores[source.store].tape:  # The verifier reads nothing there, and the file is on disk only now.
+            cleared = arrived and await self._readings.is_sound(copy.task.ticket.id, file, source)
+        else:
+            cleared = arrived and self._read_since_doubted(copy, source)
         return Mishap(text, Side.DESTINATION if cleared else Side.EITHER, suspect=arrived)  # It may yet rot.
 
     def _read_since_doubted(self, copy: Copy, source: Replica) -> bool:

@@ -2,10 +2,12 @@
 
 import time
 from functools import partial
+from typing import NamedTuple
 
 from kestrel.catalogue.copies import space
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.queues import health
+from kestrel.decisions.leaving import REMEMBERED_FOR
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.tasks import NO_ROOM, STUCK_AFTER, Later, Obstructed
 from kestrel.model.transfers import Ticket
@@ -16,6 +18,12 @@ from kestrel.runner.context import Context
 
 WAIT, LONGEST_WAIT = 0.5, 30.0
 NOTICEABLY = 1.01  # Each change to a store has every process load them all again.
+HEARD_WITHIN = 630.0  # Seconds. By default a redirector asks its servers for their free space every 10 minutes.
+
+
+class _Note(NamedTuple):
+    at: float
+    bytes: int
 
 
 class Room:
@@ -23,6 +31,9 @@ class Room:
         self._db = context.db
         self._askers: dict[tuple[int, bool], Batcher[tuple[int, int], bool]] = {}  # By cache, and whether it refused.
         self._tight_until: dict[int, float] = {}  # Caches whose disks are full before their books are.
+        # By cache and file: what was last evicted on a redirector's word, and what stayed when nothing more could go.
+        self._evicted: dict[tuple[int, int], _Note] = {}
+        self._in_vain: dict[tuple[int, int], _Note] = {}
         self._refusing: set[int] = set()  # Stores that are to be marked as full.
         self._marked: set[int] = set()
 
@@ -35,10 +46,10 @@ class Room:
             reason += " It evicts nothing while deletion is paused."
         return Obstructed(reason, delay=min(LONGEST_WAIT, 1 + ticket.attempts / 3), blamed=store.id)
 
-    async def refused(self, ticket: Ticket, file: int, size: int) -> bool:
+    async def refused(self, ticket: Ticket, file: int, size: int, *, lagging: bool = False) -> bool:
         """The store itself says that it has no room. Returns whether some is being made.
 
-        Once may be a matter of one of its servers.
+        Once may be a matter of one of its servers. If it is `lagging`, it says so for a while after room was made.
         """
         store, now = self._db.grid.stores[ticket.store], time.monotonic()
         known = store.sick_writing_since or now < self._tight_until.get(store.id, 0)
@@ -46,17 +57,45 @@ class Room:
             return False
         if store.cache:
             self._tight_until[store.id] = now + health.FULL_FOR.total_seconds()
-            if await self._evicts(store.id, file, size, refused=True):
+            if await (self._gives_way_slowly if lagging else self._gives_way)(store.id, file, size):
                 return True
         if not store.is_full(clock.now() + health.FULL_FOR / 2):
             self._refusing.add(store.id)
         return False
 
+    async def _gives_way_slowly(self, store: int, file: int, size: int) -> bool:
+        """Each round evicts twice as much, since the servers may be far below the free space that it wants."""
+        now, last = time.monotonic(), self._evicted.get((store, file))
+        if last and now - last.at < HEARD_WITHIN:
+            return True
+        if not await self._gives_way(store, file, size := 2 * last.bytes if last else size):
+            return False
+        self._evicted[store, file] = _Note(now, size)
+        return True
+
+    async def _gives_way(self, store: int, file: int, size: int) -> bool:
+        """A file that did not fit when nothing more could go needs more to go than could then."""
+        last = self._in_vain.get((store, file))
+        if last and not await self._db.peek(partial(space.can_shrink_below, store=store, size=last.bytes)):
+            return False
+        if await self._evicts(store, file, size, refused=True):
+            self._in_vain.pop((store, file), None)
+            return True
+        self._in_vain[store, file] = _Note(time.monotonic(), await self._db.peek(partial(space.taken, store=store)))
+        return False
+
+    async def forget(self) -> None:
+        now, day = time.monotonic(), REMEMBERED_FOR.total_seconds()
+        self._evicted = {key: note for key, note in self._evicted.items() if now - note.at < 2 * HEARD_WITHIN}
+        self._in_vain = {key: note for key, note in self._in_vain.items() if now - note.at < day}
+
     async def _evicts(self, store: int, file: int, size: int, *, refused: bool) -> bool:
         """Whether room is on its way. No answer is remembered, since any lock may end."""
 
         async def make(tx: Tx, wanted: list[tuple[int, int]]) -> list[bool]:
-            return [await space.make_room(tx, store, list(dict(wanted).values()), refused=refused)] * len(wanted)
+            sizes = dict(wanted)
+            hopeful = await space.make_room(tx, store, list(sizes.values()), refused=refused)
+            return [sizes[file] in hopeful for file, _ in wanted]
 
         if (store, refused) not in self._askers:
             self._askers[store, refused] = batched_writes(self._db, make)

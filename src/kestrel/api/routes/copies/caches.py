@@ -26,13 +26,13 @@ async def each_with_room(
     outcomes, give_up = await start(wanted), time.monotonic() + PATIENCE
     while refused := {index: one for index, one in enumerate(outcomes) if isinstance(one, CacheFull)}:
         hopeful = await _make_room(call, refused.values())
-        if hopeful and time.monotonic() < give_up:
+        for index, refusal in refused.items():
+            outcomes[index] = _answer(refusal, hopeful)
+        again = [index for index, one in refused.items() if one.size in hopeful[one.store.id]]
+        if again and time.monotonic() < give_up:
             await asyncio.sleep(LOOK_EVERY)
-            again = await start([wanted[index] for index in refused])
-        else:
-            again = [_answer(refusal, hopeful) for refusal in refused.values()]
-        for index, outcome in zip(refused, again, strict=True):
-            outcomes[index] = outcome
+            for index, outcome in zip(again, await start([wanted[index] for index in again]), strict=True):
+                outcomes[index] = outcome
     return outcomes
 
 
@@ -45,16 +45,16 @@ async def making_room(call: Call) -> AsyncIterator[None]:
         raise _answer(refusal, await _make_room(call, [refusal])) from None
 
 
-async def _make_room(call: Call, refusals: Collection[CacheFull]) -> bool:
-    """Returns whether room is on its way."""
+async def _make_room(call: Call, refusals: Collection[CacheFull]) -> dict[int, set[int]]:
+    """Returns the sizes for which room is on its way, by store."""
     wanted: dict[int, list[int]] = defaultdict(list)
     for refusal in refusals:
         wanted[refusal.store.id].append(refusal.size)
     run = call.context.db.run
-    return any([await run(partial(space.make_room, store=store, sizes=sizes)) for store, sizes in wanted.items()])
+    return {store: await run(partial(space.make_room, store=store, sizes=sizes)) for store, sizes in wanted.items()}
 
 
-def _answer(refusal: CacheFull, hopeful: bool) -> KestrelError:
-    if hopeful:
+def _answer(refusal: CacheFull, hopeful: dict[int, set[int]]) -> KestrelError:
+    if refusal.size in hopeful[refusal.store.id]:
         return ServiceUnavailable(f"{refusal.store.name} is making room. Try again shortly.")
     return UnsupportedOperation(refusal.message)
