@@ -12,6 +12,6 @@ but its finding never came back to the blame.
 are the destination's fault. The source is still read after each, in case it rots later.
 
 **Cost:** Until that reading the source is named, and again for one reading after a mover's restart. A tape store's probe reads no bytes, so
-it clears nobody: see [spoilt-recall-blames-tape](spoilt-recall-blames-tape.md).
+the mover reads that source itself: see [spoilt-recall-blames-tape](spoilt-recall-blames-tape.md).
 
 **Test:** `tests/transfers/test_leaving_stores.py`, `test_a_rule_leaves_a_store_that_spoils_files_too_large_to_read_directly`.
