@@ -96,3 +96,6 @@ Another model, which wrote none of these, read each. None hid a fault, and four 
 
 Two tests had never been seen to fail, and both do without their fix. With cuts counted by task, that of
 [restarts](bugs/restarts-rest-a-healthy-copy.md) fails. If any dataset that had a file forgives its attach, `test_a_repeat_at_tape_sends_the_rest_however_late` fails.
+
+`make mutations` caught 126 of its 127 entries. The other, `founded-anew`, took out the folder's record of a founding, and a newer record at the server
+covers its test. The folder's is still needed with someone else's server. Each record and the refusal now have an entry, and all three are caught.
