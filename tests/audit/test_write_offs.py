@@ -313,15 +313,17 @@ async def test_a_file_on_a_server_without_its_marker_is_never_written_off(rig, a
     assert "a store still shows it" in (await refusal(rig) or "")
 
 
-@pytest.mark.parametrize("had_it", [True, False])
-async def test_nothing_is_written_off_while_a_server_has_lost_its_marker(rig, audit, had_it):
+@pytest.mark.parametrize(("had_it", "kind"), [(True, "xrootd-cluster"), (False, "xrootd-cluster"), (True, "xrootd")])
+async def test_nothing_is_written_off_while_a_server_has_lost_its_marker(rig, audit, had_it, kind):
+    """Unless the store is no longer a cluster, so that nobody asks that server again."""
     await rig.upload("f", "A")
     await lost_long_ago(rig, audit, "A")
+    await Doubts(rig).state_kind("A", kind)
     rig.on_disk("f")["A"].unlink()
     await rig.set("verify.patience", "0s")
     await audit.sql(f"UPDATE stores SET marked_at = '{{a/m}}', unmarked = '{{{'a' if had_it else 'b'}/m}}'")
     await rig.db.refresh_grid()
-    assert bool(await refusal(rig)) == had_it
+    assert bool(await refusal(rig)) == (had_it and kind == "xrootd-cluster")
 
 
 async def test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_brings_them_back(rig, audit):

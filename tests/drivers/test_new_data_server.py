@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -115,6 +116,18 @@ async def test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked(d
     await driver.require_own_mount(store, "old/theirs")
     with pytest.raises(StorageError, match="is new or has lost its mount"):
         await driver.require_own_mount(store, ours)
+
+
+async def test_a_marked_server_is_asked_though_the_redirector_no_longer_names_it(driver, sites, monkeypatch):
+    """As one that is full or read-only, once it has lost the store's folder. A former folder is not asked for."""
+    roll = await mark_first(driver, sites[0].store)
+    former = [url.replace(roll.marker, f"former/{roll.marker}") for url in roll.shown]
+    store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown + former)
+    for site in sites[1:]:
+        shutil.rmtree(site.root)
+    monkeypatch.setattr(driver.server_markers, "servers", AsyncMock(return_value=set()))
+    roll = await driver.server_markers.call_roll(store)
+    assert (len(roll.shown), len(roll.lacking)) == (1, 2)
 
 
 async def test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen(driver, sites):

@@ -698,7 +698,7 @@ MUTATIONS = {
     ),
     "missing-beside-bare-server": Mutation(
         "verification/looks.py",
-        "set(store.unmarked) & set(store.marked_at)",
+        "store.lost_markers",
         "set()",
         "audit/test_write_offs.py::test_nothing_is_written_off_while_a_server_has_lost_its_marker",
     ),

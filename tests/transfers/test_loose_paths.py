@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from kestrel.catalogue.copies import files, loose_paths
-from kestrel.catalogue.lifecycle import early_paths, uploads
+from kestrel.catalogue.lifecycle import early_paths, replicas, uploads
 from kestrel.daemons import mover, reaper
 from kestrel.decisions import transitions
 from kestrel.decisions.upload_copies import LEASE
@@ -23,6 +23,7 @@ from kestrel.verification import scratch
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.sweeper import sweep
 from tests.support.rig import did
+from tests.support.trust import Doubts
 
 
 async def sweep_now(rig, *, tokens_over=False):
@@ -101,6 +102,40 @@ async def test_a_store_without_its_mount_does_not_end_the_watch(start):
     await asyncio.sleep(1)
     await sweep_now(rig, tokens_over=True)
     assert await rig.value("SELECT count(*) FROM loose_paths") == 1
+
+
+async def lose_a_servers_mount(rig, lost=True):
+    await Doubts(rig).state_kind("A", "xrootd-cluster")
+    change = "UPDATE stores SET marked_at = '{a/m}', unmarked = $1 WHERE name = 'A'"
+    await rig.db.run(lambda tx: tx.execute(change, ["a/m"] * lost))
+    await rig.db.refresh_grid()
+
+
+async def test_nor_does_a_cluster_with_a_server_that_has_lost_its_mount(start):
+    rig = await start()
+    await rig.db.run(lambda tx: tx.execute("INSERT INTO loose_paths VALUES (1, 't/0/f.1-ab', now(), now(), now())"))
+    for lost in (True, False):
+        await lose_a_servers_mount(rig, lost)
+        await sweep_now(rig, tokens_over=True)
+        assert await rig.value("SELECT count(*) FROM loose_paths") == lost
+
+
+async def test_a_deletion_that_finds_nothing_is_not_done_while_a_server_has_lost_its_mount(start):
+    rig = await start()
+    await rig.upload("f", "B")
+    file = await rig.upload("f", "A")
+    (spare,) = file.verified(rig.store("A").id)
+
+    async def after_its_patience(tx):
+        async with files.hold(tx, [file.id]) as held:
+            (replica,) = (one for one in held[file.id].replicas if one.incarnation == spare.incarnation)
+            doomed = held[file.id].change(replica, state=ReplicaState.DELETING, keep_until=file.seen_at)
+        await replicas.record(tx, [replicas.Observation(file.id, doomed, replicas.Verdict.NOT_FOUND)])
+
+    for lost in (True, True, True, False):
+        await lose_a_servers_mount(rig, lost)
+        await rig.db.run(after_its_patience)
+        assert await rig.value("SELECT count(*) FROM replicas WHERE state = 'deleting'") == lost
 
 
 async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch):

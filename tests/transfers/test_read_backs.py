@@ -11,6 +11,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality, Tape
 from kestrel.verification import tape
 from kestrel.verification.tape import Localities, SingleRecalls
+from kestrel.verification.upload_copies import UploadCopies
 from tests.support.rig import eventually
 
 DATA = b"x" * 100
@@ -105,4 +106,19 @@ async def test_a_file_that_arrives_just_after_a_look_keeps_its_pin(start, holds)
     await ask(recalls := SingleRecalls(rig.context), upload)
     await until_at(rig, upload, Locality.DISK_AND_TAPE)
     await ask(recalls, upload)
+    assert len(holds) == 1
+
+
+async def test_an_upload_that_may_not_be_copied_is_not_recalled_and_gives_up_its_pin(start, holds):
+    rig = await start(T={"tape": TapeSpec(buffer=len(DATA), archive_delay=0.05, mount_delay=600)})
+    uploads = [await rig.start_upload(name, "T", DATA) for name in "fg"]
+    for file, replica in uploads:
+        rig.sites["T"].plant(file.path(replica), DATA)
+    await until_at(rig, uploads[0], Locality.TAPE)
+    copies = UploadCopies(rig.context)
+    for can_write, why, requests in ((True, "being recalled", 1), (False, "not open", 0), (False, "not open", 0)):
+        await rig.change("T", can_write=can_write)
+        with pytest.raises(Later, match=why):
+            await copies.finding(*uploads[0], by_verifier=True)
+        assert await rig.value("SELECT count(*) FROM stage_requests") == requests
     assert len(holds) == 1

@@ -90,6 +90,11 @@ class Store:
         return self.attributes.get("site", self.name)
 
     @property
+    def lost_markers(self) -> set[str]:
+        """Their URLs, at the data servers that had one and lack it now. Only a cluster's record is kept up."""
+        return set(self.unmarked) & set(self.marked_at) if self.kind is StoreKind.XROOTD_CLUSTER else set()
+
+    @property
     def takes_rules(self) -> bool:
         """It may be chosen for new copies."""
         return self.can_write and not self.failed_test

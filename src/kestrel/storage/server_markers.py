@@ -9,6 +9,7 @@ import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple, TypeVar
+from urllib.parse import urlsplit
 
 from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store
@@ -67,8 +68,11 @@ class ServerMarkers:
         raise OffMarker(f"{store.name} had {path} a moment ago, and has not now.", store=store.id, kind=Failure.OTHER)
 
     async def call_roll(self, store: Store) -> Roll:
-        marker, known = store.marker or "", store.unmarked
-        roots = await self.servers(store) | {url.removesuffix(marker) for url in known}
+        """Also of those on record, since a redirector names no full or read-only server that lacks the root folder."""
+        marker, named = store.marker or "", await self.servers(store)
+        folders = {urlsplit(root).path for root in (store.url, *named)}  # The store may have had another.
+        known = {url.removesuffix(marker) for url in (*store.unmarked, *store.marked_at)}
+        roots = named | {root for root in known if urlsplit(root).path in folders}
         found = _answers(await _at_each(roots, lambda root: self._redirectors.find(store, marker, root)))
         return _roll(marker, set(found), {root for root in found if found[root]})
 

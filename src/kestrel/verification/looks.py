@@ -56,7 +56,7 @@ class Looks:
         replaceable = file.available and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
         if patient and not replaceable:
             self._require_open(file, replica)
-            if bare := set(store.unmarked) & set(store.marked_at):
+            if bare := store.lost_markers:
                 raise Later(f"It is not found, but {min(bare)} is gone too, so a mount may be away.", delay=30)
             hidden = trust_in(store).may_hide and replica.state in DISCARDED
             unsure = hidden or not (vouched and trust_in(store).knows_absence)

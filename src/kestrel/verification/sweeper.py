@@ -45,7 +45,7 @@ async def _sweep_store(context: Context, store: Store, due: list[Loose]) -> None
         # One that the store refuses holds up no other.
         nodes = await asyncio.gather(*(_look(driver, store, loose.path) for loose in due), return_exceptions=True)
         found = {loose.path: node for loose, node in zip(due, nodes, strict=True) if isinstance(node, Node)}
-        empty = [loose for loose, node in zip(due, nodes, strict=True) if node is None]
+        empty = [loose for loose, node in zip(due, nodes, strict=True) if node is None and not store.lost_markers]
         await db.run(lambda tx: loose_paths.end(tx, empty))
         if found:
             fileless, expires = await db.run(lambda tx: late_bytes.hand_over(tx, store.id, found))

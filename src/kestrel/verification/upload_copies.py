@@ -55,24 +55,30 @@ class UploadCopies:
             raise
 
     async def _in_turn(self, file: File, upload: Replica, by_verifier: bool) -> Finding:
-        if self._context.db.grid.stores[upload.store].tape and not file.verified(upload.store):
-            await self._require_on_disk(file, upload, by_verifier)
         latest: File | None = file
-        for _ in range(LOOKS):
+        for look in range(LOOKS):
             if not latest or not upload_copies.is_wanted(latest, upload):
                 return Finding(file.id, upload, None)
-            if rest := upload_copies.rest(latest, upload.store).total_seconds():
-                raise Later("Its copy within the store will be made again.", delay=min(rest, LONGEST_RETRY))
-            if (store := self._context.db.grid.stores[upload.store]).in_downtime(latest.seen_at):
-                raise Later(f"It must be copied within {store.name}, which is in downtime.", delay=5)
-            if not upload_copies.may_write(store, latest.seen_at):
-                raise Later(f"It must be copied within {store.name}, which is not open for writing.", blamed=store.id)
+            if obstacle := self._obstacle(latest, upload):
+                await self._recalls.end(upload)  # Its pin would keep others out of the buffer.
+                raise obstacle
+            if not look and self._context.db.grid.stores[upload.store].tape:
+                await self._require_on_disk(latest, upload, by_verifier)
             its_turn = upload_copies.may_begin(latest, upload)
             if its_turn and (finding := await self._from_disk(latest, upload, by_verifier)):
                 return finding
             await asyncio.sleep(PAUSE)
             latest = await self._look(file.id)
         raise Later("Another process is copying it within the store.", delay=2)
+
+    def _obstacle(self, file: File, upload: Replica) -> Later | None:
+        if rest := upload_copies.rest(file, upload.store).total_seconds():
+            return Later("Its copy within the store will be made again.", delay=min(rest, LONGEST_RETRY))
+        if (store := self._context.db.grid.stores[upload.store]).in_downtime(file.seen_at):
+            return Later(f"It must be copied within {store.name}, which is in downtime.", delay=5)
+        if not upload_copies.may_write(store, file.seen_at):
+            return Later(f"It must be copied within {store.name}, which is not open for writing.", blamed=store.id)
+        return None
 
     async def _require_on_disk(self, file: File, upload: Replica, by_verifier: bool) -> None:
         """A try at what has left the buffer would fail, and lengthen the rest."""

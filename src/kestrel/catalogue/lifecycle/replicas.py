@@ -65,13 +65,14 @@ async def record(tx: Tx, observations: list[Observation]) -> list[bool]:
 
 def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None:
     """Returns the kind of event, if it is one."""
+    store = tx.grid.stores[replica.store]
     if verdict is Verdict.LEFT:
         assert replica.state is ReplicaState.DELETING
         file.forget(replica)
         return "replica.forgotten"
     if verdict in (Verdict.GONE, Verdict.NOT_FOUND):
         assert replica.state is ReplicaState.DELETING
-        if verdict is Verdict.NOT_FOUND and not transitions.miss(file, replica, tx.grid[PATIENCE]):
+        if verdict is Verdict.NOT_FOUND and not transitions.miss(file, replica, store, tx.grid[PATIENCE]):
             return None
         file.forget(replica)
         loose_paths.watch_forgotten(
@@ -99,7 +100,6 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
         transitions.discard(file, replica)
         return "upload.failed" if replica.state is ReplicaState.UPLOADING else None
     keep_until = replica.keep_until if replica.state is ReplicaState.ARCHIVING else None
-    store = tx.grid.stores[replica.store]
     if verdict is Verdict.READ and replica.state is ReplicaState.LEFTOVER and not replica.verified_at:
         admitted = transitions.admit_when_settled(file, replica, store)
     else:
