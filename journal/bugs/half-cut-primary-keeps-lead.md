@@ -1,6 +1,6 @@
 # A network fault at the primary alone stopped all writes, and nothing failed over
 
-**Status:** fixed in the three forms that were found. Open if no synchronous standby is named, and in [two more](closed-port-keeps-lead.md).
+**Status:** fixed in the three forms that were found, and in [two more](closed-port-keeps-lead.md). Open if no synchronous standby is named.
 
 **Found by:** an independent test of failover and upgrades, by a model.
 
@@ -18,4 +18,5 @@
 **Test:** `test_a_primary_whose_wal_reaches_neither_standby_hands_over` in `tests/launcher/test_sick_node.py`, and the last two of `tests/unit/test_fitness.py`. The find's script is clean in its three forms.
 
 **What is left:** The fault may begin while no standby is named, or `catalogue.failover_after` may be longer than those 10 s. The primary could then name the standby that is ahead, as one without a disk does.
-We did not build that: if the standby that confirmed last has stepped back, the primary has the only copy, and that would throw it away. The expected failure is in `tests/known/test_catalogue_nodes.py`.
+We did not build that: if the standby that confirmed last has stepped back, the primary has the only copy, and that would throw it away. The fix for the closed port does not reach this case, since it too ends in the failover to a named standby.
+The expected failure is in `tests/known/test_catalogue_nodes.py`.

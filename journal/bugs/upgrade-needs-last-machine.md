@@ -1,6 +1,6 @@
 # After an orderly stop of one machine after another, only the last could lead
 
-**Status:** fixed for stops by this version, unless they [overlap](overlapping-stops-need-one-machine.md). Open for a stop by 0.2, as in the upgrade from it.
+**Status:** fixed for stops by this version, also if they [overlap](overlapping-stops-need-one-machine.md). Open for a stop by 0.2, as in the upgrade from it.
 
 **Found by:** an independent test of failover and upgrades, by a model.
 
@@ -10,7 +10,7 @@
 If the standbys were stopped first, the primary likewise dropped the last one's name.
 
 **Fix:** A catalogue machine stops its etcd member before its Patroni. With the other two up, that changes nothing. With one down, etcd has no majority, so `/sync` keeps both names.
-Before that it waits, for 15 s at most, until `/sync` names two nodes that run, since the stop before may have been a moment ago. To Patroni this is a fault that it must survive anyway.
+Before that it waits, for a limited time, until `/sync` names two nodes that run, since the stop before may have been a moment ago. To Patroni this is a fault that it must survive anyway.
 
 **Cost:** The second machine's stop takes some seconds longer, while its Patroni tries to reach etcd.
 

@@ -1,5 +1,7 @@
 """Which receiver of a real server's WAL may confirm its commits. Patroni's objects are stood in for."""
 
+import os
+import signal
 import subprocess
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -30,6 +32,7 @@ def primary(tmp_path, monkeypatch):
             stack.callback(receiver.wait)
             stack.callback(receiver.kill)
             wait_until(lambda: db.execute(FLUSHED, [name]).rowcount)
+            return receiver
 
         def between_rounds():
             confirming._watch_for_a_follower(SimpleNamespace(state_handler=server, is_leader=lambda: True), 30)
@@ -57,6 +60,26 @@ def test_no_follower_is_named_until_patroni_has_taken_the_last_ones_name_out_of_
     confirming._name_some_follower(primary.config, '"catalogue-2"')
     primary.config._server_parameters[SETTING] = "nobody"
     assert primary.between_rounds() == "nobody"
+
+
+def test_a_standby_keeps_its_name_until_the_other_has_been_heard_from(primary, monkeypatch):
+    """One that was cut off a little later is still listed."""
+
+    def gives_up_the_name():
+        monkeypatch.setattr(confirming, "_choose", (chosen := []).append)
+        confirming._choose_unless_just_left_alone(ha)
+        return bool(chosen)
+
+    spare = primary.follow("catalogue-3")
+    [(pid,)] = primary.query("SELECT pid FROM pg_stat_replication")
+    primary.name, primary.pg_stat_replication = "catalogue-1", lambda: [{"pid": pid, "sync_state": "async"}]
+    sync = SimpleNamespace(leader_matches="catalogue-1".__eq__, voters=["catalogue-2"])
+    ha = SimpleNamespace(state_handler=primary, cluster=SimpleNamespace(sync=sync))
+    spare.send_signal(signal.SIGSTOP)
+    os.waitpid(spare.pid, os.WUNTRACED)
+    wait_until(lambda: not gives_up_the_name(), 10)  # A last reply may be on its way.
+    spare.send_signal(signal.SIGCONT)
+    wait_until(gives_up_the_name)
 
 
 def test_a_synchronous_standby_that_lags_loses_its_precedence(monkeypatch):

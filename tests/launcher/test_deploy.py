@@ -14,6 +14,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import free_ports
+from kestrel.launcher.roster import Roster, wait_until_gone
 from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ROLES
 from tests.support.cluster import Cluster, wait_until
@@ -184,6 +185,32 @@ def test_any_two_machines_are_enough_after_one_was_stopped_after_another(tmp_pat
             last.stop()
             starts = [threads.submit(machine.start) for machine in (first, second)]
             assert not wait(starts, 120).not_done, "they wait for the third"
+            first.sql("INSERT INTO acknowledged DEFAULT VALUES")
+        finally:
+            with ThreadPoolExecutor(3) as others:
+                list(others.map(Cluster.stop, machines.values()))
+
+
+@pytest.mark.slow
+def test_any_two_machines_are_enough_after_stops_that_overlap(tmp_path):
+    home = write(tmp_path, MACHINES + some_ports())
+    machines = dict(zip(NODE_NAMES, (Cluster(home.machine(f"127.0.0.{n}").root) for n in (11, 12, 13)), strict=True))
+    with ThreadPoolExecutor(3) as threads:
+        try:
+            list(threads.map(Cluster.start, machines.values()))
+            order = (nodes := Nodes(machines[NODE_NAMES[0]])).settle()
+            first, second, last = (machines[name] for name in order)
+            first.sql("CREATE TABLE acknowledged ()")
+            slow, later = (Roster.load(each.directory).find_supervisor() for each in (first, second))
+            member = Roster.load(second.directory).entries[f"{order[1]}-etcd"].find()
+            nodes.note(f"leaving/{order[0]}", b"")  # As if it had found all settled, and were slow to go.
+            later.terminate()
+            assert not wait_until_gone([member], 4), "it did not wait for its turn"
+            slow.terminate()
+            last.stop()
+            wait_until_gone([slow, later])
+            starts = [threads.submit(machine.start) for machine in (first, last)]
+            assert not wait(starts, 120).not_done, "they wait for the second"
             first.sql("INSERT INTO acknowledged DEFAULT VALUES")
         finally:
             with ThreadPoolExecutor(3) as others:

@@ -6,8 +6,9 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 
+import psutil
 import psycopg
 import pytest
 
@@ -16,6 +17,7 @@ from kestrel.launcher.directory import Directory
 from kestrel.launcher.ha.node import ask_patroni
 from kestrel.launcher.ha.patroni import share_patience
 from kestrel.launcher.plan import Plan
+from kestrel.launcher.roster import find_postmaster
 from kestrel.launcher.supervisor import Program, Supervisor
 from tests.support.nodes import Nodes
 from tests.support.probe import Probe
@@ -55,6 +57,39 @@ def test_a_primary_whose_wal_reaches_neither_standby_hands_over(cluster):
         probe.wait_for_writes()
     assert not probe.lost() and not probe.stale_reads
     assert "its WAL reaches neither" in cluster.log(f"{primary}-watchdog")
+
+
+@pytest.mark.slow
+def test_a_primary_whose_port_is_closed_to_and_from_both_others_hands_over(cluster):
+    """It reaches etcd, so its Patroni takes back each lease that the standby ends."""
+    primary, standby, spare = names = (nodes := Nodes(cluster)).settle()
+    end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE client_port = ANY(%s) OR backend_type = %s"
+    before = len(cluster.log(f"{primary}-watchdog"))
+
+    def ports_of(*callers):
+        watchdogs = [psutil.Process(cluster.processes(f"{each}-watchdog")[0]["pid"]) for each in callers]
+        return [each.laddr.port for watchdog in watchdogs for each in watchdog.net_connections("tcp")]
+
+    with Probe(cluster.database_url) as probe:
+        probe.wait_for_writes()
+        with ExitStack() as stack:
+            admins = {
+                name: stack.enter_context(psycopg.connect(nodes.admin_url(name), autocommit=True)) for name in names
+            }
+            for name, admin in admins.items():
+                rules = cluster.directory.postgres_data(name) / "pg_hba.conf"
+                stack.callback(rules.write_text, allowing := rules.read_text())
+                rules.write_text(f"hostssl postgres,replication all all reject\n{allowing}")
+                admin.execute("SELECT pg_reload_conf(), pg_sleep(0.5)")
+            for name in (standby, spare):
+                admins[name].execute(end, [ports_of(primary), ""])
+            admins[primary].execute(end, [ports_of(standby, spare), "walsender"])
+            cluster.wait_until(lambda: "steps out" in cluster.log(f"{primary}-watchdog")[before:], 30)
+        for name in (standby, spare):
+            find_postmaster(cluster.directory.postgres_data(name)).send_signal(signal.SIGHUP)
+        cluster.wait_until(lambda: cluster.primary() == standby)
+        probe.wait_for_writes()
+    assert not probe.lost() and not probe.stale_reads
 
 
 @pytest.mark.slow

@@ -2,12 +2,14 @@ import pytest
 
 from kestrel.decisions.fitness import (
     BEAT,
+    Complaint,
     DiskSample,
     DiskTrend,
     NodeReport,
     can_carry_on,
     count_unfed,
     flaw_of_primary,
+    has_cause_to_complain,
 )
 
 PATIENCE = 12
@@ -98,3 +100,24 @@ def test_a_primary_hands_over_if_its_wal_reaches_neither_standby(standby, spare,
     own = node()._replace(position=9)
     assert bool(flaw_of_primary(own, after(standby), after(spare))) == hands_over
     assert not flaw_of_primary(own, after(standby)._replace(has_room=False), after(spare))
+
+
+def test_a_standby_complains_only_if_the_fault_is_not_its_own():
+    unfed = node()._replace(replicating=False, has_room=True)
+    assert has_cause_to_complain(None, unfed, unfed)
+    assert not has_cause_to_complain(node(), unfed, unfed)
+    for flawed in (None, unfed._replace(replicating=True), unfed._replace(quick_disk=False)):
+        assert not has_cause_to_complain(None, unfed, flawed) and not has_cause_to_complain(None, flawed, unfed)
+    assert not has_cause_to_complain(None, unfed._replace(has_room=False), unfed)
+
+
+def test_a_complaint_counts_only_while_it_is_renewed():
+    def stands(*seconds):
+        complaint = Complaint(8)
+        return any(complaint.stands(revision) for revision in seconds for _ in range(4))
+
+    assert stands(0, 5, 6, 7)
+    assert not stands(*[5] * 20), "left from an earlier fault"
+    assert not stands(None, 5, 6, *[6] * 20), "from just before the server answered"
+    assert not stands(0, 5, 6, None, 7, 8)
+    assert not stands(0, *[5] * 5, *[6] * 5, *[7] * 5)

@@ -14,6 +14,8 @@ BUSY_OPERATIONS, BUSY_BYTES = 100, 8 << 20
 WRONG_CLOCK = 10.0  # Seconds.
 UNFED_REPORTS = 2
 FEEDS_NOBODY = "both standbys answer, but its WAL reaches neither"
+OUT_OF_REACH = "it feeds neither standby, and its successor reaches the other but not it"
+_RENEWED_WITHIN = int(3 / BEAT)
 LAG = 5.0  # Seconds. A standby that is silent for as long is dropped too.
 
 
@@ -65,6 +67,23 @@ class StandbyTrend:
         return {standby for standby, position in positions.items() if position < due <= furthest}
 
 
+class Complaint:
+    """A standby's word that the primary is out of reach. It counts only while the standby keeps renewing it."""
+
+    def __init__(self, patience: int) -> None:
+        self._patience = patience
+        self._revision: int | None = None
+        self._quiet, self._lasted = _RENEWED_WITHIN, 0
+
+    def stands(self, revision: int | None) -> bool:
+        """Is asked at each beat, with None while no complaint would count."""
+        renewed = None not in (revision, self._revision) and revision != self._revision
+        self._revision = revision
+        self._quiet = 0 if renewed else self._quiet + 1
+        self._lasted = self._lasted + 1 if revision and self._quiet <= _RENEWED_WITHIN else 0
+        return renewed and self._lasted >= self._patience
+
+
 class NodeReport(NamedTuple):
     """What a node's PostgreSQL says."""
 
@@ -82,6 +101,13 @@ def can_carry_on(others: Sequence[NodeReport | None]) -> bool:
     """For one that is out of reach, the other's word will do."""
     vouched = any(other and other.vouches for other in others)
     return all(other.quick_disk if other else vouched for other in others)
+
+
+def has_cause_to_complain(primary: NodeReport | None, own: NodeReport | None, spare: NodeReport | None) -> bool:
+    """For the synchronous standby. If it cannot reach the spare either, or that is fed, the fault may be its own."""
+    if primary or not own or not spare:
+        return False
+    return own.has_room and all(each.quick_disk and not each.replicating for each in (own, spare))
 
 
 def count_unfed(before: NodeReport | None, position: int, own: NodeReport | None) -> int:

@@ -11,7 +11,7 @@ import msgspec
 from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import etcd, health, odometer, patroni
+from kestrel.launcher.ha import etcd, leaving, odometer, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
 from kestrel.launcher.ha.node import Address, Node, program_name, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
@@ -148,7 +148,7 @@ class Replicated(Catalogue):
 
     async def prepare_to_stop(self, directory: Directory) -> None:
         if 0 < len(self.hosted) < len(self.group):
-            await health.let_standby_be_named(self.node(directory, self.hosted[0]))
+            await leaving.wait_for_turn(self.node(directory, self.hosted[0]))
 
     async def primary(self, directory: Directory) -> str | None:
         """The holder of the lease, once it has been promoted. Without etcd, a node here that runs as a primary."""

@@ -6,6 +6,7 @@ import shutil
 import signal
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import psutil
 
@@ -50,8 +51,6 @@ class Machine:
                 supervisor.declare_ready()
                 on_ready()
                 await stopped
-                if isinstance(catalogue, Replicated):
-                    await catalogue.prepare_to_stop(self._directory)
         finally:
             clear_leftovers(self._directory, self._plan)
 
@@ -75,6 +74,8 @@ class Machine:
         plan, directory, catalogue = self._plan, self._directory, self._plan.catalogue
         for stage in catalogue.stages(directory, plan.sizing) if catalogue else []:
             supervisor.start(stage)
+        if isinstance(catalogue, Replicated):
+            supervisor.before_these_stop(partial(catalogue.prepare_to_stop, directory))
         supervisor.start(stores := programs.stores(plan, directory))
         backed_up = await self._prepare_catalogue()
         supervisor.start(upkeep.programs(plan, directory))

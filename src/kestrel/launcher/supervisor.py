@@ -55,6 +55,7 @@ class Supervisor:
         self._roster = Roster(Running.of(os.getpid()))
         self._changed = asyncio.Event()
         self._stages: list[list[asyncio.Task[None]]] = []
+        self._preludes: dict[int, Callable[[], Awaitable[None]]] = {}  # By the number of stages that they precede.
         self.failure: asyncio.Future[str] = asyncio.get_running_loop().create_future()  # Set if a start is hopeless.
 
     async def __aenter__(self) -> "Supervisor":
@@ -66,13 +67,22 @@ class Supervisor:
         """Stops the stages in reverse order, so that nothing loses what it depends on."""
         self._roster.ready = False
         self._changed.set()
-        for stage in [[self._recorder], *self._stages][::-1]:
+        for number, stage in [*enumerate([[self._recorder], *self._stages])][::-1]:
+            if prelude := self._preludes.get(number):
+                try:
+                    await prelude()
+                except Exception:  # The rest must still stop in good order.
+                    log.exception("Could not prepare to stop.")
             for task in stage:
                 task.cancel()
             await asyncio.gather(*stage, return_exceptions=True)
 
     def start(self, programs: Iterable[Program]) -> None:
         self._stages.append([asyncio.create_task(self._keep_running(program)) for program in programs])
+
+    def before_these_stop(self, prelude: Callable[[], Awaitable[None]]) -> None:
+        """It is awaited once later stages have stopped, while those that were started so far still run."""
+        self._preludes[len(self._stages)] = prelude
 
     def declare_ready(self) -> None:
         self._roster.ready = True

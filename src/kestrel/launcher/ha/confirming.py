@@ -24,6 +24,10 @@ _SETTING = "synchronous_standby_names"
 _ANY = (None, "", "*")
 _GLANCE = 0.05  # Seconds between looks for a follower, while no commit can be confirmed.
 _MOURNING = 10.0  # Seconds for which a primary with no standby at all leaves the last one's name in etcd.
+_TO_REPLY = 1.5  # Seconds. A standby reports once a second.
+# And at once when it gets WAL. This waits neither for the disk nor for a standby.
+_NUDGE = "SELECT set_config('synchronous_commit', 'off', true), pg_logical_emit_message(true, '', '')"
+_REPLIES = "SELECT pid, reply_time FROM pg_stat_replication WHERE pid = ANY(%s)"
 # No other receiver of WAL could ever take over.
 _FOLLOWERS = f"""SELECT pid, quote_ident(r.application_name)
     FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
@@ -79,10 +83,26 @@ def _only_followers(server: Postgresql) -> Any:
 def _choose_unless_just_left_alone(ha: Ha) -> None:
     """The fault may be the primary's own. Its standby still holds every write, and can take over while it is named."""
     server, sync, now = ha.state_handler, ha.cluster.sync, time.monotonic()
-    alone = sync.leader_matches(server.name) and sync.voters and not server.pg_stat_replication()
+    named = sync.leader_matches(server.name) and sync.voters
+    followers = server.pg_stat_replication() if named else []
+    alone = named and not followers
     ha.alone_since = (getattr(ha, "alone_since", None) or now) if alone else None
-    if not alone or now - ha.alone_since > _MOURNING:
+    if alone and now - ha.alone_since <= _MOURNING:
+        return
+    if not followers or any(each["sync_state"] == "sync" for each in followers) or _any_replies(server, followers):
         _choose(ha)
+
+
+def _any_replies(server: Postgresql, followers: list[dict[str, Any]]) -> bool:
+    """One that was cut off stays listed until its sender times out, and is no reason to give up the standby's name."""
+    pids, end = [each["pid"] for each in followers], time.monotonic() + _TO_REPLY
+    before = set(server.query(_REPLIES, pids))
+    server.query(_NUDGE)
+    while time.monotonic() < end:
+        time.sleep(_GLANCE)
+        if set(server.query(_REPLIES, pids)) - before:
+            return True
+    return False
 
 
 def _watch_for_a_follower(ha: Ha, timeout: float) -> Any:

@@ -82,7 +82,8 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
         if own:
             log.warning("The etcd member of %s has no usable disk, and joins afresh.", node.name)
             await others.call("cluster/member/remove", {"ID": str(own["id"])})
-        shutil.rmtree(data, ignore_errors=True)
+        shutil.rmtree(data / "member", ignore_errors=True)  # The folder itself may be a link, which this skips.
+        odometer.remove(node)
         await others.call("cluster/member/add", {"peerURLs": [node.address.https(node.address.etcd_peer)]})
     return None
 

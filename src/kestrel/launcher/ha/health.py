@@ -5,12 +5,8 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any
 
-import aiohttp
-
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.node import Node, ask_patroni
-
-_NAMING_SECONDS = 15
 
 
 async def wait_until_redundant(node: Node, among: Collection[str]) -> View:
@@ -35,22 +31,6 @@ async def wait_until_redundant(node: Node, among: Collection[str]) -> View:
                 ):
                     return view
             await asyncio.sleep(0.2)
-
-
-async def let_standby_be_named(node: Node) -> None:
-    """For some seconds after another machine has stopped, only one node may lead. A stop then would keep it so."""
-    with suppress(Unanswered, TimeoutError):
-        async with node.session() as session, asyncio.timeout(_NAMING_SECONDS):
-            consensus = Consensus(session, node.group)
-            while not await _has_settled(node, session, await consensus.view()):
-                await asyncio.sleep(0.2)
-
-
-async def _has_settled(node: Node, session: aiohttp.ClientSession, view: View) -> bool:
-    """Etcd goes on naming a node for a moment after it has gone."""
-    named = [each for each in node.group if each.name in (view.leader, view.synchronous)]
-    states = [(await ask_patroni(session, each, "GET", "patroni")).get("state") for each in named]
-    return view.leader == view.last_primary and states == ["running", "running"]
 
 
 def _is_in_step(status: Mapping[str, Any], goal: int) -> bool:

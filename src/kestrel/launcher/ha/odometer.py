@@ -39,6 +39,12 @@ def advance(node: Node) -> None:
         _write(record(node), _SUPERVISOR, count)
 
 
+def remove(node: Node) -> None:
+    """From the disk, once the member's own files have gone."""
+    with suppress(OSError):
+        _on_disk(node).unlink()
+
+
 async def keep_counting(node: Node) -> None:
     while True:
         await asyncio.sleep(_EVERY)

@@ -14,7 +14,16 @@ from datetime import timedelta
 
 import psutil
 
-from kestrel.decisions.fitness import BEAT, FEEDS_NOBODY, DiskTrend, can_carry_on, flaw_of_primary
+from kestrel.decisions.fitness import (
+    BEAT,
+    FEEDS_NOBODY,
+    OUT_OF_REACH,
+    Complaint,
+    DiskTrend,
+    can_carry_on,
+    flaw_of_primary,
+    has_cause_to_complain,
+)
 from kestrel.launcher import roster
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.disk_probe import DiskProbe
@@ -40,6 +49,10 @@ async def wait_until_in(node: Node) -> None:
             await asyncio.sleep(BEAT)
 
 
+def _complaint_key(view: View) -> str:
+    return f"complaints/{view.last_primary}/{view.synchronous}"
+
+
 class SteppingOut:
     def __init__(self, node: Node, patience: timedelta, consensus: Consensus, view: Callable[[], View]) -> None:
         self._node, self._consensus, self._view = node, consensus, view
@@ -51,7 +64,18 @@ class SteppingOut:
         self._replicating_at = -math.inf  # Both others. A sick primary may have stopped feeding them by now.
 
     async def run(self) -> None:
-        await asyncio.gather(self.reports.run(), self._find_processes(), self._judge())
+        await asyncio.gather(self.reports.run(), self._find_processes(), self._complain(), self._judge())
+
+    async def _complain(self) -> None:
+        """Through etcd. A primary that reaches that takes back each lease that is ended, and may reach no server."""
+        while True:
+            await asyncio.sleep(2 * BEAT)
+            view, reports = self._view(), dict(self.reports.latest)
+            if view.synchronous == self._node.name and view.last_primary:
+                primary, own = reports.pop(view.last_primary, None), reports.pop(self._node.name, None)
+                if has_cause_to_complain(primary, own, next(iter(reports.values()), None)):
+                    with suppress(Unanswered):
+                        await self._consensus.note(_complaint_key(view), b"out of reach")
 
     async def _find_processes(self) -> None:
         def find() -> dict[str, psutil.Process | None]:
@@ -98,18 +122,28 @@ class SteppingOut:
         return able
 
     async def _await_reason(self) -> str:
-        flawed = 0
+        flawed, patience = 0, max(self._patience - _SECOND, 2 * _SECOND)  # It takes a second to miss a caller.
+        complaint = Complaint(patience)
         while True:
             dispensable = await self._beat() and self._beats - self._replicating_at < _FAILOVER
             view = self._view()
+            if complaint.stands(self._latest_complaint(view)):
+                return OUT_OF_REACH
             flaw = self._flaw_as_primary(view)
             flawed = flawed + 1 if flaw else 0
             if not dispensable or not view.leader or (view.leader == self._node.name and not view.synchronous):
                 continue
             if self._disk.sick:
                 return _SICK_DISK
-            if flaw and flawed >= max(self._patience - _SECOND, 2 * _SECOND):  # It takes a second to miss a caller.
+            if flaw and flawed >= patience:
                 return flaw
+
+    def _latest_complaint(self, view: View) -> int | None:
+        """A server that is still starting is out of everyone's reach."""
+        own = self.reports.latest.get(self._node.name)
+        if view.last_primary == self._node.name and view.synchronous and own and own.replicating:
+            return view.revisions.get(_complaint_key(view), 0)
+        return None
 
     def _flaw_as_primary(self, view: View) -> str | None:
         reports = dict(self.reports.latest)

@@ -1,0 +1,81 @@
+"""When a catalogue machine that is asked to stop lets its etcd member go."""
+
+import sys
+from contextlib import nullcontext
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha import leaving
+from kestrel.launcher.ha.consensus import Unanswered, View
+from kestrel.launcher.roster import Roster
+from kestrel.launcher.supervisor import Program, Supervisor
+from tests.support.rig import eventually
+
+
+def view(primary, standby, **revisions):
+    keys = {key.replace("_", "/"): revision for key, revision in revisions.items()}
+    return View(primary, primary, standby, revisions=keys, values={"initialize": b"1"})
+
+
+@pytest.mark.parametrize(
+    ("seen", "voting", "running", "goes"),
+    [
+        (view("a", "b", leaving_b=5), "abc", "abc", True),
+        (view("a", "b", leaving_b=5, leaving_a=6), "abc", "abc", True),
+        (view("a", "b", leaving_b=5, leaving_a=4), "abc", "abc", False),
+        (view("a", "b", leaving_b=5, leaving_a=4), "bc", "abc", False),
+        (view("a", "b", leaving_b=5, leaving_c=4), "abc", "abc", False),
+        (view("a", "b", leaving_b=5, leaving_c=4), "ab", "abc", True),
+        (view("a", "b", leaving_b=5, leaving_a=3, starts_a=4), "abc", "abc", True),
+        (view("a", "b", leaving_b=5), "bc", "bc", False),
+        (view("b", None, leaving_b=5, leaving_a=4), "bc", "bc", False),
+        (view("b", "c", leaving_b=5, leaving_a=4), "bc", "bc", True),
+    ],
+)
+def test_it_goes_after_those_that_began_earlier_and_once_two_are_named(seen, voting, running, goes):
+    assert leaving.is_turn_of("b", seen, set(voting), set(running)) == goes
+
+
+async def looks_taken(monkeypatch, views, voting, running):
+    """Each takes 5 s."""
+    consensus = AsyncMock(**{"view.side_effect": views})
+    monkeypatch.setattr(leaving, "Consensus", lambda *_: consensus)
+    monkeypatch.setattr(leaving, "_look", AsyncMock(return_value=(set(voting), set(running))))
+    monkeypatch.setattr(leaving, "time", SimpleNamespace(monotonic=lambda: 5 * consensus.view.call_count))
+    await leaving.wait_for_turn(SimpleNamespace(name="b", group=[], session=nullcontext))
+    return consensus.view.call_count
+
+
+async def test_an_election_in_etcd_is_waited_out_but_not_the_loss_of_its_majority(monkeypatch):
+    assert await looks_taken(monkeypatch, [Unanswered, view("b", None), view("b", "c")], "bc", "bc") == 3
+    assert await looks_taken(monkeypatch, [], "b", "bc") == 0
+
+
+async def test_it_waits_longer_while_there_is_a_standby_to_name(monkeypatch):
+    slow = [view("b", None)] * 6 + [view("b", "c")]
+    assert await looks_taken(monkeypatch, slow, "bc", "bc") == 7
+    assert await looks_taken(monkeypatch, slow, "bc", "b") == 4
+
+
+async def test_the_wait_comes_after_the_services_have_stopped_even_if_the_start_failed(tmp_path):
+    (directory := Directory(tmp_path)).make()
+    command, seen = AsyncMock(return_value=[sys.executable, "-c", "import time; time.sleep(600)"]), []
+
+    def find():
+        found = [entry.find() for entry in Roster.load(directory).entries.values()]
+        return found if len(found) == 2 and all(found) else None
+
+    async def look():
+        seen.extend(process.is_running() for process in processes)
+
+    with pytest.raises(InterruptedError):
+        async with Supervisor(directory) as supervisor:
+            supervisor.start([Program("etcd", "member", command)])
+            supervisor.before_these_stop(look)
+            supervisor.start([Program("api", "api", command)])
+            processes = await eventually(AsyncMock(side_effect=find))
+            raise InterruptedError
+    assert seen == [True, False] and not processes[0].is_running()
