@@ -21,7 +21,7 @@ the first, and was not tried. Kestrel cannot attach the file itself, since the c
 **Tried and undone:** Answering the claim at once and holding the attach instead, wherever the calls before it on the connection showed that
 the command was sure to attach. The file was then in its dataset however the wait ended. But that was a guess, and the wait hung on a write that had
 committed. It bred [a success before the file was safe](pooled-claim-confirms-unsettled-file.md), [wrong answers in plain use](resent-attach-at-default-settling.md)
-and [a repeat that could not succeed](rucio-repeat-fails-its-attach.md). Those are worse than this bug, in which the client reports an error and a repeat
+and [a repeat that could not succeed](rucio-repeat-fails-its-attach.md). Those are worse than this bug, in which the client logs errors (and may still exit with 0) and a repeat
 finishes the upload. So the claim always waits.
 
 **Not taken:** The client's trace names the dataset before the claim, but has no token and no file name. The dataset that it has just made
