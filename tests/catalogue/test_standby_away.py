@@ -8,9 +8,12 @@ import asyncpg
 import psycopg
 import pytest
 
+from kestrel.catalogue.db import primary
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import settings
+from kestrel.launcher import backup, tools
+from kestrel.launcher.errors import LaunchError
 from kestrel.model.errors import InvalidObject, ServiceUnavailable
 from tests.support.cluster import wait_until
 
@@ -106,3 +109,22 @@ async def test_a_cancelled_write_is_recognised_in_any_language(db, admin, monkey
         admin.execute("SELECT pg_cancel_backend(%s)", await waiting_backend(admin, call))
         with pytest.raises(ServiceUnavailable):
             await call
+
+
+async def test_a_dump_that_no_standby_vouches_for_is_kept_and_not_called_a_success(
+    db, admin, database_url, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(backup, "PATIENCE", 1, raising=False)
+    with standby_away(admin), pytest.raises(LaunchError, match="may lack acknowledged writes"):
+        await backup.back_up(database_url, tmp_path / "dump")
+    backup.verify(tmp_path / "dump")
+
+
+async def test_a_deposed_primary_that_answers_first_is_not_chosen_for_a_piece_of_work(monkeypatch):
+    async def answer(lookout, server):
+        if server.host != "deposed":
+            await asyncio.sleep(0.01 if server.host == "primary" else 600)
+        lookout._note(server, "00000001" if server.host == "deposed" else "00000002")
+
+    monkeypatch.setattr(primary.Lookout, "_watch", answer)
+    assert await tools.at_primary("postgresql://deposed,primary,frozen/db") == "postgresql://primary:5432/db"

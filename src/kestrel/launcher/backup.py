@@ -11,6 +11,7 @@ from pathlib import Path
 import asyncpg
 
 from kestrel.catalogue.db import migrate
+from kestrel.catalogue.db.database import FENCE, PATIENCE
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries, tools
 from kestrel.launcher.errors import LaunchError
@@ -26,15 +27,32 @@ async def back_up(url: str, folder: Path, *, live: bool = True) -> None:
     if folder.exists():
         raise LaunchError(f"{folder} exists, and a backup is never overwritten. Name a new folder.")
     draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
+    url = await tools.at_primary(url)
     try:
         async with migrate.held_off(url):
             if live:
                 await _mark(url)
+            current = not live or await _is_current(url)
             await _run("pg_dump", url, "--format=directory", "--compress=lz4", _JOBS, f"--file={draft}")
         write_private(draft / _CHECKSUMS, _checksums(draft))
         move_durably(draft, folder)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+    if not current:
+        raise LaunchError(
+            f"The dump in {folder} is whole, but may lack acknowledged writes: no standby confirmed that its server "
+            "is still the primary. Take another once the catalogue takes writes."
+        )
+
+
+async def _is_current(url: str) -> bool:
+    """Only a server that has every acknowledged write can commit."""
+    async with connected(url) as connection:
+        try:
+            await connection.execute(FENCE, timeout=PATIENCE)
+        except TimeoutError:
+            return False
+    return True
 
 
 async def _mark(url: str) -> None:

@@ -3,11 +3,11 @@
 import asyncio
 import os
 from collections.abc import Mapping
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
-from kestrel.catalogue.db.primary import CONNECT_TIMEOUT, Lookout, servers_in
+from kestrel.catalogue.db.primary import find_primary, servers_in
 from kestrel.launcher import binaries, tether
 from kestrel.launcher.errors import LaunchError
 
@@ -51,8 +51,7 @@ async def at_primary(url: str) -> str:
     """libpq gives up at the first server that lacks the database, as a standby does just after it was made."""
     if len(servers_in(url)) < 2:
         return url
-    with closing(Lookout(url, lambda: None)) as lookout:
-        host, port = await asyncio.wait_for(lookout.primary(), CONNECT_TIMEOUT)
+    host, port = await find_primary(url)
     parts = urlsplit(url)
     login, at, _ = parts.netloc.rpartition("@")
     return parts._replace(netloc=f"{login}{at}{f'[{host}]' if ':' in host else host}:{port}").geturl()

@@ -20,6 +20,7 @@ CONNECT_TIMEOUT = 5.0
 ISOLATION = {"default_transaction_isolation": "read committed"}
 _EVERY = 0.3
 _PATIENCE = 2.0
+_STRAGGLERS = 1.0
 _TIMELINE = "SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END"
 
 
@@ -34,14 +35,22 @@ def servers_in(url: str) -> list[Server]:
 
 
 async def connect_to_primary(url: str) -> asyncpg.Connection:
-    """For a single piece of work. A frozen server among several does not hold it up."""
+    """For a single piece of work. A frozen server among several holds it up for a second."""
     connect = partial(asyncpg.connect, url, target_session_attrs=SessionAttribute.primary, server_settings=ISOLATION)
     if len(servers_in(url)) < 2:
         return await connect(timeout=CONNECT_TIMEOUT)
+    host, port = await find_primary(url)
+    return await connect(host=host, port=port, timeout=CONNECT_TIMEOUT)
+
+
+async def find_primary(url: str) -> Server:
+    """For work that will not change its mind. The first to answer may have been deposed, so the others are heard."""
     with closing(Lookout(url, lambda: None)) as lookout:
         async with asyncio.timeout(CONNECT_TIMEOUT):
-            host, port = await lookout.primary()
-            return await connect(host=host, port=port)
+            await lookout.primary()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(lookout.all_heard.wait(), _STRAGGLERS)
+        return await asyncio.wait_for(lookout.primary(), CONNECT_TIMEOUT)
 
 
 class Lookout:
@@ -50,6 +59,7 @@ class Lookout:
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
         self._found = asyncio.Event()
+        self._unheard, self.all_heard = set(servers_in(url)), asyncio.Event()
         self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(url)]
 
     async def primary(self) -> Server:
@@ -79,6 +89,9 @@ class Lookout:
             await asyncio.sleep(_EVERY)
 
     def _note(self, server: Server, timeline: str | None) -> None:
+        self._unheard.discard(server)
+        if not self._unheard:
+            self.all_heard.set()
         self._timelines.pop(server, None)
         if timeline:
             self._timelines[server] = timeline
