@@ -15,6 +15,7 @@ from kestrel.catalogue.db.database import FENCE, PATIENCE
 from kestrel.client.private_files import move_durably, write_private
 from kestrel.launcher import binaries, tools
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import connected
 
 _CHECKSUMS = "SHA256SUMS"  # pg_restore loads a table whose file is cut short without a word.
@@ -27,9 +28,8 @@ async def back_up(url: str, folder: Path, *, live: bool = True) -> None:
     if folder.exists():
         raise LaunchError(f"{folder} exists, and a backup is never overwritten. Name a new folder.")
     draft = folder.with_name(f"{folder.name}.partial-{os.getpid()}")
-    url = await tools.at_primary(url)
     try:
-        async with migrate.held_off(url):
+        async with one_primary(url, "No dump was kept: take it again.") as one, migrate.held_off(url := one.url(url)):
             if live:
                 await _mark(url)
             current = not live or await _is_current(url)

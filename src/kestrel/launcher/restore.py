@@ -29,6 +29,7 @@ from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.credentials import new_password, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.past import Past
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import ADMIN, connected, quoted, with_database
@@ -41,6 +42,7 @@ _OWNER = "SELECT coalesce((SELECT datdba::regrole::text FROM pg_database WHERE d
 _NAMED = "SELECT datname FROM pg_database WHERE starts_with(datname, $1)"
 _ROOT_HASH = "SELECT password_hash FROM identities WHERE name = $1"
 _ANY_TEXT = "TEMPLATE template0 ENCODING 'UTF8' LOCALE_PROVIDER libc LOCALE 'C'"  # Whatever the server's default.
+_AGAIN = "The restore was not confirmed: run it again."
 _STAMP = "%Y%m%d_%H%M%S"
 
 
@@ -71,7 +73,8 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
     staged, retired = f"{live}_restoring_{now:{_STAMP}}", f"{live}_until_{now:{_STAMP}}"
     names = {staged: live} | ({f"{staged}_b": f"{retired}_backup"} if given.later else {})
     admin_url = plan.catalogue.admin_url(directory) or with_database(url, ADMIN)
-    async with connected(admin_url) as admin:
+    async with one_primary(admin_url, _AGAIN) as one, connected(admin_url := one.url(admin_url)) as admin:
+        url = one.url(url)
         owner = await admin.fetchval(_OWNER, live, unquote(urlsplit(url).username or ""))
         await _drop_abandoned(admin, live)
         try:
@@ -96,7 +99,7 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
                     write_private(directory.next_password, password)
         finally:
             with suppress(asyncpg.InterfaceError):
-                for name in names:
+                for name in () if one.deposed else names:
                     await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
     if unread:
         notes.insert(0, f"The backup's latest moment could not be loaded whole, so not all losses are known: {unread}")

@@ -85,6 +85,9 @@ async def _kept_alive(seal: asyncpg.Connection) -> AsyncIterator[None]:
     beating = asyncio.create_task(beat())
     try:
         yield
+    except asyncio.CancelledError:
+        beating.cancel()  # Its server may have gone silent.
+        raise
     finally:
         done.set()
         await beating

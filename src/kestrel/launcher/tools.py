@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
-from kestrel.catalogue.db.primary import find_primary, servers_in
+from kestrel.catalogue.db.primary import at_server, find_primary, servers_in
 from kestrel.launcher import binaries, tether
 from kestrel.launcher.errors import LaunchError
 
@@ -49,9 +49,4 @@ async def run_client(program: str, url: str, *options: str, **environment: str) 
 
 async def at_primary(url: str) -> str:
     """libpq gives up at the first server that lacks the database, as a standby does just after it was made."""
-    if len(servers_in(url)) < 2:
-        return url
-    host, port = await find_primary(url)
-    parts = urlsplit(url)
-    login, at, _ = parts.netloc.rpartition("@")
-    return parts._replace(netloc=f"{login}{at}{f'[{host}]' if ':' in host else host}:{port}").geturl()
+    return url if len(servers_in(url)) < 2 else at_server(url, await find_primary(url))

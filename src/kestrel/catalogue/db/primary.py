@@ -44,13 +44,14 @@ async def connect_to_primary(url: str) -> asyncpg.Connection:
 
 
 async def find_primary(url: str) -> Server:
-    """For work that will not change its mind. The first to answer may have been deposed, so the others are heard."""
     with closing(Lookout(url, lambda: None)) as lookout:
-        async with asyncio.timeout(CONNECT_TIMEOUT):
-            await lookout.primary()
-        with suppress(TimeoutError):
-            await asyncio.wait_for(lookout.all_heard.wait(), _STRAGGLERS)
-        return await asyncio.wait_for(lookout.primary(), CONNECT_TIMEOUT)
+        return await lookout.considered_primary()
+
+
+def at_server(url: str, server: Server) -> str:
+    parts, (host, port) = urlsplit(url), server
+    login, at, _ = parts.netloc.rpartition("@")
+    return parts._replace(netloc=f"{login}{at}{f'[{host}]' if ':' in host else host}:{port}").geturl()
 
 
 class Lookout:
@@ -59,7 +60,7 @@ class Lookout:
         self._timelines: dict[Server, str] = {}  # Of the servers that say now that they are primary.
         self._primary: Server | None = None
         self._found = asyncio.Event()
-        self._unheard, self.all_heard = set(servers_in(url)), asyncio.Event()
+        self._unheard, self._all_heard = set(servers_in(url)), asyncio.Event()
         self._watching = [asyncio.create_task(self._watch(server)) for server in servers_in(url)]
 
     async def primary(self) -> Server:
@@ -68,6 +69,13 @@ class Lookout:
             self._found.clear()
             await self._found.wait()
         return self._primary
+
+    async def considered_primary(self) -> Server:
+        """For work that keeps to its choice. The first to answer may have been deposed, so the others are heard."""
+        await asyncio.wait_for(self.primary(), CONNECT_TIMEOUT)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._all_heard.wait(), _STRAGGLERS)
+        return await asyncio.wait_for(self.primary(), CONNECT_TIMEOUT)
 
     def close(self) -> None:
         for task in self._watching:
@@ -91,7 +99,7 @@ class Lookout:
     def _note(self, server: Server, timeline: str | None) -> None:
         self._unheard.discard(server)
         if not self._unheard:
-            self.all_heard.set()
+            self._all_heard.set()
         self._timelines.pop(server, None)
         if timeline:
             self._timelines[server] = timeline
