@@ -130,3 +130,7 @@ def test_only_the_changes_that_were_agreed_are_made(root):
 
 def test_a_token_life_of_nothing_is_refused(root):
     assert root("PUT", "/v1/settings", {"api.token_life": "0s"}).status_code == 400
+
+
+def test_a_duration_whose_point_could_mark_thousands_is_refused(root):
+    assert "thousands" in root("PUT", "/v1/settings", {"history.keep": "1.000d"}).text

@@ -11,6 +11,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
+from kestrel.client import manifest
 from kestrel.client.importing.grid import GridImport
 from kestrel.client.importing.ledger import Ledger
 from kestrel.model.errors import ServiceUnavailable
@@ -281,6 +282,38 @@ def test_a_scope_or_dataset_that_is_anothers_here_is_reported(rucio):
     client.post(f"/dids/{rucio.name}/run", {"type": "DATASET"})
     assert rucio.run().keys() >= {f"scope {rucio.name}", f"collection {rucio.name}:run"}
     assert not list(client.files(f"{rucio.name}:run"))
+
+
+def test_no_rule_is_stated_on_anothers_dataset_of_that_name(rucio):
+    rule, client = rucio.add_rule(), rucio.cluster.client
+    client.post(f"/accounts/root/scopes/{rucio.name}")
+    client.post(f"/dids/{rucio.name}/run", {"type": "DATASET"})
+    assert "left out" in rucio.run().get(f"rule {rule['id']}", "")
+    assert rule["id"] not in {one.id for one in client.rules()}
+
+
+def test_a_file_that_is_anothers_here_is_reported_and_keeps_its_dataset(rucio):
+    rucio.cluster.client.post(f"/accounts/root/scopes/{rucio.name}")
+    entry = manifest.Entry(did := f"{rucio.name}:first", f"{rucio.name}/old-first", 5, f"{zlib.adler32(b'first'):08x}")
+    assert not manifest.register(rucio.cluster.client, "A", [entry])[0].error
+    rucio.add_file("second")
+    problems = rucio.run()
+    assert problems.keys() == {f"scope {rucio.name}", f"file {did}"} and "root's in Kestrel" in problems[f"file {did}"]
+    assert len(list(rucio.cluster.client.files(f"{rucio.name}:run"))) == 2
+
+
+def test_a_grid_file_lifts_no_pause_of_an_import_or_a_restore(rucio, tmp_path):
+    def stated():
+        return {one["key"]: one["value"] for one in rucio.cluster.client.get("/v1/settings")}
+
+    assert rucio.run() == {}
+    rucio.cluster.client.put("/v1/settings", {"deletion.resume_after": "2020-01-01T00:00:00Z"})  # The wait is over.
+    before = stated()
+    lines = ["paused = false", 'restored_at = "never"', 'resume_after = "never"']
+    (tmp_path / "grid.toml").write_text("\n".join(['[settings]\naudit.every = "9d"\n[settings.deletion]', *lines]))
+    said = rucio.cluster.cli("apply", tmp_path / "grid.toml").stdout
+    assert stated() == before | {"audit.every": "9d"}
+    assert "kestrel deletion resume" in said and "Made 1 change." in said
 
 
 def test_a_dataset_that_was_made_monotonic_there_becomes_so(rucio):

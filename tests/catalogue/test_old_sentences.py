@@ -1,6 +1,7 @@
 """A subscription keeps only its sentence, so an upgrade must keep that sentence's meaning."""
 
 import json
+from datetime import timedelta
 
 import psycopg
 
@@ -20,8 +21,8 @@ AS_IN_THE_FIRST_RELEASE = {
 }
 
 
-async def upgraded(url, monkeypatch, written_at, sentences):
-    """The clauses of sentences that were stored when that was the last migration."""
+async def reworded(url, monkeypatch, written_at, sentences, site="stanford"):
+    """Sentences that were stored when that was the last migration."""
     with monkeypatch.context() as patch:
         patch.setattr(migrate, "MIGRATIONS", [one for one in migrate.MIGRATIONS if one.name[:4] <= written_at])
         await migrate.migrate(url)
@@ -33,10 +34,18 @@ async def upgraded(url, monkeypatch, written_at, sentences):
             SELECT id, 's', '{}', %s, 3 FROM owner""",
             [json.dumps([other, *({"sentence": one} for one in sentences)])],
         )
+        connection.execute(
+            "INSERT INTO stores (name, url, tape, attributes) VALUES ('S9', '', false, %s)",
+            [json.dumps({"site": site})],
+        )
         await migrate.migrate(url)
         first, *rules = connection.execute("SELECT rules FROM subscriptions").fetchone()[0]
     assert first == other
-    clauses = (parse_sentence(rule["sentence"], INDEX).clauses for rule in rules)
+    return [rule["sentence"] for rule in rules]
+
+
+async def upgraded(*arguments):
+    clauses = (parse_sentence(text, INDEX).clauses for text in await reworded(*arguments))
     return [[(one.copies, INDEX.matching(one.expression)) for one in some] for some in clauses]
 
 
@@ -48,3 +57,31 @@ async def test_a_sentence_of_the_first_release_asks_for_what_it_did(database_url
 async def test_a_sentence_of_the_second_release_does_too(database_url, monkeypatch):
     found = await upgraded(database_url, monkeypatch, "0067", ["two copies on tape, one at Geneva, one at Chicago"])
     assert found == [[(1, {1}), (1, {3})]]
+
+
+async def test_a_lifetime_of_the_first_release_is_for_all_clauses_wherever_it_stands(database_url, monkeypatch):
+    days = {
+        "one at Geneva for 30 days, one at Chicago": 30,
+        "one at Geneva, one at Chicago for 1.5d.": 1.5,
+        "one at Geneva; keep for a year; and one at Chicago": 365,
+        "Keep for two Weeks, one at Geneva and keep another at Chicago.": 14,
+        "one at Geneva and for another day plus one at Chicago": 1,
+        "one at Geneva, one at Chicago, for 2 months": 60,
+        "for 24h, another at Geneva, one at Chicago": 1,
+        "one at Geneva, one at Chicago": None,
+    }
+    for text, length in zip(await reworded(database_url, monkeypatch, "0007", days), days.values(), strict=True):
+        sentence = parse_sentence(text, INDEX)
+        assert [INDEX.matching(one.expression) for one in sentence.clauses] == [{0, 1}, {2, 3}]
+        assert (sentence.lifetime, sentence.clause_lifetimes) == (length and timedelta(days=length), None), text
+
+
+async def test_words_in_the_name_of_a_place_do_not_become_a_lifetime(database_url, monkeypatch):
+    said = ["one at home for a day, one on tape"]
+    found = await reworded(database_url, monkeypatch, "0007", said, site="Home-for-a-day")
+    assert found == ["one at home for a day, plus one anywhere on tape"]
+
+
+async def test_a_lifetime_of_the_second_release_stays_with_its_clause(database_url, monkeypatch):
+    said = ["one at Geneva for 30 days, one at Chicago"]
+    assert await reworded(database_url, monkeypatch, "0067", said) == said

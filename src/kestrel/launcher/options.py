@@ -10,7 +10,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.node import ROLES
 from kestrel.model.settings import SETTINGS, check_setting
 from kestrel.model.spelling import suggestion
-from kestrel.model.units import parse_duration, parse_flag, parse_size
+from kestrel.model.units import check_point, parse_flag, parse_size, read_duration
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,11 +20,17 @@ class Options:
     given: Mapping[str, str]
 
     def __getitem__(self, key: str) -> Any:
-        parse, default = KEYS[key]
-        try:
-            return parse(self.given.get(key, default))
-        except InvalidObject as error:
-            raise InvalidObject(f"Setting {key}: {error}") from None
+        return _read(key, self.given.get(key, KEYS[key][1]))
+
+
+def _read(key: str, text: str, *, typed: bool = False) -> Any:
+    """A plan keeps the text, so only what was just typed may be refused for more than an earlier release refused."""
+    try:
+        if typed:
+            check_point(text)
+        return KEYS[key][0](text)
+    except InvalidObject as error:
+        raise InvalidObject(f"Setting {key}: {error}") from None
 
 
 def sort_settings(settings: Mapping[str, str]) -> tuple[dict[str, str], dict[str, str]]:
@@ -32,7 +38,7 @@ def sort_settings(settings: Mapping[str, str]) -> tuple[dict[str, str], dict[str
     own, shared = dict[str, str](), dict[str, str]()
     for key, text in settings.items():
         if key in KEYS:
-            Options(settings)[key]
+            _read(key, text, typed=True)
             own[key] = text
         elif key in SETTINGS:
             check_setting(key, text)
@@ -58,7 +64,7 @@ def _memory(text: str) -> int:
 
 
 def _silence(text: str) -> timedelta:
-    if (duration := parse_duration(text)) < timedelta(seconds=1):
+    if (duration := read_duration(text)) < timedelta(seconds=1):
         raise InvalidObject(f"{text!r} would depose a healthy primary: give at least 1s.")
     return duration
 
@@ -84,8 +90,8 @@ KEYS: dict[str, tuple[Callable[[str], Any], str]] = {
     "catalogue.failover_after": (_silence, "3s"),
     "catalogue.kept_wal": (_kept_wal, "auto"),
     "backup.to": (_folder, ""),
-    "backup.every": (parse_duration, "1d"),
-    "backup.keep": (parse_duration, "7d"),
+    "backup.every": (read_duration, "1d"),
+    "backup.keep": (read_duration, "7d"),
     "standin.sync": (parse_flag, "true"),
     "standin.synthetic": (parse_flag, "false"),
     "standin.stores_per_process": (_count(1, 10_000), "1"),

@@ -12,7 +12,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.names import check_store_word
 from kestrel.model.spelling import suggestion
 from kestrel.model.stores import Store, StoreKind
-from kestrel.model.units import parse_duration, parse_size
+from kestrel.model.units import parse_size, read_duration
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import PREFIX, StoreSpec, TapeSpec
 
@@ -105,7 +105,7 @@ def by_process(standins: Mapping[str, Standin], options: Options) -> dict[str, l
 
 
 def _seconds(text: str) -> float:
-    return parse_duration(text).total_seconds()
+    return read_duration(text).total_seconds()
 
 
 def _bytes(text: str | None) -> int | None:

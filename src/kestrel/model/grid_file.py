@@ -17,11 +17,12 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import check_setting
 from kestrel.model.spelling import suggestion
 from kestrel.model.stores import Store, StoreKind
-from kestrel.model.units import parse_duration, parse_limit
+from kestrel.model.units import parse_limit, read_duration
 
 T = TypeVar("T", bound=msgspec.Struct)
 Scalar = str | bool | int | float
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
+KEPT = "setting.kept"  # The kind of a difference that applying the file leaves as it is.
 _CHOICES = {
     "StoreEntry": {"type": "disk or tape", "kind": f"one of {', '.join(StoreKind)}"},
     "AccountEntry": {"kind": "user, group or service"},
@@ -61,7 +62,7 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
             "attributes": self._attributes(old.attributes if old else {}),
             "kind": self.kind,
             "cache": self.cache,
-            "settling": None if settling is None else parse_duration(settling),
+            "settling": None if settling is None else read_duration(settling),
             "max_inbound": self.max_inbound,
             "max_outbound": self.max_outbound,
         }

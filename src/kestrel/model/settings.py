@@ -2,13 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import timedelta
 from typing import Any, Generic, TypeVar
 
 from kestrel.model.errors import InvalidObject
 from kestrel.model.spelling import suggestion
 from kestrel.model.units import (
-    parse_duration,
+    check_point,
     parse_flag,
     parse_moment,
     parse_networks,
@@ -16,6 +15,7 @@ from kestrel.model.units import (
     parse_positive,
     parse_share,
     parse_size,
+    read_duration,
 )
 
 T = TypeVar("T")
@@ -25,17 +25,11 @@ T = TypeVar("T")
 class Setting(Generic[T]):
     key: str
     default: str
-    parse: Callable[[str], T]
+    parse: Callable[[str], T]  # It reads what any release stored. So a new refusal goes in `check_setting`.
     meaning: str
 
 
 SETTINGS: dict[str, Setting[Any]] = {}
-
-
-def _parse_token_life(text: str) -> timedelta:
-    if not (life := parse_duration(text)):
-        raise InvalidObject("With a life of nothing nobody could sign in again, not even to undo this.")
-    return life
 
 
 def _define(key: str, default: str, parse: Callable[[str], T], meaning: str) -> Setting[T]:
@@ -43,19 +37,24 @@ def _define(key: str, default: str, parse: Callable[[str], T], meaning: str) -> 
     return setting
 
 
-def check_setting(key: str, text: str) -> None:
+def check_setting(key: str, text: str, *, typed: bool = True) -> None:
+    """Text that was not just typed, as in a plan that an earlier release wrote, need only be readable."""
     if key not in SETTINGS:
         raise InvalidObject(f"There is no setting {key!r}.{suggestion(key, SETTINGS)}")
     try:
-        SETTINGS[key].parse(text)
+        value = SETTINGS[key].parse(text)
+        if typed:
+            check_point(text)
+            if key == API_TOKEN_LIFE.key and not value:
+                raise InvalidObject("With a life of nothing nobody could sign in again, not even to undo this.")
     except InvalidObject as error:
         raise InvalidObject(f"Setting {key}: {error.message}") from None
 
 
 TOKEN_ISSUER = _define("tokens.issuer", "", str, "The API's public URL, where stores fetch the keys of our tokens.")
 
-API_TOKEN_LIFE = _define("api.token_life", "12h", _parse_token_life, "How long a sign-in lasts.")
-API_URL_LIFE = _define("api.url_life", "6h", parse_duration, "How long a signed download URL works.")
+API_TOKEN_LIFE = _define("api.token_life", "12h", read_duration, "How long a sign-in lasts.")
+API_URL_LIFE = _define("api.url_life", "6h", read_duration, "How long a signed download URL works.")
 API_RATE = _define("api.rate", "5000", parse_positive, "Calls a second that an account may make to one API process.")
 API_CALLS_AT_ONCE = _define(
     "api.calls_at_once", "10000", parse_positive, "Calls in progress in one API process; an account may have half."
@@ -65,8 +64,8 @@ OIDC_ISSUER = _define("oidc.issuer", "", str, "The https URL of an OpenID Connec
 OIDC_AUDIENCE = _define("oidc.audience", "kestrel", str, "The audience that OpenID Connect tokens must name.")
 OIDC_SCOPE = _define("oidc.scope", "openid profile", str, "The scopes that OpenID Connect tokens must all have.")
 
-UPLOAD_WINDOW = _define("upload.window", "1h", parse_duration, "How long a client has to start writing an upload.")
-UPLOAD_KEEP = _define("upload.keep", "7d", parse_duration, "How long a replica that never had a lock may wait for one.")
+UPLOAD_WINDOW = _define("upload.window", "1h", read_duration, "How long a client has to start writing an upload.")
+UPLOAD_KEEP = _define("upload.keep", "7d", read_duration, "How long a replica that never had a lock may wait for one.")
 
 BULK_WINDOW = _define(
     "transfer.bulk_window",
@@ -84,7 +83,7 @@ RELOCATE_AFTER = _define(
     "How long a store may be sick, or fail a rule's copies, before unfinished copies go elsewhere.",
 )
 
-SPACE_EVERY = _define("space.every", "5min", parse_duration, "How often the stores' reports of free space are read.")
+SPACE_EVERY = _define("space.every", "5min", read_duration, "How often the stores' reports of free space are read.")
 
 DELETION_PAUSED = _define("deletion.paused", "false", parse_flag, "Stops all expiry, erasure and deletion.")
 RESTORED_AT = _define(
@@ -96,14 +95,14 @@ RESUME_AFTER = _define(
 CHECK_FOLLOWING = _define(
     "check.following", "false", parse_flag, "Set by Kestrel while a long `kestrel check` needs to know what changes."
 )
-ERASURE_WINDOW = _define("erasure.window", "3d", parse_duration, "How long an erasure can be undone.")
+ERASURE_WINDOW = _define("erasure.window", "3d", read_duration, "How long an erasure can be undone.")
 DELETE_TOKEN_LIFE = _define(
-    "deletion.token_life", "60s", parse_duration, "How long a decided deletion may take to land."
+    "deletion.token_life", "60s", read_duration, "How long a decided deletion may take to land."
 )
 WITNESS_FRESHNESS = _define(
     "deletion.witness_freshness",
     "1d",
-    parse_duration,
+    read_duration,
     "How lately a disk witness must have been written or read, to delete a failed write.",
 )
 # Above zero, a large file whose last other copy was written or read that lately needs no copy within the store: 2 calls
@@ -112,7 +111,7 @@ WITNESS_FRESHNESS = _define(
 EARLIER_READING = _define(
     "deletion.earlier_reading",
     "0s",
-    parse_duration,
+    read_duration,
     "How long before a good copy became spare its witness may have been written or read.",
 )
 READ_DIRECTLY = _define(
@@ -121,23 +120,23 @@ READ_DIRECTLY = _define(
 PATIENCE = _define(
     "verify.patience",
     "1d",
-    parse_duration,
+    read_duration,
     "How long a replica may be unreadable, or not found where a data server may be away, before it is lost.",
 )
 ARCHIVE_DEADLINE = _define(
     "verify.archive_deadline",
     "3d",
-    parse_duration,
+    read_duration,
     "How long a file may wait in a tape store's buffer before it is written there again.",
 )
 REPORTED_BYTES = _define(
     "verify.reported_bytes_per_day", "1TB", parse_size, "The most bytes of large files read on one account's reports."
 )
 
-HISTORY_KEEP = _define("history.keep", "90d", parse_duration, "How long events stay in the feed and the history.")
+HISTORY_KEEP = _define("history.keep", "90d", read_duration, "How long events stay in the feed and the history.")
 DRAIN_WINDOW = _define("drain.window", "200000", parse_positive, "Last copies that drains may be moving at once.")
 
-AUDIT_GRACE = _define("audit.grace", "3d", parse_duration, "How old a dump must be, and how far apart two must be.")
+AUDIT_GRACE = _define("audit.grace", "3d", read_duration, "How old a dump must be, and how far apart two must be.")
 AUDIT_EVERY = _define("audit.every", "7d", parse_period, "How often dumps are collected from the stores, or never.")
 AUDIT_DARK_SHARE = _define(
     "audit.dark_share", "5%", parse_share, "With more of a store's files dark, their clean-up waits for an operator."

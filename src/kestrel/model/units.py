@@ -35,13 +35,25 @@ LONGEST = timedelta(days=365 * 1000)
 
 
 def parse_duration(text: str) -> timedelta:
+    """For what someone has just typed."""
+    check_point(text)
+    return read_duration(text)
+
+
+def check_point(text: str) -> None:
+    """Refuses a duration such as 1.000d, and passes any other text."""
+    match = _QUANTITY.fullmatch(text)
+    if match and _SECONDS.get(match[2].lower(), 0) >= _DAY and re.fullmatch(r"[1-9]\d{0,2}\.\d{3}", match[1]):
+        raise InvalidObject(f"The point in {text!r} could mark thousands. Leave it out, or give fewer decimals.")
+
+
+def read_duration(text: str) -> timedelta:
+    """For text that may have been stored, so it must take all that any release took."""
     match = _QUANTITY.fullmatch(text)
     if match and match[2].lower() == "m":  # The difference decides when data goes.
         raise InvalidObject(f"{text!r} could be minutes or months: write {match[1]}min or {match[1]}months.")
     if not match or match[2].lower() not in _SECONDS:
         raise InvalidObject(f"{text!r} is not a duration: give a number and a unit, such as 30s, 10min, 12h or 180d.")
-    if _SECONDS[match[2].lower()] >= _DAY and re.fullmatch(r"[1-9]\d{0,2}\.\d{3}", match[1]):
-        raise InvalidObject(f"The point in {text!r} could mark thousands. Leave it out, or give fewer decimals.")
     seconds = Decimal(match[1]) * _SECONDS[match[2].lower()]
     if seconds > LONGEST.total_seconds():
         raise InvalidObject(f"{text!r} is longer than 1,000 years.")
@@ -94,7 +106,7 @@ def parse_networks(text: str) -> tuple[Network, ...]:
 
 
 def parse_period(text: str) -> timedelta | None:
-    return None if text.lower() == "never" else parse_duration(text)
+    return None if text.lower() == "never" else read_duration(text)
 
 
 def parse_moment(text: str) -> datetime | None:

@@ -1,5 +1,6 @@
 """Makes the catalogue agree with a grid file."""
 
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from kestrel.catalogue.admin import handover
@@ -10,7 +11,9 @@ from kestrel.catalogue.policy import limits
 from kestrel.model.accounts import ROOT, Membership
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
-from kestrel.model.grid_file import GridFile
+from kestrel.model.grid import Grid
+from kestrel.model.grid_file import KEPT, GridFile
+from kestrel.model.settings import DELETION_PAUSED, RESTORED_AT, RESUME_AFTER
 from kestrel.model.units import parse_limit
 
 
@@ -36,12 +39,25 @@ async def apply(tx: Tx, grid: GridFile, *, dry_run: bool = False) -> list[Differ
     await limits.set_limits(tx, _limits(grid), index)
     for name, expression in await _unlisted_limits(tx, grid):
         await limits.remove(tx, name, expression)
-    await settings.change(tx, {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text})
+    wanted = {key: text for key, text in grid.settings.items() if tx.grid.settings.get(key) != text}
+    kept = _safeguards_among(wanted, tx.grid)
+    await settings.change(tx, {key: text for key, text in wanted.items() if key not in kept})
     found = [Difference(event.kind, event.detail or "") for event in tx.events]
+    found += [Difference(KEPT, f"{key} stays {tx.grid.settings[key]}. {why}") for key, why in kept.items()]
     if dry_run:
         await tx.flush()
         await tx.execute("ROLLBACK TO SAVEPOINT applying")
     return found
+
+
+def _safeguards_among(wanted: Mapping[str, str], grid: Grid) -> dict[str, str]:
+    """A file may be older than the last restore or import, so it lifts nothing that those set. With the reasons."""
+    if not grid[RESTORED_AT]:
+        return {}
+    kept = {one.key: "A restore or an import set it." for one in (RESTORED_AT, RESUME_AFTER) if one.key in wanted}
+    if grid[DELETION_PAUSED] and not DELETION_PAUSED.parse(wanted.get(DELETION_PAUSED.key, "true")):
+        kept[DELETION_PAUSED.key] = "After a restore or an import, resume by hand: kestrel deletion resume"
+    return kept
 
 
 async def _apply_stores(tx: Tx, grid: GridFile) -> StoreIndex:

@@ -20,7 +20,7 @@ FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > now(
 
 async def change(tx: Tx, values: Mapping[str, str]) -> None:
     for key, text in values.items():
-        check_setting(key, text)
+        check_setting(key, text, typed=False)
         if tx.grid.settings[key] != text:
             tx.events.append(Event("setting.changed", detail=f"{key} = {text}"))
     resuming = DELETION_PAUSED.key in values and not DELETION_PAUSED.parse(values[DELETION_PAUSED.key])

@@ -5,6 +5,7 @@ import click
 
 from kestrel.cli import cli, connect, output
 from kestrel.model.errors import InvalidObject
+from kestrel.model.grid_file import KEPT
 
 
 @cli.command()
@@ -34,6 +35,10 @@ def apply(file: Path, dry_run: bool, yes: bool) -> None:
         output.show({"applied": False, "changes": changes}, "\nNothing was changed.")
     else:
         if asked := sys.stdin.isatty() and not yes:
-            click.confirm(f"Make {output.plural(len(changes), 'change')}?", abort=True, err=True)
+            click.confirm(f"Make {_counted(changes)}?", abort=True, err=True)
         made = connect().call("POST", "/v1/apply", {"grid": grid, "agreed": changes if asked else None}, timeout=300)
-        output.show({"applied": True, "changes": made}, f"\nMade {output.plural(len(made), 'change')}.")
+        output.show({"applied": True, "changes": made}, f"\nMade {_counted(made)}.")
+
+
+def _counted(differences: list[dict[str, str]]) -> str:
+    return output.plural(sum(one["kind"] != KEPT for one in differences), "change")

@@ -27,8 +27,8 @@ def import_rucio(rucio: Rucio, kestrel: Client, ledger: Ledger) -> None:
     rucio.get("/scopes/")  # A wrong password must not pause anything.
     kestrel.post("/v1/import/pause", {"finished": False})
     grid = GridImport(rucio, kestrel, ledger)
-    DataImport(rucio, kestrel, ledger, grid).run(grid.run())
-    RuleImport(rucio, kestrel, ledger, grid).run()
+    left_out = DataImport(rucio, kestrel, ledger, grid).run(grid.run())
+    RuleImport(rucio, kestrel, ledger, grid).run(left_out)
     kestrel.post("/v1/import/pause", {"finished": True})
 
 
@@ -37,7 +37,9 @@ class DataImport:
         self._rucio, self._kestrel, self._ledger, self._grid = rucio, kestrel, ledger, grid
         self._left_out: set[str] = set()
 
-    def run(self, scopes: list[str]) -> None:
+    def run(self, scopes: list[str]) -> set[str]:
+        """Returns the names that were left out."""
+
         def names(kind: str) -> Iterable[str]:
             for scope in scopes:
                 found = self._rucio.values(route("dids", scope, "dids", "search"), type=kind)
@@ -46,6 +48,7 @@ class DataImport:
         _in_batches(names("file"), BATCH, self._import_files)
         _in_batches(names("collection"), BATCH, self._create_collections)
         _in_batches(names("collection"), SMALL_BATCH, self._fill_collections)
+        return self._left_out
 
     def _described(self, names: list[str]) -> dict[str, Any]:
         """Without those that were deleted since they were listed."""
@@ -85,8 +88,19 @@ class DataImport:
         for did in files.keys() - arrived:
             self._left_out.add(did)
             self._ledger.problems[f"file {did}"] = "No replica of it could be verified, so it was left out."
+        self._compare_owners({did: files[did]["account"] for did in arrived})
         self._ledger.count("replicas", len(verified))
         self._ledger.count("files", len(arrived))
+
+    def _compare_owners(self, theirs: dict[str, str]) -> None:
+        """Either side may have handed a file over. It has the same bytes, so it gets its datasets and rules anyhow."""
+        question = {"dids": list(map(_named, theirs)), "plugin": "DID_COLUMN"}
+        with suppress(DataIdentifierNotFound):
+            for ours in self._kestrel.stream("POST", "/dids/bulkmeta", question) if theirs else ():
+                if (owner := theirs[did := did_of(ours)]) != ours["account"]:
+                    self._ledger.problems[f"file {did}"] = (
+                        f"It is {owner}'s in Rucio, and {ours['account']}'s in Kestrel."
+                    )
 
     def _listed_already(self, files: dict[str, Any]) -> set[Replica]:
         """Under whatever path: a rule may have had both Kestrel and Rucio make a copy there."""

@@ -1,5 +1,6 @@
 """Imports rules. One counts only if Kestrel then has it under its id, keeping as much for as long as Rucio's does."""
 
+from collections.abc import Container
 from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
 from typing import Any
@@ -20,9 +21,13 @@ class RuleImport:
     def __init__(self, rucio: Rucio, kestrel: Client, ledger: Ledger, grid: GridImport) -> None:
         self._rucio, self._kestrel, self._ledger, self._grid = rucio, kestrel, ledger, grid
 
-    def run(self) -> None:
+    def run(self, left_out: Container[str]) -> None:
+        """A name that was left out may be that of other data here, so it gets no new rule."""
         ours = {rule.id: rule for rule in self._kestrel.rules()}
         for batch in batches(self._rucio.values("/rules/"), BATCH):
+            for rule in batch:
+                if rule["id"] not in ours and did_of(rule) in left_out:
+                    self._report(rule, f"It is on {did_of(rule)}, which was left out.")
             rules = list(filter(self._may_be_imported, batch))
             self._add([_request(rule) for rule in rules if rule["id"] not in ours])
             for rule in rules:

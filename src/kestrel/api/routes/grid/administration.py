@@ -12,7 +12,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import settings
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.grid_file import parse_grid_file
-from kestrel.model.settings import SETTINGS
+from kestrel.model.settings import SETTINGS, check_setting
 from kestrel.runner.context import Context
 
 
@@ -59,6 +59,8 @@ async def list_settings(call: Call) -> list[SettingInfo]:
 
 @route("PUT", "/v1/settings", Who.ADMIN)
 async def change_settings(call: Call, body: dict[str, str]) -> None:
+    for key, text in body.items():
+        check_setting(key, text)
     await call.write(lambda tx: settings.change(tx, body))
 
 
