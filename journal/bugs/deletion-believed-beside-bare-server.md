@@ -12,4 +12,5 @@
 
 **Test.** The two tests with `lost_its_mount` in `tests/transfers/test_loose_paths.py`.
 
-**Tried, or left.** A write that never passed a check is forgotten as before, and its path is watched. Holding its row too would fill the store's books with failed tries.
+**Tried, or left.** A write that never passed a check is forgotten as before, and its path is watched. Holding its row too [filled the store's books with failed tries](failed-tries-fill-cluster.md).
+So is a listed copy whose first miss came before the server was known to be bare; the watch then deletes its bytes.

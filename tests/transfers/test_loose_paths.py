@@ -120,7 +120,9 @@ async def test_nor_does_a_cluster_with_a_server_that_has_lost_its_mount(start):
         assert await rig.value("SELECT count(*) FROM loose_paths") == lost
 
 
-async def test_a_deletion_that_finds_nothing_is_not_done_while_a_server_has_lost_its_mount(start):
+@pytest.mark.parametrize("listed", [True, False])
+async def test_a_deletion_that_finds_nothing_is_not_done_while_a_server_has_lost_its_mount(start, listed):
+    """But for that of a failed write, whose row would keep its room."""
     rig = await start()
     await rig.upload("f", "B")
     file = await rig.upload("f", "A")
@@ -129,13 +131,14 @@ async def test_a_deletion_that_finds_nothing_is_not_done_while_a_server_has_lost
     async def after_its_patience(tx):
         async with files.hold(tx, [file.id]) as held:
             (replica,) = (one for one in held[file.id].replicas if one.incarnation == spare.incarnation)
+            replica = replica if listed else held[file.id].change(replica, verified_at=None)
             doomed = held[file.id].change(replica, state=ReplicaState.DELETING, keep_until=file.seen_at)
         await replicas.record(tx, [replicas.Observation(file.id, doomed, replicas.Verdict.NOT_FOUND)])
 
-    for lost in (True, True, True, False):
+    for lost, kept in [(True, True)] * 3 + [(False, True), (False, False)] if listed else [(True, False)]:
         await lose_a_servers_mount(rig, lost)
         await rig.db.run(after_its_patience)
-        assert await rig.value("SELECT count(*) FROM replicas WHERE state = 'deleting'") == lost
+        assert await rig.value("SELECT count(*) FROM replicas WHERE state = 'deleting'") == kept
 
 
 async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path(start, monkeypatch):
