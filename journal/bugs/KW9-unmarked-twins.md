@@ -12,7 +12,7 @@
 
 **Nested stores.** Where one store was a folder of another that its URL did not name, the survey missed it, and a rule could put both its copies there.
 A second survey (`verification/nesting.py`) now walks each store from the top, past Kestrel's own folders, and switches one of the two off.
-It costs each verifier up to 500 listings of each store, every hour and when a store is added. It finds [copied markers](copied-marker-switches-off-original.md) too.
+It costs each verifier up to 500 listings of each store, every hour and when a store is added. A [copied marker](copied-marker-switches-off-original.md) deep in a store switches one off too.
 A store beyond that budget is still missed, and copies made before the walk gets there are not prevented. Registration and deletion see those cases by the markers.
 A walk without a bound was dropped: a site's own tree can have millions of folders, and WebDAV shows nothing above a store's root.
 

@@ -308,6 +308,21 @@ async def test_a_cache_is_not_emptied_again_for_a_file_that_its_disk_cannot_hold
         assert await asker.refused(ticket, 1, 1000)  # There is more to give up than there was.
 
 
+async def test_an_upload_that_has_no_bytes_there_does_not_keep_a_cache_from_evicting(start):
+    rig = await start()
+    await rig.change("B", cache=True)
+    asker, ticket = Room(rig.context), refusal_at_b(rig)
+    await rig.fill("locked", "A", 1)
+    async with rig.running():
+        await rig.place("locked", "A")
+        await rig.until_state(pin := await rig.add_rule("locked", "B"))
+        assert not await asker.refused(ticket, 1, 50)
+        await rig.remove_rule(pin)
+        await rig.until_idle()
+        await rig.start_upload("refused", "B", bytes(5000))
+        assert await asker.refused(ticket, 1, 50)
+
+
 async def test_a_stuck_copy_that_is_larger_than_the_disk_lets_the_cache_fill_again(start, monkeypatch):
     monkeypatch.setattr("kestrel.runner.worker.LONGEST_BACKOFF", 0.3)
     rig = await start(B={"capacity": 350})

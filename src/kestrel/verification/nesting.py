@@ -7,7 +7,7 @@ from kestrel.catalogue.people import scopes
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.redirectors import is_redirector
-from kestrel.verification.overlaps import Found, Survey
+from kestrel.verification.overlaps import Survey
 
 # What one search of a store may cost, in listings. A site's own tree can have millions of folders.
 BUDGET = 500
@@ -18,7 +18,7 @@ _OURS = re.compile(r"(.*\.)?[0-9a-f]+")  # The folders that `replica_path` and `
 class Search(Survey):
     """Walks each store from the top, past Kestrel's own folders. It is slow, so it runs beside the plain survey."""
 
-    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> Found | None:
+    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> set[str] | None:
         known = await self._context.db.read(scopes.everything)
         shown, unread, left = set(), deque([""]), float(BUDGET)
         async with self._turns:
@@ -35,7 +35,7 @@ class Search(Survey):
                 left -= len(entries) / ENTRIES_A_LISTING
                 for name in (entry.name for entry in entries if entry.bytes is None):
                     if name in markers:
-                        shown.add((folder, name))
+                        shown.add(name)
                     elif not (name.startswith(".kestrel-") or (folder[:-1] in known and _OURS.fullmatch(name))):
                         unread.append(f"{folder}{name}/")
         return shown

@@ -13,7 +13,6 @@ from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
-from kestrel.verification.copied_markers import is_copy
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +21,6 @@ RETRY = 60.0
 AT_ONCE = 16
 
 Place = tuple[Store, str]  # A store, and a path under its root.
-Found = set[tuple[str, str]]  # Folders of a store, and the markers in them.
 
 
 def ends_with(long: str, short: str) -> bool:
@@ -34,9 +32,10 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
 
     Then one path ends with the other, which never happens between two paths that Kestrel wrote. None if it cannot be
     told: only a marker that shows at its own store proves anything by not showing at the other, and only if the
-    other has its mount. So it is asked for there both before and after a sign of that.
+    other has its mount. So it is asked for there both before and after a sign of that. Equal paths are tried both ways,
+    since a door that caches folders may not yet show the newer marker.
     """
-    answer: bool | None = False
+    unknown = apart = False
     for (outer, long), (inner, short) in ((first, second), (second, first)):
         if outer.id != inner.id and ends_with(long, short):
             if inner.marker and await driver.has_folder(inner, inner.marker):
@@ -44,9 +43,11 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
                 if await shows():
                     return True
                 if await driver.exists(outer, outer.marker or long.partition("/")[0]):
-                    return await shows()
-            answer = None
-    return answer
+                    if await shows():
+                        return True
+                    apart = True
+            unknown = True
+    return None if unknown and not apart else False
 
 
 class Survey:
@@ -77,27 +78,12 @@ class Survey:
         silent = [store for store in in_use if store.id not in self._shown and not store.down]
         markers, folders = {store.marker for store in in_use}, _likely_folders(in_use) if silent else set()
         found = await asyncio.gather(*(self._markers_at(store, markers, folders) for store in silent))
-        answers = {
-            store.id: await self._but_for_copies(store, each, in_use)
-            for store, each in zip(silent, found, strict=True)
-            if each is not None
-        }
+        answers = {store.id: each for store, each in zip(silent, found, strict=True) if each is not None}
         self._shown |= answers
         self._next_retry = time.monotonic() + RETRY
         return list(_twins(in_use, self._shown)) if answers else []
 
-    async def _but_for_copies(self, store: Store, found: Found, in_use: Sequence[Store]) -> set[str]:
-        owners, shown = {other.marker: other for other in in_use if other.id != store.id}, set()
-        for folder, name in found:
-            if name in owners and await is_copy(self._context.driver, owners[name], store, folder):
-                log.warning(
-                    "%s has a copy of the marker of %s. Remove %s", store.name, owners[name].name, folder + name
-                )
-            else:
-                shown.add(name)
-        return shown
-
-    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> Found | None:
+    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> set[str] | None:
         """Those at its root, and in as many of the folders as it has. None if it does not answer."""
         shown, unread = set(), [""]
         async with self._turns:
@@ -105,7 +91,7 @@ class Survey:
                 while unread:
                     folder = unread.pop()
                     names = {entry.name for entry in await self._context.driver.list_folder(store, folder) or ()}
-                    shown |= {(folder, name) for name in names & markers}
+                    shown |= names & markers
                     unread += folders.intersection(f"{folder}{name}/" for name in names)
             except StorageError as error:
                 log.warning("%s cannot be compared with the other stores: %s", store.name, error)

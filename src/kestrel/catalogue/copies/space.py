@@ -99,14 +99,9 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
     return set(sizes) if evicting or going else set()
 
 
-async def taken(tx: Tx, store: int) -> int:
-    [(_, size)] = await tx.rows(SQL.used, [store])
-    return int(size)
-
-
 async def can_shrink_below(tx: Tx, store: int, size: int) -> bool:
     """Whether a cache would hold less than that, if it gave up all that it can."""
-    if (excess := await taken(tx, store) - size + 1) <= 0:
+    if (excess := (await written(tx, [store]))[store] - size + 1) <= 0:
         return True
     return bool(
         excess <= await tx.value(SQL.cached_bytes, store, excess, list(_unreadable(tx) - {store}), MOST_EXAMINED)

@@ -81,7 +81,8 @@ class Room:
         if await self._evicts(store, file, size, refused=True):
             self._in_vain.pop((store, file), None)
             return True
-        self._in_vain[store, file] = _Note(time.monotonic(), await self._db.peek(partial(space.taken, store=store)))
+        written = await self._db.peek(partial(space.written, stores=[store]))
+        self._in_vain[store, file] = _Note(time.monotonic(), written[store])
         return False
 
     async def forget(self) -> None:
