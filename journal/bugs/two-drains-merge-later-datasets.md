@@ -13,7 +13,6 @@ those that a rival with few choices may need. A reworded rule leaves empty datas
 
 **Still open.** Rules that 0.2 reworded have no mark. To treat rules with the same words as rivals too would give each account that shared a copy one of its own.
 
-Rules that had no files were thought to get the same words and then share. Their test failed for another reason: [such a rule is not reworded](drain-skips-empty-rule.md) until it has a file,
-and then the two keep apart.
+Rules that had no files were thought to get the same words and then share. Their test failed for another reason: [such a rule was not reworded](drain-leaves-rule-of-empty-dataset.md) until it had a file.
 
 **Test.** `tests/catalogue/test_later_data_stays_apart.py`. Seen to fail without the fix. `test_rules_that_the_last_release_reworded_keep_later_datasets_apart` is the expected failure. It takes the marks away.

@@ -1,13 +1,17 @@
 """What joins a container after a drain has reworded its rules gets as many copies as what was there before."""
 
+from dataclasses import replace
 from functools import partial
 from itertools import product
 
 import pytest
 
-from kestrel.catalogue.admin import draining
+from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.grid import store_removal
-from kestrel.model.rules import Grouping
+from kestrel.catalogue.policy import revision, rules
+from kestrel.model.errors import UnsupportedOperation
+from kestrel.model.files import DidKind
+from kestrel.model.rules import Clause, Grouping
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
 from tests.support.rule_steps import add_as, change_store, new_account, settle, sql
@@ -22,9 +26,9 @@ async def rig(database_url, tmp_path):
         assert await rig.breaches() == []
 
 
-async def drain(world, name):
+async def drain(world, name, to="D|E", move_rules=True):
     rig = world.rig
-    await rig.db.run(partial(draining.start, name=name, destination="D|E", move_rules=True, dead=False))
+    await rig.db.run(partial(draining.start, name=name, destination=to, move_rules=move_rules, dead=False))
     await rig.db.refresh_grid()
     await settle(rig)
     for _ in range(2):
@@ -137,10 +141,90 @@ async def test_rules_that_the_last_release_reworded_keep_later_datasets_apart(ri
     assert await copies_of_later_files(world, [n for prefix in "xyz" for n in await join(rig, prefix)]) == {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="drain-skips-empty-rule")
-async def test_a_rule_that_had_no_files_is_moved_before_its_store_is_removed(rig):
-    world = await drained_while_empty(rig, Grouping.DATASET)
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_a_rule_that_had_no_files_is_moved_before_its_store_is_removed(rig, grouping):
+    world = await drained_while_empty(rig, grouping)
     for name in "BC":
         await store_removal.remove(rig.db, name, rig.db.run)
     await rig.db.refresh_grid()
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}
+
+
+async def report_on(rig, name):
+    return await rig.db.read(partial(drain_reports.report, name=name))
+
+
+async def remove(rig, name):
+    await store_removal.remove(rig.db, name, rig.db.run)
+    await rig.db.refresh_grid()
+
+
+@pytest.mark.parametrize("top", ["set", "box.set", "bare"])
+@pytest.mark.parametrize("why", ["not asked to", "locked", "too few left"])
+async def test_a_rule_with_no_files_that_is_left_is_named_and_keeps_its_store(rig, top, why):
+    world = await World(rig).fill(0)
+    await rig.create("bare", DidKind.CONTAINER)
+    where, copies = ("B|C", 2) if why == "too few left" else ("B", 1)
+    rule = await rig.add_rule(top, where, copies, locked=why == "locked")
+    with pytest.raises(UnsupportedOperation, match="rules"):
+        await remove(rig, "B")
+    await drain(world, "B", move_rules=why != "not asked to")
+    report = await report_on(rig, "B")
+    assert not report.done
+    assert [(group.rule, group.example, group.blocked) for group in report.groups] == [(rule.hex, f"t:{top}", True)]
+    with pytest.raises(UnsupportedOperation, match=f"{rule.hex} on t:{top}"):
+        await remove(rig, "B")
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+async def test_one_clause_of_a_rule_with_no_files_is_moved_and_survives_an_undo(rig, grouping):
+    world = await World(rig).fill(0)
+    rule = await rig.add_rule("box.set", "B", grouping=grouping)
+    clauses = (Clause(1, "C"), Clause(1, "B"))
+
+    async def revise(tx):
+        old = await rules.take(tx, rule, rig.author)
+        await revision.revise(tx, old, replace(old.terms, clauses=clauses))
+
+    await rig.db.run(revise)
+    await drain(world, "B", "D")
+    assert (await report_on(rig, "B")).done
+    await remove(rig, "B")
+    await erase(rig, "box.set")
+    await settle(rig)
+    await undo(rig, "box.set")
+    await copies_of_later_files(world, ["set"])
+    assert await world.copies() == [{"A", "C", "D"}]
+
+
+@pytest.mark.parametrize("groupings", [*product(Grouping, repeat=2)], ids="-".join)
+@pytest.mark.parametrize(("to", "order"), [("D", "BC"), ("D", "CB"), ("D|E", "BC"), ("D|E", "CB")])
+async def test_a_rule_with_no_files_never_comes_to_share_a_copy(rig, groupings, to, order):
+    """Either it keeps apart, or the second drain is blocked. The container's rule has files for half the groupings."""
+    world = await World(rig).fill(int(groupings[0] is not groupings[1]))
+    await rig.create("empty")
+    await rig.attach("box.set", "empty")
+    await rig.add_rule("box.set", "B", grouping=groupings[0])
+    await rig.add_rule("empty", "C", grouping=groupings[1])
+    await world.copy()
+    for name in order:
+        await drain(world, name, to)
+    if to == "D":
+        assert "would leave one fewer" in (await report_on(rig, order[1])).groups[0].why
+    else:
+        assert await copies_of_later_files(world, ["empty"]) == {2}
+
+
+@pytest.mark.parametrize("first", ["box.set", "empty"])
+async def test_a_rule_with_no_files_goes_on_sharing_whichever_moves_first(rig, first):
+    world = await World(rig).fill(1)
+    await rig.create("empty")
+    await rig.attach("box.set", "empty")
+    for name in "box.set", "empty":
+        await rig.add_rule(name, "B", locked=name != first)
+    await world.copy()
+    await drain(world, "B", "D")
+    await sql(rig, "UPDATE rules SET locked = false")
+    await drain(world, "B", "D")
+    assert await sql(rig, "SELECT count(*) FROM rules WHERE NOT redirected") == [(0,)]
+    assert await copies_of_later_files(world, ["empty"]) == {1}

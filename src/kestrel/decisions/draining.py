@@ -9,7 +9,7 @@ from kestrel.decisions.sparing import awaits_replacement, spare
 from kestrel.model.errors import InsufficientTargetRSEs
 from kestrel.model.files import DISCARDED, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
-from kestrel.model.rules import Rule
+from kestrel.model.rules import Clause, Rule
 
 
 class Cause(StrEnum):
@@ -100,6 +100,44 @@ def beside(
 def rivals(rule: Rule, other: Rule) -> bool:
     """Whether they keep new data apart, since it may be only by a drain's words that they allow the same stores."""
     return (rule.redirected or other.redirected) and rule.terms.clauses != other.terms.clauses
+
+
+class Claim(NamedTuple):
+    """Another rule on data that has yet to come."""
+
+    clauses: tuple[Clause, ...]
+    redirected: bool
+    chosen: tuple[int, ...]
+
+
+def widened(expression: str, destination: str) -> str:
+    return f"{expression}|({destination})"  # It is read from left to right, so it nests no deeper each time.
+
+
+def claimed(rule: Rule, store: int, open_to: Collection[int], claims: Iterable[Claim], grid: Grid) -> set[int]:
+    """Those stores in `open_to` that the rule must leave to other rules, or later files would get a copy fewer.
+
+    The others stay open, since `rivals` choose different stores where there are enough.
+    """
+    moving = [clause for clause in rule.terms.clauses if pins(clause.expression, store, grid)]
+    once_alike = tuple(f"{clause.expression}|(" for clause in moving)
+    bound, wanted, needs = set[int](), set[int](), dict[tuple[Clause, ...], int]()
+    for clauses, redirected, chosen in claims:
+        if redirected and any(clause.expression.startswith(once_alike) for clause in clauses):
+            continue  # It would have shared the copy at the store.
+        need = len(its := set(chosen).intersection(open_to))
+        if rule.stores is not None:  # It chooses once for all its data.
+            bound |= its
+        for clause in clauses:
+            allowed = {id_ for id_ in grid.index.matching(clause.expression) if not grid.stores[id_].draining}
+            if len(allowed) <= clause.copies:
+                bound |= allowed
+            elif not chosen and (lacking := clause.copies - len(allowed.difference(open_to))) > 0:
+                its, need = its | allowed, need + lacking
+        wanted |= its
+        needs[clauses] = max(needs.get(clauses, 0), need if its - bound else 0)
+    enough = len(set(open_to) - bound) >= sum(needs.values()) + sum(clause.copies for clause in moving)
+    return (bound if enough else bound | wanted).intersection(open_to)
 
 
 def elsewhere(destination: str, taken: Collection[int], grid: Grid) -> str:

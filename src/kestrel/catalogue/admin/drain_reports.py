@@ -25,6 +25,7 @@ UNDER_WAY = {
     Cause.ERASING: "Their owner is erasing them. They go when that is final.",
 }
 LOST = "These files have no good copy, so what is left of them is kept. See `kestrel audit lost`."
+NEEDED = "The rule has no files here, but no other stores can meet it."
 
 
 class Group(msgspec.Struct):
@@ -54,7 +55,8 @@ async def report(tx: Tx, name: str) -> Report:
     if not (drain := await tx.row(SQL.drain, store.id)):
         raise NotFound(f"{name} is not being drained. To start: kestrel store drain {name}")
     files, size = (await stores.contents(tx, [store.id]))[store.id]
-    rows = await tx.rows(SQL.remains, store.id, drain["last_pass"], MOST_GROUPS + 1) if files else []
+    rows = await tx.rows(SQL.remains, store.id, drain["last_pass"], MOST_GROUPS + 1)
+    rows = rows if files else [row for row in rows if not row["files"]]
     stuck_move = await tx.value(SQL.stuck_move, store.id)
     errors = {id_: one.error for id_, one in (await progress.of(tx, {stuck_move or 0, *(r[1] for r in rows)})).items()}
     obstacles = {
@@ -65,7 +67,7 @@ async def report(tx: Tx, name: str) -> Report:
     }
     groups = []
     for cause, rule, count, bytes_, example, refusal, uuid, account in rows[:MOST_GROUPS]:
-        obstacle = refusal or errors.get(rule) or obstacles.get(cause)
+        obstacle = refusal or errors.get(rule) or (obstacles.get(cause) if count else NEEDED)
         why = obstacle or UNDER_WAY[cause]
         groups.append(Group(Cause(cause), count, bytes_, example, uuid and uuid.hex, account, bool(obstacle), why))
     done = drain["emptied"] and not files

@@ -22,12 +22,12 @@ from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import drift, former_locks, limits, neighbours, pending, revision, rules
+from kestrel.catalogue.policy import by_clauses, drift, former_locks, limits, neighbours, pending, revision, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Item, Share
 from kestrel.decisions import draining
 from kestrel.decisions.dooming import FOR_UNDO
-from kestrel.decisions.draining import Cause, Remainder
+from kestrel.decisions.draining import Cause, Claim, Remainder
 from kestrel.decisions.sparing import stuck_rules, waiting_rules
 from kestrel.model.errors import (
     DuplicateRule,
@@ -38,7 +38,7 @@ from kestrel.model.errors import (
 )
 from kestrel.model.events import Event
 from kestrel.model.files import File
-from kestrel.model.rules import Clause, RuleRequest, Terms
+from kestrel.model.rules import Clause, Rule, RuleRequest, Terms
 from kestrel.model.settings import DRAIN_WINDOW
 
 SQL = statements_beside(__file__)
@@ -47,6 +47,7 @@ ACCOUNT = "kestrel-drain"  # Owns the rules that carry last copies away. Nobody 
 FILES_A_STEP = 500
 MOVES_A_STEP = 2000
 SOURCES_A_PASS = 500
+RULES_NOTED = 1001  # One more than a report shows.
 
 
 class Drain(NamedTuple):
@@ -60,6 +61,14 @@ class Step(NamedTuple):
     drain: Drain
     last_copies: list[File]  # Those that have no rule of the drain's yet.
     pinned_rules: dict[int, int]  # Each with its DID.
+
+
+class Others(NamedTuple):
+    """What a rule that moves must keep away from."""
+
+    taken: set[int]
+    claims: set[Claim]
+    empty: bool  # The rule itself has no locks.
 
 
 async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool, dead: bool) -> None:
@@ -122,7 +131,11 @@ async def _step(tx: Tx, store: int, share: Share) -> Step | None:
     empty = not (await stores.contents(tx, [store]))[store][0]
     if empty or not (ids := await by_store.page(tx, store, row["after_file"], FILES_A_STEP)):
         widened = drain.move_rules and await _widen_sources(tx, drain)
-        done = empty and not widened and not await tx.value(SQL.drifting, store, drift.STEP)
+        needing = await by_clauses.needing(tx, store, RULES_NOTED) if empty else []
+        await tx.for_all(
+            SQL.note_remains, ((store, drain.pass_number, Cause.RULE, rule.id, 0, 0, rule.name) for rule in needing)
+        )
+        done = empty and not (widened or needing or await tx.value(SQL.drifting, store, drift.STEP))
         await tx.execute(SQL.end_pass, store, drain.pass_number, done)
         if done and not row["emptied"]:
             tx.events.append(Event("store.drained", store=store))
@@ -167,10 +180,7 @@ async def _widen_sources(tx: Tx, drain: Drain) -> bool:
     if all(tx.grid.stores[id_].draining for id_ in tx.grid.index.matching(drain.destination)):
         return False
     pinned = partial(draining.pins, store=drain.store, grid=tx.grid)
-
-    def widened(source: str) -> str:
-        return f"{source}|({drain.destination})"  # It is read from left to right, so it nests no deeper each time.
-
+    widened = partial(draining.widened, destination=drain.destination)
     found = await rule_sources.some_rules(tx, pinned, SOURCES_A_PASS)
     for id_, _ in found:
         if (rule := await revision.take(tx, id_)) and (source := rule.terms.source_expression) and pinned(source):
@@ -180,8 +190,10 @@ async def _widen_sources(tx: Tx, drain: Drain) -> bool:
 
 
 async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:
-    """Not found through the files, since such a rule may have none at the store."""
-    return {
+    """Not found through the files, since such a rule may have none at the store. One that has any becomes short."""
+    named = await by_clauses.rules(tx, lambda all_: any(draining.pins(one.expression, store, tx.grid) for one in all_))
+    empty = await by_clauses.without_locks(tx, [rule.id for rule in named])
+    return {rule.id: rule.did for rule in named if rule.id in empty} | {
         id_: did
         for id_, did, clauses in await tx.rows(SQL.short_rules)
         if any(draining.pins(one["expression"], store, tx.grid) for one in clauses)
@@ -191,7 +203,7 @@ async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:
 async def _move_rules(db: Database, drain: Drain, pinned: Mapping[int, int]) -> None:
     """All are looked at before any moves, since rules that share a copy may go on sharing one."""
     others_moved = await db.read(lambda tx: tx.value(SQL.others_redirects, drain.store))
-    takens: dict[Item, set[int]] = {}
+    takens: dict[Item, Others] = {}
 
     async def look(db: Database, share: Share) -> None:
         rule, store = share.item
@@ -215,7 +227,7 @@ async def _move_again(db: Database, share: Share) -> None:
         await _move_rule(db, _drain(row), rule, taken, others_moved)
 
 
-async def _move_rule(db: Database, drain: Drain, rule: int, taken: set[int], others_moved: int) -> None:
+async def _move_rule(db: Database, drain: Drain, rule: int, taken: Others, others_moved: int) -> None:
     try:
         await db.run(partial(_redirect, drain=drain, id_=rule, taken=taken, others_moved=others_moved))
     except ServiceUnavailable:
@@ -232,8 +244,8 @@ STEPS = (
 )
 
 
-async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | None:
-    """The stores to which the rule must not move. None while other rules may be about to lock its files somewhere."""
+async def _taken(db: Database, store: int, rule: int, did: int) -> Others | None:
+    """None while other rules may be about to lock its files somewhere."""
 
     async def among(tx: Tx, ids: list[int]) -> set[int] | None:
         datasets = {id_: file.datasets for id_, file in (await files.look(tx, ids)).items()}
@@ -249,11 +261,14 @@ async def _taken(db: Database, store: int, rule: int, did: int) -> set[int] | No
 
     if (taken := await db.read(partial(among, ids=[did]))) is None:  # It may be a file itself.
         return None
-    async for ids in members.pages(db, await db.read(lambda tx: tx.column(SQL.beneath, did)), FILES_A_STEP):
+    collections = await db.read(lambda tx: tx.column(SQL.beneath, did))
+    async for ids in members.pages(db, collections, FILES_A_STEP):
         if (more := await db.read(partial(among, ids=ids))) is None:
             return None
         taken |= more
-    return taken
+    empty = bool(await db.read(partial(by_clauses.without_locks, ids=[rule])))
+    claims = await by_clauses.claims(db, rule, store, collections, empty=empty)
+    return Others(taken, claims, empty)
 
 
 async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
@@ -306,18 +321,26 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
         await _note_refusal(tx, drain, Remainder(Cause.LAST_COPY), refusals[0])
 
 
-async def _redirect(tx: Tx, drain: Drain, id_: int, taken: set[int], others_moved: int) -> None:
-    """Points the clauses that allow nothing but draining stores at the destination."""
+async def _redirect(tx: Tx, drain: Drain, id_: int, taken: Others, others_moved: int) -> None:
+    """Points the clauses that allow nothing but draining stores at the destination.
 
-    def redirected(clause: Clause) -> Clause:
+    A rule with no files keeps its old words too. Nothing else tells it from one that comes from another store.
+    """
+
+    def redirected(rule: Rule, clause: Clause) -> Clause:
         if not draining.pins(clause.expression, drain.store, tx.grid):
             return clause
-        return replace(clause, expression=draining.elsewhere(drain.destination, taken, tx.grid))
+        open_to = set(tx.grid.index.matching(drain.destination)) - neighbours.draining_stores(tx.grid) - taken.taken
+        claimed = draining.claimed(rule, drain.store, open_to, taken.claims, tx.grid)
+        where = draining.elsewhere(drain.destination, taken.taken | claimed, tx.grid)
+        if taken.empty:
+            where = draining.widened(clause.expression, where) if open_to else clause.expression
+        return replace(clause, expression=where)
 
     await tx.execute(SQL.take_all)
     if await tx.value(SQL.others_redirects, drain.store) == others_moved and (rule := await revision.take(tx, id_)):
         await tx.execute(SQL.note_redirect, drain.store)
-        await revision.redirect(tx, rule, tuple(map(redirected, rule.terms.clauses)))
+        await revision.redirect(tx, rule, tuple(redirected(rule, clause) for clause in rule.terms.clauses))
 
 
 async def _note_refusal(tx: Tx, drain: Drain, of: Remainder, why: KestrelError) -> None:

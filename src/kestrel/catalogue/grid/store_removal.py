@@ -9,11 +9,14 @@ from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import rule_sources, stores
+from kestrel.catalogue.policy import by_clauses
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.stores import Store
 
 SQL = statements_beside(__file__)
+
+MOST_NAMED = 5
 
 
 async def remove(
@@ -61,6 +64,12 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
             replicas=replicas,
             locks=locks,
             rules=rules,
+        )
+    if needing := await by_clauses.needing(tx, store.id, MOST_NAMED):
+        raise UnsupportedOperation(
+            f"Without {store.name}, no stores could meet some rules, such as "
+            f"{', '.join(f'{rule.uuid.hex} on {rule.name}' for rule in needing)}. Drain it with --move-rules, or "
+            "give each other stores with kestrel rule move, or remove it."
         )
 
     def only_here(source: str) -> bool:
