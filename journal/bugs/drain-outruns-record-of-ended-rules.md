@@ -8,6 +8,6 @@
 
 **Fix.** Both wait until none of it is left.
 
-**Cost.** If that work keeps failing, no drain goes on and no rule follows a change to a store. The status shows it as `work_set_aside`. The retry of a stuck rule does not wait.
+**Cost.** If that work keeps failing, no drain goes on and no rule follows a change to a store. The status shows it as `work_set_aside`. The retry of a stuck rule [waits too](retry-outruns-record-of-ended-rules.md).
 
 **Test.** `tests/catalogue/test_copies_stay_apart.py`, `test_a_drain_at_the_upgrade_waits_until_the_ended_rules_copies_are_known`. Seen to fail without the fix.

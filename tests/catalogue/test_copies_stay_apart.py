@@ -11,7 +11,7 @@ from kestrel.catalogue.admin import draining
 from kestrel.catalogue.erasure import unrecorded
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names import members
-from kestrel.catalogue.policy import neighbours, parts, planning, revision
+from kestrel.catalogue.policy import limits, neighbours, parts, planning, revision, shortfalls
 from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.rules import Clause, Grouping
@@ -94,6 +94,32 @@ async def test_a_drain_at_the_upgrade_waits_until_the_ended_rules_copies_are_kno
         await draining.advance(rig.db)
     await sql(rig, "DELETE FROM set_aside")
     await drain(rig, world, "T")
+    await undo(rig, "set")
+    await world.copy()
+    assert await on_tapes(world) == [{"U", "SLOW"}] * 2
+
+
+async def test_the_retry_of_a_stuck_rule_at_the_upgrade_waits_until_the_ended_rules_copies_are_known(rig):
+    world = await World(rig).fill(2)
+    rule = await add_as(rig, await new_account(rig, "bob", {"T": None}), "set", "T")
+    await rig.add_rule("set", "U")
+    await world.copy()
+    await rig.db.run(revising(rule, where="type=tape"))
+    await erase(rig, "set")
+    await rig.db.run(lambda tx: draining.start(tx, "T", "A", move_rules=False, dead=False))
+    await rig.db.refresh_grid()
+    await settle(rig)
+    await as_of_the_last_release(rig)
+    await sql(rig, "DROP TABLE unrecorded")
+    await rig.db.run(lambda tx: tx.connection.execute(UPGRADE.read_text()))
+    await rig.db.run(lambda tx: limits.set_limits(tx, {("bob", "*"): None}))
+    await change_store(rig, "SLOW", capacity=2 * len(DATA))  # So U is the better home.
+    outlooks = shortfalls.Outlooks({}, {})
+    for _ in range(2):
+        outlooks = await evaluator.retry_hopeful(rig.db, outlooks)
+        await settle(rig)
+    await world.copy()
+    await world.reap()
     await undo(rig, "set")
     await world.copy()
     assert await on_tapes(world) == [{"U", "SLOW"}] * 2

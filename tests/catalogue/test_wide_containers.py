@@ -220,9 +220,7 @@ async def test_matching_reads_only_the_keys_that_filters_name_and_stops_in_time(
     assert sorted(await ruled(rig)) == list("abc")
 
 
-@pytest.mark.parametrize("recursive", [False, True])
-async def test_a_search_does_not_go_through_a_whole_container_for_each_member(rig, monkeypatch, recursive):
-    """The statistics say that every link has the parent that is asked for, and that no name is left after a page."""
+async def container_of_a_thousand(rig):
     await rig.create("all", DidKind.CONTAINER)
     members = """WITH made AS (
             INSERT INTO dids (scope, name, kind, owner, state)
@@ -231,6 +229,12 @@ async def test_a_search_does_not_go_through_a_whole_container_for_each_member(ri
         INSERT INTO links (parent, child) SELECT (SELECT id FROM dids WHERE name = 'all'), id FROM made"""
     await sql(rig, members)
     await sql(rig, "ANALYZE links, dids")
+
+
+@pytest.mark.parametrize("recursive", [False, True])
+async def test_a_search_does_not_go_through_a_whole_container_for_each_member(rig, monkeypatch, recursive):
+    """The statistics say that every link has the parent that is asked for, and that no name is left after a page."""
+    await container_of_a_thousand(rig)
     rows, passed_over = transaction.Tx.rows, []
 
     async def counting(tx, statement, *arguments):
@@ -248,3 +252,17 @@ async def test_a_search_does_not_go_through_a_whole_container_for_each_member(ri
     pages = search.names(rig.db, search.Search("t", "collection", [conditions], recursive))
     assert sum([len(page) async for page in pages]) == (1001 if recursive else 1)
     assert sum(passed_over) < 10_000
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+async def test_counting_at_leisure_does_not_read_all_links_for_each_member(rig, grouping):
+    await container_of_a_thousand(rig)
+    await rig.upload("f", "A", b"data", "set1")
+    [(top,)] = await sql(rig, "SELECT id FROM dids WHERE name = 'all'")
+
+    async def links_read(tx):
+        before = await rows_read(tx, "links")
+        assert len(await planning.count(tx, planning.Subject(top, grouping, []), at_leisure=True)) == 1
+        return await rows_read(tx, "links") - before
+
+    assert await rig.db.run(links_read, long=True) < 10_000

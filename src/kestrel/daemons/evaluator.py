@@ -93,6 +93,15 @@ async def replace_all(db: Database, rules: Iterable[int], avoid: Mapping[int, Co
     await steps.each(db, REPLACING, items, at_once=REPLACED_AT_ONCE)
 
 
+async def retry_hopeful(db: Database, earlier: shortfalls.Outlooks) -> shortfalls.Outlooks:
+    """Returns the outlooks to pass next time."""
+    if await db.peek(unrecorded.any_left):  # A rule that is leaving a store would not see all the copies to keep from.
+        return earlier
+    hopeful, latest = await db.read(partial(shortfalls.hopeful, earlier=earlier))
+    await replace_all(db, hopeful)
+    return latest
+
+
 async def follow_stores(db: Database) -> bool:
     if await db.peek(unrecorded.any_left):  # Also what is set aside must be done first.
         return bool(await steps.attempt(db, RECORDING))
@@ -152,9 +161,7 @@ async def main(context: Context) -> None:
 
     async def retry_shortfalls() -> None:
         nonlocal outlooks
-        hopeful, latest = await db.read(partial(shortfalls.hopeful, earlier=outlooks))
-        await replace_all(db, hopeful)
-        outlooks = latest
+        outlooks = await retry_hopeful(db, outlooks)
 
     async def count_buffered() -> None:
         began = time.monotonic()

@@ -17,12 +17,12 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import orders, unrecorded
-from kestrel.catalogue.grid import rule_sources, stores
+from kestrel.catalogue.grid import rule_sources, rule_stores, stores
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.names import members
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import by_clauses, drift, former_locks, limits, neighbours, pending, revision, rules
+from kestrel.catalogue.policy import claims, drift, former_locks, limits, neighbours, pending, revision, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Item, Share
 from kestrel.decisions import draining
@@ -131,7 +131,7 @@ async def _step(tx: Tx, store: int, share: Share) -> Step | None:
     empty = not (await stores.contents(tx, [store]))[store][0]
     if empty or not (ids := await by_store.page(tx, store, row["after_file"], FILES_A_STEP)):
         widened = drain.move_rules and await _widen_sources(tx, drain)
-        needing = await by_clauses.needing(tx, store, RULES_NOTED) if empty else []
+        needing = await rule_stores.needing(tx, store, RULES_NOTED) if empty else []
         await tx.for_all(
             SQL.note_remains, ((store, drain.pass_number, Cause.RULE, rule.id, 0, 0, rule.name) for rule in needing)
         )
@@ -191,8 +191,8 @@ async def _widen_sources(tx: Tx, drain: Drain) -> bool:
 
 async def _pinned_rules(tx: Tx, store: int) -> dict[int, int]:
     """Not found through the files, since such a rule may have none at the store. One that has any becomes short."""
-    named = await by_clauses.rules(tx, lambda all_: any(draining.pins(one.expression, store, tx.grid) for one in all_))
-    empty = await by_clauses.without_locks(tx, [rule.id for rule in named])
+    named = await rule_stores.rules(tx, lambda all_: any(draining.pins(one.expression, store, tx.grid) for one in all_))
+    empty = await claims.without_locks(tx, [rule.id for rule in named])
     return {rule.id: rule.did for rule in named if rule.id in empty} | {
         id_: did
         for id_, did, clauses in await tx.rows(SQL.short_rules)
@@ -266,9 +266,8 @@ async def _taken(db: Database, store: int, rule: int, did: int) -> Others | None
         if (more := await db.read(partial(among, ids=ids))) is None:
             return None
         taken |= more
-    empty = bool(await db.read(partial(by_clauses.without_locks, ids=[rule])))
-    claims = await by_clauses.claims(db, rule, store, collections, empty=empty)
-    return Others(taken, claims, empty)
+    empty = bool(await db.read(partial(claims.without_locks, ids=[rule])))
+    return Others(taken, await claims.of_others(db, rule, store, collections, empty=empty), empty)
 
 
 async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:

@@ -8,8 +8,7 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import DEADLINE, Database, Work
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
-from kestrel.catalogue.grid import rule_sources, stores
-from kestrel.catalogue.policy import by_clauses
+from kestrel.catalogue.grid import rule_sources, rule_stores, stores
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.stores import Store
@@ -65,7 +64,7 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
             locks=locks,
             rules=rules,
         )
-    if needing := await by_clauses.needing(tx, store.id, MOST_NAMED):
+    if needing := await rule_stores.needing(tx, store.id, MOST_NAMED):
         raise UnsupportedOperation(
             f"Without {store.name}, no stores could meet some rules, such as "
             f"{', '.join(f'{rule.uuid.hex} on {rule.name}' for rule in needing)}. Drain it with --move-rules, or "

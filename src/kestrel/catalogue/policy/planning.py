@@ -227,6 +227,8 @@ async def count(tx: Tx, subject: Subject, *, any_account: bool = False, at_leisu
     alone = grouping is Grouping.NONE
     statement = SQL.totals_of.format((SQL.by_runs if alone else SQL.by_datasets).strip().removesuffix(";"))
     runs = (RUNS, sum(unit.files for unit in units)) if alone else ()
+    if at_leisure:  # Where most links have one parent, the planner would read them all for each member.
+        await tx.execute("SET LOCAL enable_seqscan = off")
     reading = tx.rows if at_leisure else partial(rows_in_time, tx, COUNTING_TIME)
     rows = await reading(statement, did, *payer, *runs)
     return None if rows is None else [Group(*row) for row in rows]
