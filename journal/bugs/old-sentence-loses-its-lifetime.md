@@ -16,5 +16,4 @@ moved, so that no rule gains an end. A first "another" becomes "one".
 which failed without the fix. Of about 20,000 generated sentences that 0.1's parser takes, none has another lifetime after
 the migration, or is refused for it.
 
-**Not done:** 65 of them name other stores, as they have since 0.2. In those looked at, "or" joins unlike places beside another
-condition, as in "on tape in Asia or disk". Version 0.1 held both alternatives to "on tape", and so never used the second.
+**Not done:** Some of them [name other stores](old-sentence-names-other-stores.md).

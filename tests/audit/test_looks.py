@@ -182,6 +182,19 @@ async def test_no_upload_is_given_up_in_a_downtime(rig, doubts, audit, kind):
     assert await audit.sql("SELECT FROM absences") == []
 
 
+async def test_time_beside_a_bare_server_does_not_use_up_the_patience(rig, doubts, audit):
+    await doubts.state_kind("A", "xrootd-cluster")
+    await rig.set("verify.patience", "1h")
+    file = await rig.upload("f", "A")
+    set_fault(rig.sites["A"].state, "server-away")
+    for unmarked, earlier in (("", "0"), ("a/m", "2h"), ("", "0")):
+        await audit.sql(f"UPDATE stores SET marked_at = '{{a/m}}', unmarked = '{{{unmarked}}}'")
+        await audit.sql(f"UPDATE probes SET failed_at = failed_at - interval '{earlier}'")
+        await rig.db.refresh_grid()
+        with pytest.raises(Later, match="may be away"):
+            await Verifier(rig.context).probe(doubts.task("probe", "A", file), file.id)
+
+
 async def test_hours_in_which_nobody_looked_do_not_use_up_the_patience(rig, doubts, audit):
     file = await pending_on_a_server_that_is_away(rig)
     for _ in range(2):

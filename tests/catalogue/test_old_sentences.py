@@ -4,6 +4,7 @@ import json
 from datetime import timedelta
 
 import psycopg
+import pytest
 
 from kestrel.catalogue.db import migrate
 from kestrel.model.expressions import StoreIndex
@@ -85,3 +86,8 @@ async def test_words_in_the_name_of_a_place_do_not_become_a_lifetime(database_ur
 async def test_a_lifetime_of_the_second_release_stays_with_its_clause(database_url, monkeypatch):
     said = ["one at Geneva for 30 days, one at Chicago"]
     assert await reworded(database_url, monkeypatch, "0067", said) == said
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="old-sentence-names-other-stores")
+async def test_an_or_of_the_first_release_still_binds_before_other_conditions(database_url, monkeypatch):
+    assert await upgraded(database_url, monkeypatch, "0007", ["one on tape at Geneva or disk"]) == [[(1, {1})]]

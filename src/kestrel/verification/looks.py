@@ -33,6 +33,7 @@ class Looks:
         self._neighbours: dict[int, Batcher[int, bool]] = {}
         self._note_absence = batched_writes(context.db, absences.note)
         self._note_failure = batched_writes(context.db, probes.note_failures)
+        self._note_wait = batched_writes(context.db, probes.note_waits)
 
     async def fault(self, file: File, replica: Replica) -> str | None:
         """None if it is good, `MISSING` if it is gone beyond doubt, and otherwise what is wrong with it."""
@@ -57,6 +58,7 @@ class Looks:
         if patient and not replaceable:
             self._require_open(file, replica)
             if bare := store.lost_markers:
+                await self._note_wait((file.id, store.id))
                 raise Later(f"It is not found, but {min(bare)} is gone too, so a mount may be away.", delay=30)
             hidden = trust_in(store).may_hide and replica.state in DISCARDED
             unsure = hidden or not (vouched and trust_in(store).knows_absence)

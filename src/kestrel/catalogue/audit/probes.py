@@ -50,6 +50,12 @@ async def note_failures(tx: Tx, pairs: list[tuple[int, int]]) -> list[timedelta]
     return [failing[pair] for pair in pairs]
 
 
+async def note_waits(tx: Tx, pairs: list[tuple[int, int]]) -> list[None]:
+    """The time since each one's last look does not count as failing."""
+    await tx.for_all(SQL.note_waits, sorted(set(pairs)))
+    return [None] * len(pairs)
+
+
 async def times_asked(tx: Tx, pairs: list[tuple[int, int]]) -> list[int]:
     return [row[0] for row in await tx.for_all(SQL.times_asked, pairs)]
 

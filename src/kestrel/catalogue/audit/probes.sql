@@ -16,6 +16,10 @@ ON CONFLICT (store, file) DO UPDATE SET failed_at = now(),
     failing_for = p.failing_for + least(greatest(now() - p.failed_at, '0'), $3::interval)
 RETURNING file, store, failing_for;
 
+-- name: note_waits
+UPDATE probes p SET failed_at = now() FROM unnest($1::bigint[], $2::int[]) old (file, store)
+WHERE (p.store, p.file) = (old.store, old.file) AND p.store = ANY($2) AND p.file = ANY($1) AND failed_at IS NOT NULL;
+
 -- name: times_asked
 SELECT coalesce((SELECT asked FROM probes p WHERE (p.store, p.file) = (each.store, each.file)), 0)
 FROM unnest($1::bigint[], $2::int[]) each (file, store);
