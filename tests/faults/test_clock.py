@@ -91,6 +91,24 @@ def test_a_leap_ahead_confirms_no_upload_that_is_settling(start_with_clock):
     cluster.wait_until(lambda: finish(cluster.client, ticket) == "available")
 
 
+def test_a_slow_clock_that_is_put_right_ends_no_rule_and_confirms_no_upload(start_with_clock):
+    cluster, set_clock = start_with_clock()
+    cluster.cli("store", "set", "GENEVA_DISK", "--settling", "10min")
+    set_clock(-7200)
+    cluster.wait_until(lambda: cluster.sql("SELECT FROM trusted_clocks WHERE doubted_since IS NOT NULL"))
+    cluster.client.create_dataset("demo:timed")  # It waits for a hand-over that does not come.
+    cluster.client.add_rule("demo:timed", where="GENEVA_DISK", lifetime="1h")
+    put(cluster, ticket := start(cluster.client, "demo:young", b"physics", "GENEVA_DISK"), b"physics")
+    cluster.wait_until(
+        lambda: finish(cluster.client, ticket) and cluster.sql("SELECT FROM tasks WHERE job = 'archive'")
+    )
+    set_clock(0)
+    undecided = "SELECT FROM tasks WHERE job = 'archive' AND (due < now() - interval '1 hour' OR attempts > 0)"
+    cluster.wait_until(lambda: not cluster.sql(undecided))
+    assert cluster.sql("SELECT FROM replicas WHERE state = 'archiving'")
+    assert cluster.sql("SELECT FROM rules WHERE NOT ended AND expires_at - now() BETWEEN '50 min' AND '61 min'")
+
+
 OF_ANOTHER_BOOT = """
     CREATE FUNCTION elsewhen() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.boot = 'other'; RETURN NEW; END $$;
     CREATE TRIGGER elsewhen BEFORE INSERT ON trusted_clocks FOR EACH ROW EXECUTE FUNCTION elsewhen();

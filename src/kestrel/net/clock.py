@@ -15,6 +15,7 @@ TOLERANCE = 2.0  # Seconds. A machine whose clock is this close to the cluster's
 CONVINCING = 4  # Readings in a row. When the catalogue's clock leaps, the machines' votes are stale for one heartbeat.
 LEAP = 60.0  # Seconds. A larger step ahead may be a mistake, which someone will put right.
 LEAP_DOUBTED = 3600.0  # Seconds for which it ends no lifetime, grace period or upload.
+HAND_OVER = 15.0  # Seconds for which writes wait for a primary whose clock has gone back to be replaced or put right.
 _STEADY = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 
@@ -40,10 +41,33 @@ class Trust(NamedTuple):
     doubted_since: float | None = None  # When the origin leapt from that, by `steady`.
 
 
+class Skips:
+    """The stretches of time that the catalogue's clock has leapt over, as when a slow one is put right or replaced."""
+
+    def __init__(self) -> None:
+        self._origin: float | None = None  # The catalogue's time when `steady` read zero.
+        self._skipped: list[tuple[float, float]] = []
+
+    def note(self, reading: float, asked: float, answered: float) -> None:
+        before = reading - answered if self._origin is None else self._origin
+        self._origin = min(max(before, reading - answered), reading - asked)
+        self._skipped = [(start, min(end, reading)) for start, end in self._skipped if start < reading]
+        if self._origin - before > LEAP:
+            self._skipped.append((before + answered, reading))
+
+    def between(self, stamp: float, now: float) -> float:
+        skipped = self._skipped
+        if self._origin is not None and now > (expected := self._origin + steady()) + LEAP:
+            skipped = [*skipped, (expected, now)]  # No heartbeat has shown it yet.
+        return sum(max(0.0, min(end, now) - max(start, stamp)) for start, end in skipped)
+
+
 class Clock:
     def __init__(self) -> None:
         self._origin: float | None = None  # The cluster's time when `steady` read zero.
         self._contradicted = 0
+        self._skips = Skips()
+        self._behind_since: float | None = None  # When the catalogue's clock began to `lag`, by `steady`.
         self.trust: Trust | None = None
         self.saved: Trust | None = None  # What this process last left in the catalogue for those that start later.
 
@@ -65,12 +89,26 @@ class Clock:
     def leap_since(self, stamp: datetime, now: datetime) -> timedelta:
         """How much of the time between these two readings of the catalogue's clock may never have passed.
 
-        None of it if they agree with the trusted time, or are both from after the leap.
+        That is what this process saw it skip, or a leap that is still doubted, which may be from before its start.
         """
-        reached = self.surely_reached()
+        reached, seen = (
+            self.surely_reached(),
+            timedelta(seconds=self._skips.between(stamp.timestamp(), now.timestamp())),
+        )
         if not stamp <= reached < now:
-            return timedelta()
-        return now - max(stamp, reached - timedelta(seconds=LEAP))
+            return seen
+        return max(seen, now - max(stamp, reached - timedelta(seconds=LEAP)))
+
+    def lag(self, reading: datetime) -> timedelta:
+        """By how much this fresh reading of the catalogue's clock is behind the trusted time, if that is a leap."""
+        behind = self.trust.origin + steady() - reading.timestamp() if self.trust else 0.0
+        return timedelta(seconds=behind if behind > LEAP else 0.0)
+
+    def least_for_writes(self) -> float | None:
+        """What the catalogue's clock must have reached. One that stays behind may be right, so it is then let be."""
+        if not self.trust or (self._behind_since is not None and steady() - self._behind_since > HAND_OVER):
+            return None
+        return self.trust.origin + steady() - LEAP
 
     def error(self) -> float:
         """Seconds by which this machine's own clock is wrong."""
@@ -82,17 +120,26 @@ class Clock:
         if self._origin is None:
             self._origin = time.time() - steady()
             self._contradicted = CONVINCING
-        nearest = min(max(self._origin, least), most)
+        nearest, leapt = min(max(self._origin, least), most), False
         self._contradicted += 1
         if abs(nearest - self._origin) < TOLERANCE or self._contradicted >= CONVINCING:
+            leapt = abs(nearest - self._origin) > LEAP and self._contradicted == CONVINCING  # Not at the first reading.
             self._origin, self._contradicted = nearest, 0
         trusted, since = self.trust or Trust(self._origin)
         if abs(self._origin - trusted) < LEAP:
             self.trust = Trust(self._origin if self._origin > trusted + TOLERANCE else trusted)
-        elif since is None:
+        elif since is None or leapt:
             self.trust = Trust(trusted, answered)
         elif answered - since > LEAP_DOUBTED:
             self.trust = Trust(self._origin)
+
+    def note_catalogue(self, reading: datetime, asked: float, answered: float) -> None:
+        """Like `note`, for the catalogue's own clock."""
+        self._skips.note(reading.timestamp(), asked, answered)
+        if not self.lag(reading):
+            self._behind_since = None
+        elif self._behind_since is None:
+            self._behind_since = answered
 
 
 clock = Clock()

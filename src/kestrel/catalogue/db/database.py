@@ -21,6 +21,7 @@ from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 
 T = TypeVar("T")
 Work = Callable[[Tx], Awaitable[T]]
@@ -37,6 +38,9 @@ PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM 
 UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
+# What a clock that is behind stamps would end early once it is put right. The error is one of the conflicts.
+ON_TIME = """DO $$ BEGIN IF least(now(), clock_timestamp()) < to_timestamp({:f})
+    THEN RAISE serialization_failure USING MESSAGE = 'its clock has gone back'; END IF; END $$"""
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
 LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for another is not taken for too much work.
 
@@ -156,6 +160,7 @@ class Database:
         committing = False
         reset = "; RESET transaction_timeout" if long else ""
         deadline = LONG_DEADLINE if long else DEADLINE
+        on_time = ON_TIME.format(least) if (least := clock.least_for_writes()) else ""
         try:
             async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
                 await self._begin(
@@ -166,7 +171,7 @@ class Database:
                     result = await work(tx)
                     await tx.flush()
                     committing = True
-                    await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
+                    await connection.execute(f"{on_time}; {tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
                 except (KestrelError, *CONFLICTS) as refusal:
                     committing = False
                     await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")

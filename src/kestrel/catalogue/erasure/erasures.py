@@ -81,7 +81,7 @@ async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author:
     """The erasure begins that long from now, or never. One that has begun is undone."""
     rules.check_lifetime(lifetime)
     await _undo(tx, entry, author)
-    if lifetime is not None:
+    if (lifetime := await tx.stretched(lifetime)) is not None:
         await _schedule(tx, entry, author, Cause.LIFETIME, lifetime)
 
 

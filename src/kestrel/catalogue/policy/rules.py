@@ -233,7 +233,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             *columns_of(request.terms),
             None if plan.stores is None else array_text(plan.stores),
             request.subscription,
-            request.lifetime,
+            await tx.stretched(request.lifetime),
             request.erases and request.account in (target.owner, target.scope_owner),
             request.by_upload,
             rule_ids.digest(request),
@@ -310,6 +310,7 @@ async def set_lifetime(
     if lifetime == timedelta(0):  # Rucio's scripts remove rules this way, and a removal cancels the erasure.
         erases = bool(erases)
         tx.wakes.add(EXPIRY_QUEUE)
+    lifetime = await tx.stretched(lifetime)
     expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases, author.account, author.person)
     detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
@@ -317,7 +318,7 @@ async def set_lifetime(
 
 async def set_clause_lifetimes(tx: Tx, id_: int, lifetimes: ClauseLifetimes) -> None:
     """For a taken rule. They are counted from now."""
-    await tx.execute(SQL.set_clause_ends, id_, lifetimes)
+    await tx.execute(SQL.set_clause_ends, id_, lifetimes and [await tx.stretched(one) for one in lifetimes])
 
 
 async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = None) -> None:

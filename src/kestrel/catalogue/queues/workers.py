@@ -45,7 +45,8 @@ async def beat(
     [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
         SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}
     )
-    clock.note(now.timestamp() + median_skew(skews), asked, steady())
+    clock.note(now.timestamp() + median_skew(skews), asked, answered := steady())
+    clock.note_catalogue(now, asked, answered)
     if (trust := clock.trust) and trust != clock.saved:
         await tx.execute(SQL.save_trust, boot(), *trust)
         clock.saved = trust
