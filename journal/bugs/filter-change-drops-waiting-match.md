@@ -7,7 +7,7 @@
 **Cause.** [A match is tried against a new filter](narrowed-filter-still-makes-rules.md), and that saw only today's metadata. Nor did a waiting match note that the new filter had taken it too.
 
 **Fix.** While it waits, a match remembers the values of the filter's keys each time that it was taken. It stands if the new filter takes any of those, or the collection as it is.
-One from an earlier release remembers nothing, so only its name, scope, owner and type can leave it out.
+One from an earlier release [remembers nothing](narrowed-filter-ignored-after-upgrade.md).
 
 **Cost.** A column. The latest 20 sets of values are kept. A key that only the new filter has is judged by today's value.
 

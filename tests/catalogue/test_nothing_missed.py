@@ -10,7 +10,7 @@ from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.lifecycle.collections import NewCollection
-from kestrel.catalogue.policy import subscriptions
+from kestrel.catalogue.policy import matching, subscriptions
 from kestrel.catalogue.views import history
 from kestrel.model.files import DidKind
 from kestrel.model.subscriptions import Template
@@ -27,15 +27,15 @@ async def test_the_first_subscription_sees_a_dataset_that_was_being_made(rig):
     assert list(await ruled(rig)) == ["raw1"]
 
 
-@pytest.mark.parametrize(("change", "kept"), [("active = false", 1), ("expires_at = now()", 0)])
-async def test_matches_wait_while_their_subscription_is_inactive(rig, change, kept):
+@pytest.mark.parametrize("change", ["active = false", "expires_at = now()"])
+async def test_matches_wait_while_their_subscription_is_inactive(rig, change):
     await rig.set_quota("B", 1)
     await subscribe(rig)
     await rig.create("raw1")
     await rig.upload("f", "A", dataset="raw1")
     assert await ruled(rig) == {}
     await rig.set_quota("B", 7)
-    for state, rules in ((change, 0), ("active = true, expires_at = NULL", kept)):
+    for state, rules in ((change, 0), ("active = true, expires_at = NULL", 1)):
         await sql(rig, f"UPDATE subscriptions SET {state}")
         await sql(rig, "UPDATE matches SET due = now()")
         assert len(await ruled(rig)) == rules
@@ -212,6 +212,13 @@ async def waiting_for_quota(rig, **fields):
     await rig.upload("f", "A", dataset="raw1")
 
 
+async def upgrade(rig):
+    """The matches are as the migrations leave those of 0.2."""
+    await sql(rig, "UPDATE matches SET taken_as = DEFAULT")
+    [script] = [one.read_text() for one in MIGRATIONS if one.stem == "0360_matches_of_unknown_metadata"]
+    await sql(rig, script)
+
+
 async def with_quota(rig):
     await rig.set_quota("B", 100)
     await sql(rig, "UPDATE matches SET due = now() WHERE due IS NOT NULL")
@@ -258,7 +265,7 @@ async def test_a_match_of_the_last_release_is_not_dropped_for_metadata_that_it_d
     for stage in ("valid", "published"):
         await describe(rig, stage=stage)
     assert await ruled(rig) == {}
-    await sql(rig, "UPDATE matches SET taken_as = DEFAULT")
+    await upgrade(rig)
     await update(rig, filter={"stage": "valid", "pattern": pattern})
     assert await with_quota(rig) == ["B"] * kept
 
@@ -272,3 +279,73 @@ async def test_a_match_that_was_dropped_half_served_gets_the_rest_when_it_matche
     await update(rig, filter={"pattern": "raw"})
     await describe(rig, stage="raw")
     assert await with_quota(rig) == ["C", "B"]
+
+
+@pytest.mark.parametrize("again", ["described", "applied"])
+async def test_a_filter_that_is_narrowed_during_apply_brings_no_removed_rule_back(rig, again):
+    await subscribe(rig)
+    await rig.create("raw1")
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await sql(rig, "UPDATE matches SET made = '{}'")  # As 0.2 left it.
+    await update(rig, rules=[Template("one copy at B"), Template("one copy at C")], retroactive=True)
+    await rig.db.run(matching.match_existing)
+    await update(rig, filter={"pattern": "raw9"})
+    assert await rules_of(rig) == []
+    await update(rig, filter={"pattern": "raw"}, retroactive=again == "applied")
+    if again == "described":
+        await describe(rig, stage="raw")
+    assert await rules_of(rig) == [("C", False)]
+
+
+async def test_a_subscription_that_expired_and_is_extended_brings_no_removed_rule_back(rig):
+    await waiting_for_quota(rig, rules=[Template(copies=1, rse_expression=store) for store in "BC"])
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await sql(rig, "UPDATE subscriptions SET expires_at = now()")
+    assert await with_quota(rig) == []
+    await update(rig, lifetime=timedelta(days=1))
+    await describe(rig, stage="raw")
+    assert await with_quota(rig) == ["B"]
+
+
+TOO_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="new-filter-key-sees-only-today")
+
+
+@pytest.mark.parametrize("tried_between", [True, pytest.param(False, marks=TOO_LATE)])
+async def test_a_waiting_match_remembers_the_value_of_a_key_that_the_filter_gained(rig, tried_between):
+    await waiting_for_quota(rig)
+    await describe(rig, stage="valid")
+    assert await ruled(rig) == {}
+    await update(rig, filter={"pattern": "raw", "stage": "valid"})
+    if tried_between:
+        await sql(rig, "UPDATE matches SET due = now()")
+        assert await ruled(rig) == {}
+    await describe(rig, stage="published")
+    await update(rig, filter={"pattern": "raw|reco", "stage": "valid"})
+    assert await with_quota(rig) == ["B"]
+
+
+UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="narrowed-filter-ignored-after-upgrade")
+
+
+@pytest.mark.parametrize(
+    ("old", "stream", "kept"),
+    [({}, "muon", True), ({}, "test", False), pytest.param({"stream": ".*"}, "test", False, marks=UNRECORDED)],
+)
+async def test_a_filter_that_is_narrowed_by_metadata_drops_a_match_of_the_last_release(rig, old, stream, kept):
+    await waiting_for_quota(rig, filter={"pattern": "raw"} | old)
+    await describe(rig, stream=stream)
+    assert await ruled(rig) == {}
+    await upgrade(rig)
+    await update(rig, filter={"pattern": "raw", "stream": "muon"})
+    assert await with_quota(rig) == ["B"] * kept
+
+
+async def test_what_the_last_release_did_not_record_stays_unknown_when_it_matches_again(rig):
+    await waiting_for_quota(rig, filter={"stage": ["valid", "checked"]})
+    await describe(rig, stage="valid")
+    assert await ruled(rig) == {}
+    await upgrade(rig)
+    await describe(rig, stage="checked")
+    assert await ruled(rig) == {}
+    await update(rig, filter={"stage": "valid"})
+    assert await with_quota(rig) == ["B"]

@@ -2,5 +2,5 @@
 -- the key was not set. Earlier releases kept none.
 ALTER TABLE matches ADD taken_as jsonb[] NOT NULL DEFAULT '{}';
 
--- A new filter left it out when only some of its rules were made.
+-- A new filter left it out while it waited.
 ALTER TABLE matches ADD dropped boolean NOT NULL DEFAULT false;

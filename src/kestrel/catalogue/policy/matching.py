@@ -3,7 +3,7 @@
 A collection is queued in the transaction that makes it or changes its metadata, also while there is no subscription,
 since the first may be committing. It is matched with its metadata of then, and of now. The evaluator turns that into a
 match, and the match into rules, so no crash loses one. The rules of a match that are refused are tried again, and so
-are those of a subscription that is inactive.
+are those of a subscription that is inactive or has expired. A match is never deleted: it knows which rules were given.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import subscriptions, twins
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError, Lengthy
-from kestrel.model.filters import OWN_KEYS, Candidate, Filter, Matcher
+from kestrel.model.filters import Candidate, Filter, Matcher
 from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
 from kestrel.model.sentences import Sentence
@@ -40,6 +40,7 @@ EXISTING_BEHIND = 600.0
 
 Match = tuple[int, int]  # A subscription and a collection.
 Offer = tuple[int, int | None]  # A collection, and its row in the queue.
+Note = dict[str, list[object] | None]  # One of a match's `taken_as`. By key: its value, none if unset, None if unknown.
 
 
 async def has_work(tx: Tx) -> bool:
@@ -79,7 +80,7 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
             due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
             in_time = (id_ for id_ in due if live[id_]["active"] or since[offer] <= live[id_]["active_until"])
             for id_ in in_time:
-                matches[id_, did].insert(0, note := _note(candidate, matcher.keys_of[id_]))
+                matches[id_, did].insert(0, note := json.dumps(_note(candidate, matcher.keys_of[id_])))
                 noted += len(note)
         if len(matches) >= MOST_MATCHES or noted >= MOST_NOTED:
             break
@@ -112,7 +113,7 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
         seen += 1
         if any(map(matcher.matching, states)):
-            matched[did] = f"[{_note(states[0], matcher.metadata_keys)}]"
+            matched[did] = json.dumps([_note(states[0], matcher.metadata_keys)])
     digests = list(map(subscription.digest, subscription.rules))
     await tx.execute(SQL.reopen, row["id"], list(matched), digests, EXISTING_BEHIND)
     await tx.for_all(
@@ -124,24 +125,31 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     return True
 
 
-def _note(candidate: Candidate, keys: Iterable[str]) -> str:
-    """One of a match's `taken_as`."""
-    return json.dumps({key: [candidate.metadata[key]] if key in candidate.metadata else [] for key in keys})
-
-
-def _as_noted(candidate: Candidate, note: Mapping[str, list[object]]) -> Candidate:
-    others = {key: value for key, value in candidate.metadata.items() if key not in note}
-    return candidate._replace(metadata=others | {key: value for key in note for value in note[key]})
+def _note(candidate: Candidate, keys: Iterable[str]) -> Note:
+    return {key: [candidate.metadata[key]] if key in candidate.metadata else [] for key in keys}
 
 
 async def _taken_by(tx: Tx, subscription: Subscription, ids: Sequence[int]) -> dict[int, bool]:
-    """Whether it takes each of its waiting matches, as that is or as it was taken. For as many as there is time."""
-    matcher, verdicts = _matcher_of(subscription.filter), {}
-    but_metadata = _matcher_of({key: value for key, value in subscription.filter.items() if key in OWN_KEYS})
+    """Whether it takes each of its waiting matches, as that is or as it was taken. For as many as there is time.
+
+    One that stands is matched again, so that it remembers the values of the keys that the filter has gained.
+    """
+
+    @cache
+    def without(*unknown: str) -> Matcher:
+        return _matcher_of({key: value for key, value in subscription.filter.items() if key not in unknown})
+
+    def takes(candidate: Candidate, note: Note) -> bool:
+        then = candidate._replace(metadata={key: value for key in note for value in note[key] or ()})
+        return bool(without(*(key for key in note if note[key] is None)).matching(then))
+
+    matcher, verdicts = without(), {}
     async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
-        notes = await tx.value(SQL.taken_as, subscription.id, did)
-        states += [_as_noted(now, note) for now in states for note in notes]
-        verdicts[did] = any(map((matcher if notes else but_metadata).matching, states))
+        notes: list[Note] = [{}, *await tx.value(SQL.taken_as, subscription.id, did)]  # The first leaves it as it is.
+        ways = ((now, _note(now, matcher.metadata_keys) | note) for now in states for note in notes)
+        if taken_as := [note for now, note in ways if takes(now, note)]:
+            await tx.for_all(SQL.match, [(subscription.id, did, 0, subscription.filter_version, json.dumps(taken_as))])
+        verdicts[did] = bool(taken_as)
     return verdicts
 
 
@@ -172,9 +180,7 @@ async def _still_taken(tx: Tx, live: Mapping[int, Subscription], versions: Mappi
         else:
             verdicts[id_, did] = True
     for id_, ids in stale.items():
-        seen = await _taken_by(tx, live[id_], ids)
-        await tx.execute(SQL.note_filter, id_, [did for did in seen if seen[did]], live[id_].filter_version)
-        verdicts |= {(id_, did): taken for did, taken in seen.items()}
+        verdicts |= {(id_, did): taken for did, taken in (await _taken_by(tx, live[id_], ids)).items()}
     return verdicts
 
 
@@ -191,12 +197,8 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
         return live[id_].meaning(live[id_].rules[position], tx.grid, now)
 
-    errors: dict[Match, str] = {}
-    others = {row[0] for row in due} - live.keys()
-    inactive = set(await tx.column(SQL.unexpired, others) if others else ())
-    errors |= {(row[0], row[1]): "The subscription is inactive." for row in due if row[0] in inactive}
-    made = {(row[0], row[1]): set[int](row[-1]) for row in due if row[0] in live or row[0] in inactive}
-    made = {match: digests for match, digests in made.items() if digests or standing[match]}
+    errors = {(row[0], row[1]): "The subscription is inactive or has expired." for row in due if row[0] not in live}
+    made = {(row[0], row[1]): set[int](row[-1]) for row in due}
     requests: list[tuple[Match, int, RuleRequest]] = []
     served = sorted((row for row in due if row[0] in live and standing[row[:2]]), key=lambda row: live[row[0]].priority)
     for id_, did, scope, name, stated, _ in served:
@@ -242,5 +244,4 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
         SQL.conclude,
         ((*one, errors.get(one), array_text(made[one]), not standing[one]) for one in made.keys() - lengthy),
     )
-    await tx.for_all(SQL.forget, ((row[0], row[1]) for row in due if (row[0], row[1]) not in made))
     return len(taken) == APPLIED_AT_ONCE

@@ -9,9 +9,6 @@ WHERE (active OR active_until >= $1) AND coalesce(expires_at > now(), true) ORDE
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
 
--- name: unexpired
-SELECT id FROM subscriptions WHERE id = ANY($1::bigint[]) AND coalesce(expires_at > now(), true);
-
 -- name: take_offered
 SELECT did, id, anew, since FROM unmatched WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 
@@ -48,7 +45,7 @@ SELECT taken_as FROM matches WHERE (subscription, did) = ($1, $2);
 -- name: reopen
 -- Version 0.2 forgot what a finished match had made. The history has those that were removed or changed since.
 UPDATE matches m SET due = coalesce(due, now()), turn = now() + make_interval(secs => $4),
-    stated = CASE WHEN due IS NOT NULL OR made <> '{}' THEN stated ELSE ARRAY(
+    stated = CASE WHEN due IS NOT NULL OR dropped OR made <> '{}' THEN stated ELSE ARRAY(
         SELECT substring(detail FROM '^(.*) for ') FROM events_of(m.did) e
         WHERE kind = 'rule.added' AND actor = 'subscription ' || (SELECT name FROM subscriptions WHERE id = $1)
             AND (NOT EXISTS (SELECT FROM rules WHERE uuid = e.rule AND NOT ended)
@@ -78,17 +75,11 @@ JOIN dids d ON d.id = m.did;
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
     taken_as = CASE WHEN new.error IS NULL THEN '{}' ELSE taken_as END,
-    stated = CASE WHEN new.error IS NULL THEN '{}' ELSE stated END,
+    stated = CASE WHEN new.error IS NULL AND NOT new.dropped THEN '{}' ELSE stated END,
     due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
     turn = now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
 
--- name: note_filter
-UPDATE matches SET filter_version = $3 WHERE subscription = $1 AND did = ANY($2::bigint[]);
-
 -- name: note_made
 UPDATE matches SET made = $3 WHERE (subscription, did) = ($1, $2);
-
--- name: forget
-DELETE FROM matches WHERE (subscription, did) IN (SELECT * FROM unnest($1::bigint[], $2::bigint[]));
