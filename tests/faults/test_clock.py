@@ -1,9 +1,12 @@
 """The catalogue's clock is two hours ahead for a while, and is then put right."""
 
 import shutil
+import time
 
 import pytest
 
+from kestrel.catalogue.queues.workers import BEAT
+from kestrel.net.clock import CONVINCING
 from tests.faults import clocks
 from tests.scenarios.test_payers import finish, put, start
 
@@ -103,6 +106,9 @@ def test_a_slow_clock_that_is_put_right_ends_no_rule_and_confirms_no_upload(star
         lambda: finish(cluster.client, ticket) and cluster.sql("SELECT FROM tasks WHERE job = 'archive'")
     )
     set_clock(0)
+    # A look before the verifier believes the step is put off for that alone, so another is asked for.
+    time.sleep(2 * CONVINCING * BEAT)
+    cluster.sql("UPDATE tasks SET due = now() - interval '2 hours' WHERE job = 'archive'")
     undecided = "SELECT FROM tasks WHERE job = 'archive' AND (due < now() - interval '1 hour' OR attempts > 0)"
     cluster.wait_until(lambda: not cluster.sql(undecided))
     assert cluster.sql("SELECT FROM replicas WHERE state = 'archiving'")
