@@ -8,7 +8,7 @@
 
 **Fix.** Both parts end in the ordinary failover to the named standby, so neither needs a new argument for safety.
 - A primary whose synchronous standby has gone gives up its name only once the other follower has replied since. It writes a little WAL to prompt that.
-- The named standby's watchdog says through etcd, twice a second, that it reaches the third node but not the primary, and that neither is fed. A primary whose own server answers steps out when that has been renewed for 2 s. It needs no report of its own from either.
+- The named standby's watchdog says through etcd, twice a second, that it and the third node [reach each other](steps-out-for-pair-that-cannot-commit.md), that it cannot reach the primary, and that neither is fed. A primary whose own server answers steps out when that has been renewed for 2 s. It needs no report of its own from either.
 
 **Cost.** The change to the other standby waits for one reply, which a sound one gives within about 0.2 s. Writes stopped for 10.5 s in the first form, and 15.6 s in the second.
 

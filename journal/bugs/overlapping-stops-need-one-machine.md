@@ -11,7 +11,7 @@ The wait was also skipped if the machine was not yet ready, or if etcd gave no a
 **Fix.** The wait, in `launcher/ha/leaving.py`, comes after the services have stopped, whatever ends the supervisor. A machine notes in etcd that it is leaving, and goes once those that noted so earlier neither vote nor are named, and two nodes that run are named.
 A note holds until the node's next start. The wait ends early only if fewer than two etcd members answer at their peer ports, or no catalogue has been founded. While two servers run, it lasts up to 60 s.
 
-**Cost.** Machines that are stopped at the same moment now stop in turn, with one failover. A stop while no standby can be named takes up to 60 s.
+**Cost.** Machines that are stopped at the same moment now stop in turn, [the third node first](joint-stop-needs-one-machine.md). A stop while no standby can be named takes up to 60 s.
 
 **Test.** `test_any_two_machines_are_enough_after_stops_that_overlap` in `tests/launcher/test_deploy.py`, and `tests/unit/test_stopping_in_turn.py`. The find's script showed the bug at its first gap before, and at none of its four after.
 

@@ -205,7 +205,7 @@ def test_any_two_machines_are_enough_after_stops_that_overlap(tmp_path):
             member = Roster.load(second.directory).entries[f"{order[1]}-etcd"].find()
             nodes.note(f"leaving/{order[0]}", b"")  # As if it had found all settled, and were slow to go.
             later.terminate()
-            assert not wait_until_gone([member], 4), "it did not wait for its turn"
+            assert not wait_until_gone([member], 6), "it did not wait for its turn"
             slow.terminate()
             last.stop()
             wait_until_gone([slow, later])

@@ -103,12 +103,13 @@ def test_a_primary_hands_over_if_its_wal_reaches_neither_standby(standby, spare,
 
 
 def test_a_standby_complains_only_if_the_fault_is_not_its_own():
-    unfed = node()._replace(replicating=False, has_room=True)
+    unfed = node()._replace(replicating=False, has_room=True, reaches_successor=True)
     assert has_cause_to_complain(None, unfed, unfed)
     assert not has_cause_to_complain(node(), unfed, unfed)
     for flawed in (None, unfed._replace(replicating=True), unfed._replace(quick_disk=False)):
         assert not has_cause_to_complain(None, unfed, flawed) and not has_cause_to_complain(None, flawed, unfed)
     assert not has_cause_to_complain(None, unfed._replace(has_room=False), unfed)
+    assert not has_cause_to_complain(None, unfed, unfed._replace(reaches_successor=False))
 
 
 def test_a_complaint_counts_only_while_it_is_renewed():

@@ -43,6 +43,7 @@ async def looks_taken(monkeypatch, views, voting, running):
     """Each takes 5 s."""
     consensus = AsyncMock(**{"view.side_effect": views})
     monkeypatch.setattr(leaving, "Consensus", lambda *_: consensus)
+    monkeypatch.setattr(leaving, "_defers", AsyncMock(return_value=False))
     monkeypatch.setattr(leaving, "_look", AsyncMock(return_value=(set(voting), set(running))))
     monkeypatch.setattr(leaving, "time", SimpleNamespace(monotonic=lambda: 5 * consensus.view.call_count))
     await leaving.wait_for_turn(SimpleNamespace(name="b", group=[], session=nullcontext))
@@ -58,6 +59,36 @@ async def test_it_waits_longer_while_there_is_a_standby_to_name(monkeypatch):
     slow = [view("b", None)] * 6 + [view("b", "c")]
     assert await looks_taken(monkeypatch, slow, "bc", "bc") == 7
     assert await looks_taken(monkeypatch, slow, "bc", "b") == 4
+
+
+@pytest.mark.parametrize(
+    ("name", "received", "third_goes_at", "speaks_at"),
+    [("c", 0, 99, 0), ("a", 9, 99, 2), ("b", 9, 1, 1), ("a", 8, 7, 7), ("b", 8, 7, 7), ("b", 8, 99, 16)],
+)
+async def test_a_named_node_leaves_the_first_turn_to_the_third_and_for_longer_if_that_lags(
+    monkeypatch, name, received, third_goes_at, speaks_at
+):
+    clock = SimpleNamespace(now=0)
+
+    async def seen():
+        return view("a", "b", members_a=1, members_b=1, members_c=1, leaving_c=2 * (clock.now >= third_goes_at))
+
+    async def tick(_):
+        clock.now += 1
+
+    async def status(_, address, *__):
+        xlog = {"a": {"location": 9}, "b": {"received_location": 9}, "c": {"received_location": received}}
+        return {"replication_state": "streaming", "xlog": xlog[address.name]}
+
+    consensus = AsyncMock(**{"view.side_effect": seen})
+    monkeypatch.setattr(leaving, "Consensus", lambda *_: consensus)
+    monkeypatch.setattr(leaving, "_look", AsyncMock(return_value=(set("ab"), set("ab"))))  # The third is slow.
+    monkeypatch.setattr(leaving, "ask_patroni", status)
+    monkeypatch.setattr(leaving, "asyncio", SimpleNamespace(sleep=tick))
+    monkeypatch.setattr(leaving, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    group = [SimpleNamespace(name=each) for each in "abc"]
+    await leaving.wait_for_turn(SimpleNamespace(name=name, group=group, session=nullcontext))
+    assert (clock.now, consensus.note.call_count) == (speaks_at, 1)
 
 
 async def test_the_wait_comes_after_the_services_have_stopped_even_if_the_start_failed(tmp_path):

@@ -95,6 +95,7 @@ class NodeReport(NamedTuple):
     vouches: bool = False  # Its watchdog reaches all three nodes, and their disks are quick.
     position: int = 0  # The end of the WAL on its disk.
     unfed: int = 0  # The reports in a row in which that has not moved, although the asker had more.
+    reaches_successor: bool = False  # Its watchdog reaches the synchronous standby, so its server could follow that.
 
 
 def can_carry_on(others: Sequence[NodeReport | None]) -> bool:
@@ -104,8 +105,11 @@ def can_carry_on(others: Sequence[NodeReport | None]) -> bool:
 
 
 def has_cause_to_complain(primary: NodeReport | None, own: NodeReport | None, spare: NodeReport | None) -> bool:
-    """For the synchronous standby. If it cannot reach the spare either, or that is fed, the fault may be its own."""
-    if primary or not own or not spare:
+    """For the synchronous standby. If it cannot reach the spare either, or that is fed, the fault may be its own.
+
+    If the spare cannot reach it, the two could commit nothing.
+    """
+    if primary or not own or not spare or not spare.reaches_successor:
         return False
     return own.has_room and all(each.quick_disk and not each.replicating for each in (own, spare))
 

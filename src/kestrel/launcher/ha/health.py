@@ -25,7 +25,7 @@ async def wait_until_redundant(node: Node, among: Collection[str]) -> View:
                     and all(
                         status.get("role") == "primary"
                         if name == view.leader
-                        else _is_in_step(status, goal or written or 0)
+                        else is_in_step(status, goal or written or 0)
                         for name, status in statuses.items()
                     )
                 ):
@@ -33,6 +33,6 @@ async def wait_until_redundant(node: Node, among: Collection[str]) -> View:
             await asyncio.sleep(0.2)
 
 
-def _is_in_step(status: Mapping[str, Any], goal: int) -> bool:
+def is_in_step(status: Mapping[str, Any], goal: int) -> bool:
     """One that streams may still be gigabytes behind, and commits would wait for all of that."""
     return status.get("replication_state") == "streaming" and (status["xlog"].get("received_location") or 0) >= goal

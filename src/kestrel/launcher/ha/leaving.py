@@ -2,6 +2,7 @@
 
 For some seconds after a machine has stopped, only one node may lead. If etcd lost its majority then, that would stay
 so. So the machines stop in the order in which they said that they would, each once two nodes that run are named.
+A named node is slow to say so. If the third goes first, no name has to change, and it need not be fit to take one.
 """
 
 import asyncio
@@ -12,10 +13,12 @@ from contextlib import suppress
 import aiohttp
 
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
+from kestrel.launcher.ha.health import is_in_step
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
 
 log = logging.getLogger(__name__)
 
+_HEAD_START = 2  # Seconds, for a third node that is in step.
 _PATIENCE = 15  # Seconds, unless two servers run, of which one may yet be named.
 _LONG_PATIENCE = 60
 
@@ -30,9 +33,10 @@ async def wait_for_turn(node: Node) -> None:
             if len(voting) < 2:  # Etcd has no majority. In an election it is silent too, but not for good.
                 return
             with suppress(Unanswered):
-                said = said or bool(await consensus.note(f"leaving/{node.name}", b""))
+                if not said and not await _defers(node, session, consensus, time.monotonic() - began):
+                    said = bool(await consensus.note(f"leaving/{node.name}", b""))
                 view = await consensus.view()
-                if not view.system or is_turn_of(node.name, view, voting, running):
+                if not view.system or (said and is_turn_of(node.name, view, voting, running)):
                     return
             if time.monotonic() - began > (_LONG_PATIENCE if len(running) > 1 else _PATIENCE):
                 log.warning(
@@ -43,13 +47,36 @@ async def wait_for_turn(node: Node) -> None:
 
 
 def is_turn_of(name: str, view: View, voting: set[str], running: set[str]) -> bool:
-    """Etcd goes on naming a node for a moment after it has gone. A node's word holds until its next start."""
-    named, revisions = {view.leader, view.synchronous}, view.revisions
-    own = revisions.get(f"leaving/{name}", 0)
-    ahead = any(
-        revisions.get(f"starts/{other}", 0) < revisions.get(f"leaving/{other}", 0) < own for other in voting | named
-    )
+    """Etcd goes on naming a node for a moment after it has gone."""
+    named, own = {view.leader, view.synchronous}, view.revisions.get(f"leaving/{name}", 0)
+    ahead = any(0 < _said_at(other, view) < own for other in voting | named)
     return not ahead and view.leader == view.last_primary and named <= running
+
+
+def _said_at(name: str | None, view: View) -> int:
+    """A node's word holds until its next start."""
+    revision = view.revisions.get(f"leaving/{name}", 0)
+    return revision if revision > view.revisions.get(f"starts/{name}", 0) else 0
+
+
+async def _defers(node: Node, session: aiohttp.ClientSession, consensus: Consensus, waited: float) -> bool:
+    """Whether to leave the first turn to the third node, in case that is about to stop too.
+
+    Etcd tells whether it is there. One that lags may have too busy a link to answer.
+    """
+    view = await consensus.view()
+    all_stay = all(f"members/{each.name}" in view.revisions and not _said_at(each.name, view) for each in node.group)
+    named = {view.leader, view.synchronous}
+    if node.name not in named or not all_stay or waited > _PATIENCE:
+        return False
+    if waited < _HEAD_START:
+        return True
+    statuses = {  # The primary's first, since it moves on.
+        each.name: await ask_patroni(session, each, "GET", "patroni")
+        for each in sorted(node.group, key=lambda each: each.name != view.leader)
+    }
+    goal = statuses.get(view.leader or "", {}).get("xlog", {}).get("location", 0)
+    return not all(is_in_step(status, goal) for name, status in statuses.items() if name not in named)
 
 
 async def _look(node: Node, session: aiohttp.ClientSession) -> tuple[set[str], set[str]]:

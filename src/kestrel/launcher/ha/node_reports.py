@@ -14,7 +14,8 @@ from kestrel.model.node import ROLES
 _EVERY = 0.5
 _PATIENCE = 2.0
 # A watchdog tells the others of its disk through the name of its connection to its own server.
-_NAME, _QUICK, _VOUCHES, _ROOMY = "watchdog", ", quick disk", ", as all have", ", with room"
+# PostgreSQL keeps 63 bytes of it.
+_NAME, _QUICK, _VOUCHES, _FOLLOWS, _ROOMY = "watchdog", ", quick disk", ", as all have", ", can follow", ", with room"
 _REPORT = f"""SELECT coalesce(bool_or(application_name LIKE '{_NAME}{_QUICK}%'), false),
     NOT pg_is_in_recovery() OR EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
     extract(epoch FROM now())::float8,
@@ -24,14 +25,15 @@ _REPORT = f"""SELECT coalesce(bool_or(application_name LIKE '{_NAME}{_QUICK}%'),
     ), '{{}}'),
     coalesce(bool_or(application_name LIKE '{_NAME}%{_ROOMY}'), false),
     coalesce(bool_or(application_name LIKE '{_NAME}%{_VOUCHES}%'), false),
+    coalesce(bool_or(application_name LIKE '{_NAME}%{_FOLLOWS}%'), false),
     coalesce(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() ELSE pg_current_wal_flush_lsn() END, '0/0'),
     set_config('application_name', $2, false)
     FROM pg_stat_activity"""
 
 
 class NodeReports:
-    def __init__(self, node: Node, quick_disk: Callable[[], bool]) -> None:
-        self._node, self._quick_disk = node, quick_disk
+    def __init__(self, node: Node, quick_disk: Callable[[], bool], successor: Callable[[], str | None]) -> None:
+        self._node, self._quick_disk, self._successor = node, quick_disk, successor
         self.latest: dict[str, NodeReport] = {}  # Of the nodes that answer.
 
     async def run(self) -> None:
@@ -54,9 +56,10 @@ class NodeReports:
         name = _NAME
         if address == self._node.address:
             all_quick = sum(each.quick_disk for each in self.latest.values()) == len(self._node.group)
-            name += _QUICK * self._quick_disk() + _VOUCHES * all_quick + _ROOMY * (not self._node.disk_is_full)
+            name += _QUICK * self._quick_disk() + _VOUCHES * all_quick
+            name += _FOLLOWS * (self._successor() in self.latest) + _ROOMY * (not self._node.disk_is_full)
         own = self.latest.get(self._node.name)
         [row] = await connection.fetch(_REPORT, ROLES, name, timeout=_PATIENCE)
-        quick, replicating, now, callers, room, vouches, position, _ = row
+        quick, replicating, now, callers, room, vouches, follows, position, _ = row
         unfed = count_unfed(self.latest.get(address.name), position, own)
-        return NodeReport(quick, replicating, now - time.time(), callers, room, vouches, position, unfed)
+        return NodeReport(quick, replicating, now - time.time(), callers, room, vouches, position, unfed, follows)

@@ -58,7 +58,7 @@ class SteppingOut:
         self._node, self._consensus, self._view = node, consensus, view
         self._patience = max(_SECOND, int(patience.total_seconds() / BEAT))
         self._probe, self._disk = DiskProbe(node.data), DiskTrend(self._patience)
-        self.reports = NodeReports(node, lambda: self._disk.quick)
+        self.reports = NodeReports(node, lambda: self._disk.quick, lambda: view().synchronous)
         self._processes: dict[str, psutil.Process | None] = {}
         self._beats = 0
         self._replicating_at = -math.inf  # Both others. A sick primary may have stopped feeding them by now.
@@ -164,8 +164,10 @@ class SteppingOut:
 
     async def _rest(self, beats: int) -> None:
         """It is cut short if the other two do not manage, and at once if they fail later and our disk is of use."""
-        well, missed, settled = 0, 0, False
+        well, missed, settled, began = 0, 0, False, self._beats
         while well < beats and missed < (_SECOND if settled and well else _FAILOVER):
             managing = await self._beat() and self._view().leader not in (None, self._node.name)
             settled, missed = settled or managing, 0 if managing else missed + 1
             well = well + 1 if self._disk.quick else 0
+            if self._beats - max(began, self._replicating_at) >= _FAILOVER:  # One may lead, but it commits nothing.
+                return
