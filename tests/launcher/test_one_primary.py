@@ -1,17 +1,23 @@
 """A restore or a dump keeps to one server of a replicated catalogue, and ends if that is deposed."""
 
 import asyncio
+from contextlib import suppress
 from urllib.parse import urlsplit
 
+import asyncpg
+import psutil
 import pytest
 
 from kestrel.catalogue.db import primary
 from kestrel.catalogue.db.primary import Server, servers_in
-from kestrel.launcher import backup, restore
-from kestrel.launcher.errors import LaunchError
+from kestrel.catalogue.restoring import reprieves
+from kestrel.launcher import backup, comparison, restore, tools
 from kestrel.launcher.plan import Plan
+from kestrel.launcher.postgres import connected
+from kestrel.model.errors import ServiceUnavailable
 
 GONE = Server("127.0.0.1", 1)
+WATCH = primary.Lookout._watch
 
 
 @pytest.fixture
@@ -55,7 +61,7 @@ async def test_a_failover_ends_a_dump_or_a_restore_that_waits_for_its_server(
         lambda: restore.swap_in(plan, cluster.directory, tmp_path / "dump", restore.Circumstances()),
         lambda: backup.back_up(plan.catalogue.url(cluster.directory), tmp_path / "another"),
     ):
-        with pytest.raises(LaunchError, match="another primary"):
+        with pytest.raises(ServiceUnavailable, match="another primary"):
             await asyncio.wait_for(work(), 60)
         timelines[GONE] = "1"
     assert not list(tmp_path.glob("another*"))
@@ -76,3 +82,59 @@ async def test_no_part_of_a_restore_turns_to_a_deposed_primary(cluster, plan, tm
     monkeypatch.setattr(restore, "_load", loaded)
     retired, _ = await restore.swap_in(plan, cluster.directory, tmp_path / "dump", restore.Circumstances())
     assert retired
+
+
+async def swapped(cluster, plan, tmp_path):
+    await backup.back_up(cluster.database_url, tmp_path / "dump")
+    retired, _ = await restore.swap_in(plan, cluster.directory, tmp_path / "dump", restore.Circumstances())
+    return retired
+
+
+async def test_a_replaced_catalogue_that_was_dropped_is_not_taken_for_an_outage(cluster, plan, tmp_path, monkeypatch):
+    retired = await swapped(cluster, plan, tmp_path)
+    monkeypatch.setattr(primary.Lookout, "_watch", WATCH)
+    async with connected(plan.catalogue.admin_url(cluster.directory)) as admin:
+        await admin.execute(f"DROP DATABASE {retired} WITH (FORCE)")
+    compared = await comparison.compare(plan.catalogue.url(cluster.directory), cluster.directory)
+    assert any(f"{retired} cannot be read" in note for note in compared.notes)
+
+
+async def test_a_failover_ends_the_comparison_too(cluster, plan, timelines, tmp_path, monkeypatch):
+    async def deposed_and_silent(*_):
+        timelines[GONE] = "3"
+        await asyncio.Event().wait()
+
+    await swapped(cluster, plan, tmp_path)
+    monkeypatch.setattr(reprieves, "repeat", deposed_and_silent)
+    with pytest.raises(ServiceUnavailable, match=r"backup is in place.*another primary"):
+        await asyncio.wait_for(
+            comparison.compare_after_swap(plan.catalogue.url(cluster.directory), cluster.directory), 30
+        )
+
+
+async def test_a_swap_whose_answer_is_lost_is_not_called_refused(cluster, plan, tmp_path, monkeypatch):
+    execute = asyncpg.Connection.execute
+    committed = []
+
+    async def lost_from_the_commit_on(connection, statement, *arguments, **options):
+        answer = await execute(connection, statement, *arguments, **options)
+        if statement == "COMMIT" or (committed and statement.startswith("DROP")):
+            committed.append(statement)
+            raise asyncpg.ConnectionDoesNotExistError("connection was closed")
+        return answer
+
+    monkeypatch.setattr(asyncpg.Connection, "execute", lost_from_the_commit_on)
+    with pytest.raises(ServiceUnavailable, match="may be in place"):
+        await swapped(cluster, plan, tmp_path)
+
+
+async def test_a_program_that_is_given_up_takes_its_workers_along(tmp_path):
+    running = asyncio.create_task(tools.run("sh", "-c", f"sleep 20 & echo $! > {tmp_path}/worker; wait"))
+    while not (tmp_path / "worker").exists() or not (pid := (tmp_path / "worker").read_text()):
+        await asyncio.sleep(0.01)
+    worker = psutil.Process(int(pid))
+    running.cancel()
+    done, _ = await asyncio.wait([running], timeout=10)
+    with suppress(psutil.NoSuchProcess):
+        assert worker.status() == psutil.STATUS_ZOMBIE
+    assert done

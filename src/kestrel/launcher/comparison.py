@@ -19,6 +19,7 @@ from kestrel.catalogue.restoring.newer import Lost
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.client.private_files import sync, write_private
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
 from kestrel.model.errors import ServiceUnavailable
 
@@ -42,7 +43,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
     with closing(Database(url, "restore", size=1)) as db:
         if not (restores := await db.read(ledger.uncompared)):
             return Comparison([], Counter(), None)
-        line, url_of = await db.read(witnesses.line_of), partial(with_database, url)
+        line = await db.read(witnesses.line_of)
         path, counts = directory.root / f"lost-{restores[-1].at:%Y%m%d_%H%M%S}.csv", Counter[str]()
         with _listing(path, counts) as note:
 
@@ -53,11 +54,13 @@ async def compare(url: str, directory: Directory) -> Comparison:
                     async for thing in differences.lost(db, old):
                         note(thing)
 
-            async with witnesses.called(url_of, restores, line) as sparing:
-                notes = await reprieves.repeat(db, sparing, note)
-                notes += chain(*await sparing.each(lambda _, old: differences.protect(db, old)))
-            async with witnesses.called(url_of, restores) as listing:
-                await listing.each(list_losses)
+            async with one_primary(url, "It is safe to try again.") as one:
+                url_of = partial(with_database, one.url(url))
+                async with witnesses.called(url_of, restores, line) as sparing:
+                    notes = await reprieves.repeat(db, sparing, note)
+                    notes += chain(*await sparing.each(lambda _, old: differences.protect(db, old)))
+                async with witnesses.called(url_of, restores) as listing:
+                    await listing.each(list_losses)
         await db.run(partial(ledger.note_compared, restores=restores))
     notes += [
         f"The replaced catalogue {one.replaced} cannot be read ({error}), so the list of losses may lack some."

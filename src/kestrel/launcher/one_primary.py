@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
 
 from kestrel.catalogue.db.primary import Lookout, Server, at_server, servers_in
-from kestrel.launcher.errors import LaunchError
+from kestrel.model.errors import ServiceUnavailable
 
 
 @dataclass
@@ -42,4 +42,4 @@ async def one_primary(url: str, advice: str) -> AsyncIterator[Chosen]:
     except TimeoutError:
         if not chosen.deposed:
             raise
-        raise LaunchError(f"The catalogue got another primary meanwhile. {advice}") from None
+        raise ServiceUnavailable(f"The catalogue got another primary meanwhile. {advice}") from None

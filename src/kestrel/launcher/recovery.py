@@ -21,6 +21,7 @@ from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound
@@ -55,7 +56,10 @@ async def recover(config: NodeConfig, say: Callable[[str], None]) -> Recovered:
             say(f"Waiting {format_duration(left)}, until no deletion from before the restore can land ...")
             await asyncio.sleep(left.total_seconds())
         recovery = _Recovery(context, await context.db.read(newer.account_ids))
-        async with witnesses.called(partial(with_database, config.database_url), restores) as old:
+        async with (
+            one_primary(config.database_url, "It is safe to try again.") as chosen,
+            witnesses.called(partial(with_database, chosen.url(config.database_url)), restores) as old,
+        ):
             await recovery.from_catalogues(old)
             await recovery.from_dark_files(old)
         for one, error in old.unreadable.items():

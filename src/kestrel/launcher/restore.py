@@ -10,6 +10,7 @@ from urllib.parse import unquote, urlsplit
 
 import asyncpg
 
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Tx
@@ -97,10 +98,11 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
                 notes = await _take_over(past, old, staged_url, plan, directory, password := kept or new_password())
                 if not kept:
                     write_private(directory.next_password, password)
-        finally:
-            with suppress(asyncpg.InterfaceError):
+        except BaseException:
+            with suppress(*CONNECTION_ERRORS):  # The next restore drops them, then.
                 for name in () if one.deposed else names:
                     await admin.execute(f"DROP DATABASE IF EXISTS {quoted(name)} WITH (FORCE)")
+            raise
     if unread:
         notes.insert(0, f"The backup's latest moment could not be loaded whole, so not all losses are known: {unread}")
     return retired if old else None, notes + await hand_over_password(directory)

@@ -6,8 +6,10 @@ from contextlib import asynccontextmanager, suppress
 
 import asyncpg
 
+from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.postgres import connected, quoted
+from kestrel.model.errors import ServiceUnavailable
 
 _FREEZE_LIMIT = "SET idle_in_transaction_session_timeout = '8s'"  # A frozen restore must not hold the cluster up.
 _PATIENCE = 2.0  # For transactions that are under way. Longer ones are ended, as the swap would end them anyway.
@@ -58,7 +60,11 @@ async def swapping(
 async def _commit(admin: asyncpg.Connection, record: Record | None) -> None:
     if record:
         await record(admin)
-    await admin.execute("COMMIT")
+    try:
+        await admin.execute("COMMIT")
+    except CONNECTION_ERRORS as error:
+        message = f"The catalogue went away at the swap ({error}), so the backup may be in place. Restore it again."
+        raise ServiceUnavailable(message) from error
 
 
 async def _seal(seal: asyncpg.Connection, usher: asyncpg.Connection) -> None:

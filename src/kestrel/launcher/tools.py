@@ -7,6 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
+import psutil
+
 from kestrel.catalogue.db.primary import at_server, find_primary, servers_in
 from kestrel.launcher import binaries, tether
 from kestrel.launcher.errors import LaunchError
@@ -29,12 +31,21 @@ async def run(program: str | Path, *arguments: str | Path, environment: Mapping[
     try:
         _, errors = await child.communicate()
     finally:
-        with suppress(ProcessLookupError):
-            child.kill()
+        if child.returncode is None:
+            _kill_with_workers(child.pid)
         await child.wait()
     if child.returncode:
         said = errors.decode(errors="replace").strip()[-_LAST_WORDS:]
         raise ToolFailed(said or f"{Path(program).name} ended with status {child.returncode}.")
+
+
+def _kill_with_workers(pid: int) -> None:
+    """They hold its pipe open, and may be waiting for a server that never answers."""
+    with suppress(psutil.NoSuchProcess):
+        (leader := psutil.Process(pid)).suspend()
+        for process in (*leader.children(recursive=True), leader):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 async def run_client(program: str, url: str, *options: str, **environment: str) -> None:

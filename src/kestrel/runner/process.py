@@ -34,16 +34,20 @@ def run(role: str, main: Main, config: NodeConfig, meanwhile: Main | None = None
 async def _serve(role: str, main: Main, config: NodeConfig, meanwhile: Main | None) -> None:
     this = asyncio.current_task()
     assert this
-    for signum in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signum, this.cancel)
     context = Context(role, config)
     reasons: list[str] = []
+
+    def end() -> None:
+        context.ending = True
+        this.cancel()
 
     def give_up(reason: str) -> None:
         if not reasons:
             reasons.append(reason)
-            this.cancel()
+            end()
 
+    for signum in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signum, end)
     context.db.pool.on_estranged = give_up
     try:
         await attend(context, main, meanwhile)

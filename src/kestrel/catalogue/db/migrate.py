@@ -50,7 +50,7 @@ async def migrate(url: str) -> list[str]:
                 return [migration.stem for migration in missing]
         raise KestrelError("A long transaction, such as a backup, keeps the migration waiting. Nothing was changed.")
     finally:
-        await connection.close()
+        connection.terminate()
 
 
 async def migrate_privately(connection: asyncpg.Connection) -> None:
