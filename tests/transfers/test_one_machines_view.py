@@ -9,7 +9,7 @@ import pytest
 
 from kestrel.api.claims import Claims
 from kestrel.catalogue.db.connections import BORROWER
-from kestrel.catalogue.queues import tasks, workers
+from kestrel.catalogue.queues import health, tasks, workers
 from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.model.errors import Conflict
 from kestrel.model.tasks import Job, Queue
@@ -81,6 +81,24 @@ async def test_a_store_that_no_mover_reaches_is_down_until_one_does(start):
         rig.fault("B", "ok")
         await rig.until_state(rule)
         assert await rig.value(TRIPPED) == [rig.store("B").id]
+
+
+async def test_a_ping_that_began_before_a_stores_outage_ended_does_not_begin_another(start, monkeypatch):
+    """Another mover finds the store down, and then back, while this one waits for its ping."""
+    rig = await start()
+    breakers, store = rig.context.breakers, rig.store("B")
+
+    async def outlasts_the_outage(*_):
+        await rig.db.run(lambda tx: health.trip(tx, store.id, health.Direction.BOTH, "away"))
+        await rig.db.refresh_grid()
+        breakers.watch(())
+        await rig.db.run(lambda tx: health.reset(tx, store.id, health.Direction.BOTH))
+        await rig.db.refresh_grid()
+        return "it gave no answer"
+
+    monkeypatch.setattr(breakers, "_ping", outlasts_the_outage)
+    await breakers._examine(store, breakers._charts[store.id])
+    assert await rig.value(TRIPPED) == [store.id]
 
 
 async def test_a_verifier_that_is_cut_from_the_stores_leaves_its_tasks_to_another(start):

@@ -50,6 +50,7 @@ class _Chart:
     heard_of_at: float = -math.inf  # Through another store.
     asked_at: int = 0  # The heartbeat at which we asked the movers about it.
     examined_at: float = -math.inf
+    down_at: float = -math.inf  # When the catalogue last showed it as down.
     recovered_at: float = -math.inf
     probation: float = 0.5
     visit: asyncio.Task[None] | None = None
@@ -110,6 +111,7 @@ class Breakers:
         """
         self._ours = stores
         for store in self._context.db.grid.down:
+            self._charts[store].down_at = time.monotonic()
             if store in stores:
                 self.doubt(store)
         for store in self._sightings.questions:
@@ -158,6 +160,9 @@ class Breakers:
         if not (problem := await self._ping(store, PING_TIMEOUT)) or chart.heard_at > began:
             return sightings.missed.discard(store.id)
         sightings.missed.add(store.id)
+        if chart.down_at > began or store.id in self._context.db.grid.down:
+            chart.asked_at = sightings.beats  # What the others saw is of that outage, which may be over.
+            return None
         seen = sightings.elsewhere(store.id, chart.asked_at)
         if seen is Sighting.MISSED and chart.heard_of_at <= began:
             log.warning("%s is down: %s", store.name, problem)
