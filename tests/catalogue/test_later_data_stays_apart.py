@@ -143,10 +143,12 @@ async def test_rules_that_the_last_release_reworded_keep_later_datasets_apart(ri
 
 @pytest.mark.parametrize("grouping", list(Grouping))
 async def test_a_rule_that_had_no_files_is_moved_before_its_store_is_removed(rig, grouping):
-    world = await drained_while_empty(rig, grouping)
+    world = await World(rig).fill(0)
+    await rig.add_rule("box.set", "B|C", 2, grouping=grouping)
     for name in "BC":
-        await store_removal.remove(rig.db, name, rig.db.run)
-    await rig.db.refresh_grid()
+        await drain(world, name)
+    for name in "BC":
+        await remove(rig, name)
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}
 
 
@@ -200,19 +202,24 @@ async def test_one_clause_of_a_rule_with_no_files_is_moved_and_survives_an_undo(
 @pytest.mark.parametrize("groupings", [*product(Grouping, repeat=2)], ids="-".join)
 @pytest.mark.parametrize(("to", "order"), [("D", "BC"), ("D", "CB"), ("D|E", "BC"), ("D|E", "CB")])
 async def test_a_rule_with_no_files_never_comes_to_share_a_copy(rig, groupings, to, order):
-    """Either it keeps apart, or the second drain is blocked. The container's rule has files for half the groupings."""
-    world = await World(rig).fill(int(groupings[0] is not groupings[1]))
+    """It waits for a file. Then it keeps apart, or the later drain is blocked."""
+    world = await World(rig).fill(int(has_files := groupings[0] is not groupings[1]))
     await rig.create("empty")
     await rig.attach("box.set", "empty")
     await rig.add_rule("box.set", "B", grouping=groupings[0])
-    await rig.add_rule("empty", "C", grouping=groupings[1])
+    rule = await rig.add_rule("empty", "C", grouping=groupings[1])
     await world.copy()
     for name in order:
         await drain(world, name, to)
+    assert rule.hex in await blocked_by(rig, "C")
+    await copies_of_later_files(world, ["empty"])
+    for name in order:
+        await drain(world, name, to)
     if to == "D":
-        assert "would leave one fewer" in (await report_on(rig, order[1])).groups[0].why
+        whys = [group.why for name in ("C" if has_files else "BC") for group in (await report_on(rig, name)).groups]
+        assert sum("would leave one fewer" in why for why in whys) == 1
     else:
-        assert await copies_of_later_files(world, ["empty"]) == {2}
+        assert (await world.copies())[0] - {"A"} == {"D", "E"}
 
 
 @pytest.mark.parametrize("first", ["box.set", "empty"])
@@ -226,5 +233,120 @@ async def test_a_rule_with_no_files_goes_on_sharing_whichever_moves_first(rig, f
     await drain(world, "B", "D")
     await sql(rig, "UPDATE rules SET locked = false")
     await drain(world, "B", "D")
+    await copies_of_later_files(world, ["empty"])
+    await drain(world, "B", "D")
     assert await sql(rig, "SELECT count(*) FROM rules WHERE NOT redirected") == [(0,)]
-    assert await copies_of_later_files(world, ["empty"]) == {1}
+    assert (await world.copies())[0] - {"A"} == {"D"}
+
+
+async def give_clauses(rig, rule, *clauses):
+    async def revise(tx):
+        old = await rules.take(tx, rule, rig.author)
+        await revision.revise(tx, old, replace(old.terms, clauses=clauses))
+
+    await rig.db.run(revise)
+
+
+async def blocked_by(rig, name):
+    """The rules that keep the drain from being done."""
+    report = await report_on(rig, name)
+    assert not report.done
+    return {group.rule: group.why for group in report.groups if group.blocked}
+
+
+@pytest.mark.parametrize("top", ["set", "box.set"])
+@pytest.mark.parametrize("closed", ["", "E"])
+async def test_rules_with_no_files_on_the_same_data_are_left_to_the_operator(rig, top, closed):
+    world = await World(rig).fill(0)
+    for name in closed:
+        await change_store(rig, name, can_write=False)
+    stated = {name: await rig.add_rule(top, name) for name in "BC"}
+    for name, rule in stated.items():
+        await drain(world, name)
+        assert "kestrel rule move" in (await blocked_by(rig, name))[rule.hex]
+        with pytest.raises(UnsupportedOperation, match=rule.hex):
+            await remove(rig, name)
+    assert await sql(rig, "SELECT count(*) FROM rules WHERE redirected") == [(0,)]
+
+
+async def test_a_rule_with_files_is_not_moved_onto_a_rule_on_an_empty_dataset_beneath_it(rig):
+    world = await World(rig).fill(1)
+    await rig.create("empty")
+    await rig.attach("box.set", "empty")
+    rule = await rig.add_rule("box.set", "B")
+    await rig.add_rule("empty", "D")
+    await world.copy()
+    await drain(world, "B", "D")
+    assert "would leave one fewer" in (await blocked_by(rig, "B"))[rule.hex]
+    await drain(world, "B")
+    assert await copies_of_later_files(world, ["empty"]) == {2}
+
+
+async def test_a_rule_with_no_files_that_allows_other_stores_keeps_from_another_rules(rig):
+    world = await World(rig).fill(0)
+    for name in "CD":
+        await change_store(rig, name, can_write=False)
+    for name in (empty := await join(rig, "empty")):
+        await rig.add_rule(name, "B|C|D")
+    for name in "CD":
+        await change_store(rig, name, can_write=True)
+    for name, other in zip(empty, "CD" * 4, strict=True):
+        await rig.add_rule(name, other)
+    await drain(world, "B", move_rules=False)
+    assert await copies_of_later_files(world, empty) == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="next-drain-merges-empty-rules")
+async def test_a_reworded_rule_with_no_files_is_not_drained_onto_a_newer_rules_store(rig):
+    world = await World(rig).fill(0)
+    await rig.add_rule("set", "B")
+    await change_store(rig, "D", can_write=False)
+    await drain(world, "B", "C|D")
+    await change_store(rig, "D", can_write=True)
+    await rig.add_rule("set", "D")
+    await drain(world, "C")
+    assert not (await report_on(rig, "C")).done or await copies_of_later_files(world, ["set"]) == {2}
+
+
+async def test_reworded_rules_keep_later_datasets_apart_after_a_clause_has_ended(rig):
+    world = await World(rig).fill(1)
+    for name in "BC":
+        await give_clauses(rig, await rig.add_rule("box.set", name), Clause(1, name), Clause(1, "A"))
+    await world.copy()
+    for name in "BC":
+        await drain(world, name)
+    await sql(rig, "UPDATE rules SET clause_ends = ARRAY[NULL, now() - interval '1 day'] WHERE redirected")
+    assert [await rig.db.run(revision.end_clauses) for _ in range(3)] == [True, True, False]
+    await settle(rig)
+    assert await copies_of_later_files(world, await join(rig, "later")) == {2}
+
+
+async def test_a_rule_that_lacks_one_store_does_not_keep_those_that_it_can_do_without(rig):
+    world = await World(rig).fill(0)
+    rule = await rig.add_rule("box.set", "B")
+    await give_clauses(rig, rule, Clause(1, "B"), Clause(1, "C|D|E"))
+    await drain(world, "B", move_rules=False)
+    await remove(rig, "E")
+    await drain(world, "D", "C", move_rules=False)
+    assert (await report_on(rig, "D")).done
+    await remove(rig, "D")
+    for name in "BC":
+        with pytest.raises(UnsupportedOperation, match=rule.hex):
+            await remove(rig, name)
+
+
+async def test_a_rule_that_needs_two_draining_stores_keeps_both_until_it_is_moved_as_advised(rig):
+    world = await World(rig).fill(0)
+    rule = await rig.add_rule("box.set", "B|C", 2)
+    await drain(world, "B")
+    assert "kestrel rule move" in (await blocked_by(rig, "B"))[rule.hex]
+    for name in "BC":
+        await drain(world, name, move_rules=False)
+    for name in "BC":
+        assert "kestrel rule move" in (await blocked_by(rig, name))[rule.hex]
+        with pytest.raises(UnsupportedOperation, match=rf"{rule.hex} on t:box.set\. Give each other stores"):
+            await remove(rig, name)
+    await give_clauses(rig, rule, Clause(2, "D|E"))
+    await settle(rig)
+    for name in "BC":
+        await remove(rig, name)

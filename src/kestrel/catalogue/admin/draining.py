@@ -69,6 +69,7 @@ class Others(NamedTuple):
     taken: set[int]
     claims: set[Claim]
     empty: bool  # The rule itself has no locks.
+    unknown: bool  # It has no files to show which copies are separate, and other rules will apply to them.
 
 
 async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool, dead: bool) -> None:
@@ -246,9 +247,12 @@ STEPS = (
 
 async def _taken(db: Database, store: int, rule: int, did: int) -> Others | None:
     """None while other rules may be about to lock its files somewhere."""
+    has_files = False
 
     async def among(tx: Tx, ids: list[int]) -> set[int] | None:
+        nonlocal has_files
         datasets = {id_: file.datasets for id_, file in (await files.look(tx, ids)).items()}
+        has_files |= bool(datasets)
         if await pending.could_lock(tx, datasets):
             return None
         found = (await files.look(tx, ids)).values()  # With what that work has just done.
@@ -267,7 +271,8 @@ async def _taken(db: Database, store: int, rule: int, did: int) -> Others | None
             return None
         taken |= more
     empty = bool(await db.read(partial(claims.without_locks, ids=[rule])))
-    return Others(taken, await claims.of_others(db, rule, store, collections, empty=empty), empty)
+    others = await claims.of_others(db, rule, store if has_files else None, collections, empty=empty)
+    return Others(taken, others, empty, unknown=bool(others) and not has_files)
 
 
 async def _let_go(tx: Tx, store: int, found: Collection[File], *, dead: bool) -> dict[int, File]:
@@ -323,8 +328,13 @@ async def _carry_away(tx: Tx, drain: Drain, last_copies: list[File]) -> None:
 async def _redirect(tx: Tx, drain: Drain, id_: int, taken: Others, others_moved: int) -> None:
     """Points the clauses that allow nothing but draining stores at the destination.
 
-    A rule with no files keeps its old words too. Nothing else tells it from one that comes from another store.
+    A rule with no locks keeps its old words too. Nothing else tells it from one that comes from another store.
     """
+    if taken.unknown:
+        raise UnsupportedOperation(
+            "The rule has no files yet, and other rules will apply to them too, so moving it could leave a copy "
+            "fewer. Give it other stores with `kestrel rule move`, or remove it."
+        )
 
     def redirected(rule: Rule, clause: Clause) -> Clause:
         if not draining.pins(clause.expression, drain.store, tx.grid):

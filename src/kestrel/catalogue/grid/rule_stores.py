@@ -34,12 +34,12 @@ async def rules(tx: Tx, concerned: Callable[[Clauses], bool], most: int | None =
 
 
 async def needing(tx: Tx, store: int, most: int) -> list[Found]:
-    """Some `rules` that allow the store, and that the stores which stay could not meet."""
+    """Some `rules` that the stores which stay could not meet, and to which this one makes a difference."""
 
     def needs(clauses: Clauses) -> bool:
         if not any(store in tx.grid.index.matching(clause.expression) for clause in clauses):
             return False
         placer = Placer(Terms(clauses), tx.grid, random.Random(0), clock.now())
-        return not placer.could_hold(placer.stores.keys() - {store})
+        return not placer.could_hold(placer.stores.keys() - {store}) and placer.would_miss(tx.grid.stores[store])
 
     return await rules(tx, needs, most)

@@ -18,8 +18,13 @@ async def without_locks(tx: Tx, ids: Collection[int]) -> set[int]:
     return set(await tx.column(SQL.without_locks, list(ids))) if ids else set()
 
 
-async def of_others(db: Database, rule: int, store: int, collections: Sequence[int], *, empty: bool) -> set[Claim]:
-    """For a rule on these collections that is leaving the store. Unless it is `empty`, locks show it most others."""
+async def of_others(
+    db: Database, rule: int, store: int | None, collections: Sequence[int], *, empty: bool
+) -> set[Claim]:
+    """For a rule on these collections. Unless it is `empty`, locks show it those that have any.
+
+    Those that have left the `store`, if one is given, are passed over.
+    """
 
     async def above(tx: Tx, page: Sequence[int]) -> set[Claim]:
         rows = await tx.rows(SQL.others_above, page, rule, store, not empty)

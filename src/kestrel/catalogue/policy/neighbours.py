@@ -163,8 +163,16 @@ async def taken(
 
 async def contested(tx: Tx, rule: Rule, units: Collection[int]) -> dict[int, dict[int, float]]:
     """For units with no copy to go by: the stores that the rule's `draining.rivals` have chosen."""
-    rows = await tx.rows(SQL.chosen_by_rivals, list(units), rule.id) if units else ()
+    rows = await tx.rows(SQL.chosen_by_rivals, list(units), rule.id, False) if units else ()
     return {unit: dict.fromkeys(stores, 1.0) for unit, stores in rows}
+
+
+async def chosen_by_unlike(tx: Tx, rule: Rule, units: Collection[int]) -> dict[int, set[int]]:
+    """`taken`, for units with no files: the stores that rules with other clauses have chosen."""
+    if not units:
+        return {}
+    await take_turns(tx)
+    return {unit: set(stores) for unit, stores in await tx.rows(SQL.chosen_by_rivals, list(units), rule.id, True)}
 
 
 async def of_returning(

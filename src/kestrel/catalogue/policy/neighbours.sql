@@ -35,11 +35,12 @@ FROM unnest($1::bigint[], $2::bigint[]) pair (unit, rule),
     LATERAL (SELECT stores, grouping FROM rules WHERE id = pair.rule AND ended IS NOT TRUE OFFSET 0) r;
 
 -- name: chosen_by_rivals
+-- With $3, by any rule with other clauses.
 SELECT up.did, array_agg(DISTINCT store) FROM rules own, above($1::bigint[]) up
 JOIN rules r ON r.did = up.ancestor AND NOT r.ended,
     unnest(coalesce(r.stores, (SELECT stores FROM placements p
                                WHERE r.grouping = 'DATASET' AND (p.rule, p.dataset) = (r.id, up.did)))) store
-WHERE own.id = $2 AND (own.redirected OR r.redirected) AND r.clauses <> own.clauses GROUP BY up.did;
+WHERE own.id = $2 AND ($3 OR own.redirected OR r.redirected) AND r.clauses <> own.clauses GROUP BY up.did;
 
 -- name: redirected
 SELECT id FROM rules WHERE id = ANY($1::bigint[]) AND redirected;

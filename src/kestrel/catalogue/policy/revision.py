@@ -78,7 +78,7 @@ async def redirect(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> None:
         return
     new = changed(rule, terms=await _unlike_others(tx, rule, clauses), avoid=())
     _check_unlocked(rule, new)
-    await _set_terms(tx, rule, new, None, by_person=False)
+    await _set_terms(tx, rule, new, None, by_person=False, redirected=True)
     await _place_again(tx, rule, changed(new, redirected=True), best_effort=False, by_drain=True)
 
 
@@ -102,9 +102,12 @@ async def _unlike_others(tx: Tx, rule: Rule, clauses: tuple[Clause, ...]) -> Ter
     return terms
 
 
-async def _set_terms(tx: Tx, rule: Rule, new: Rule, actor: str | None, *, by_person: bool = True) -> None:
+async def _set_terms(
+    tx: Tx, rule: Rule, new: Rule, actor: str | None, *, by_person: bool = True, redirected: bool = False
+) -> None:
+    """New clauses end the mark of a drain's rewording, unless they are `redirected` too."""
     try:
-        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms), by_person)
+        await tx.execute(SQL.set_terms, rule.id, new.account, *rules.columns_of(new.terms), by_person, redirected)
     except asyncpg.UniqueViolationError:
         raise Retry("its twin was stated meanwhile") from None
     tx.events.append(Event("rule.changed", rule.did, rule.uuid, detail=_difference(rule, new), actor=actor))
@@ -118,7 +121,7 @@ async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)
     left = [(clause, end) for clause, end in pairs if not end or end > row["now"]]
     terms = await _unlike_others(tx, rule, tuple(clause for clause, _ in left))
-    await _set_terms(tx, rule, new := changed(rule, terms=terms), None)
+    await _set_terms(tx, rule, new := changed(rule, terms=terms), None, redirected=rule.redirected)
     await tx.execute(SQL.keep_clause_ends, rule.id, [end for _, end in left])
     await _place_again(tx, rule, new, best_effort=True)
     return True
@@ -221,6 +224,10 @@ async def _place_again(
             _ask_for_survey(tx, new)
         units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
         bare = [one.id for one in moving if one.id not in taken and not (one.files and one.current)]
+        if not new.redirected:  # Else all those are its rivals.
+            empty = [one.id for one in moving if not one.files and draining.intersection(one.current)]
+            chosen = await neighbours.chosen_by_unlike(tx, new, empty)
+            units = [changed(unit, taken=chosen[unit.id]) if unit.id in chosen else unit for unit in units]
         contested = await neighbours.contested(tx, new, bare)
         units = [changed(unit, contested=contested[unit.id]) if unit.id in contested else unit for unit in units]
     stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)

@@ -11,7 +11,7 @@ UPDATE rules SET account = $2, clauses = $3::text::jsonb, grouping = $4, weight 
     activity = $7, priority = $8, locked = $9, purge = $10, comment = $11, updated_at = now(),
     erases = erases AND account = $2,
     clause_ends = CASE WHEN cardinality(clause_ends) = jsonb_array_length($3::text::jsonb) THEN clause_ends END,
-    by_upload = by_upload AND (clauses = $3::text::jsonb OR NOT $12), redirected = (redirected AND clauses = $3::text::jsonb) OR NOT $12
+    by_upload = by_upload AND (clauses = $3::text::jsonb OR NOT $12), redirected = (redirected AND clauses = $3::text::jsonb) OR $13
 WHERE id = $1;
 
 -- name: take_with_clause_due
