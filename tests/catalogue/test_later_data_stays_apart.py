@@ -350,3 +350,11 @@ async def test_a_rule_that_needs_two_draining_stores_keeps_both_until_it_is_move
     await settle(rig)
     for name in "BC":
         await remove(rig, name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="move-rules-skips-empty-rule-of-two-stores")
+async def test_a_rule_with_no_files_for_both_of_two_stores_is_moved_when_one_is_drained(rig):
+    world = await World(rig).fill(0)
+    await rig.add_rule("set", "B|C", 2)
+    await drain(world, "B", "D")
+    assert (await report_on(rig, "B")).done
