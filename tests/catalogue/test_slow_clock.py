@@ -1,6 +1,6 @@
-"""The catalogue's clock is two hours behind the time that this process trusts."""
+"""The catalogue's clock is two hours behind, or ahead of, the time that this process trusts."""
 
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -8,10 +8,13 @@ from kestrel.catalogue.db import database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.subscriptions import Template
 from kestrel.net.clock import HAND_OVER, Trust, clock, steady
+from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.orders import give_lifetime
 from tests.support.rig import only
 from tests.support.rule_steps import add_as, sql
+from tests.support.tapes import erase, undo
 
 SLOW = timedelta(hours=2)
 HOUR = timedelta(hours=1)
@@ -62,3 +65,61 @@ async def test_so_does_the_time_for_which_an_upload_is_kept(rig, fall_behind):
     right = await fall_behind(HAND_OVER + 1)
     file = await rig.upload("f", "A")
     assert only(file.available).keep_until > right
+
+
+async def leap_ahead(rig, monkeypatch):
+    """Returns the right time."""
+    right = await rig.db.read(Tx.now) - SLOW
+    monkeypatch.setattr(clock, "trust", Trust(right.timestamp() - steady(), steady()))
+    return right
+
+
+async def ends_of_rules(rig):
+    return [end for (end,) in await sql(rig, "SELECT expires_at FROM rules WHERE NOT ended ORDER BY expires_at")]
+
+
+@pytest.mark.parametrize("ahead", [True, False])
+async def test_an_undo_gives_a_rule_the_time_that_it_had_left(rig, fall_behind, monkeypatch, ahead):
+    await rig.create("set")
+    await add_as(rig, 1, "set", "A")
+    right = await (leap_ahead(rig, monkeypatch) if ahead else fall_behind(HAND_OVER + 1))
+    await rig.db.run(lambda tx: tx.execute("UPDATE rules SET expires_at = $1", right + HOUR))
+    await erase(rig, "set")
+    monkeypatch.setattr(clock, "trust", None)
+    await undo(rig, "set")
+    [end] = await ends_of_rules(rig)
+    assert end - await rig.db.read(Tx.now) == pytest.approx(HOUR, abs=timedelta(minutes=5))
+
+
+async def test_a_date_is_not_stretched(rig, fall_behind):
+    await subscribe(rig, rules=[Template("one copy at B until 2090-01-28")])
+    await fall_behind(HAND_OVER + 1)
+    await rig.create("raw1")
+    await ruled(rig)
+    [end] = await ends_of_rules(rig)
+    assert abs(end - datetime(2090, 1, 29, tzinfo=UTC)) < timedelta(minutes=5)
+
+
+async def test_a_rule_that_ends_sooner_by_the_trusted_time_does_not_stand_in(rig, fall_behind):
+    await subscribe(rig, rules=[Template("one copy at B for 2 hours")])
+    await rig.create("raw1")
+    await add_as(rig, 1, "raw1", "B")
+    right = await fall_behind(HAND_OVER + 1)
+    await rig.db.run(lambda tx: tx.execute("UPDATE rules SET expires_at = $1", right + HOUR / 12))
+    await ruled(rig)
+    assert (await ends_of_rules(rig))[-1] - right > HOUR
+
+
+@pytest.mark.parametrize(("made", "taken"), [("in time", True), ("in a leap", True), ("too late", False)])
+async def test_a_subscription_takes_what_was_made_before_its_end_whenever_that_is_looked_at(
+    rig, monkeypatch, made, taken
+):
+    await subscribe(rig)
+    if made == "in a leap":
+        await leap_ahead(rig, monkeypatch)
+    await rig.create("raw1")
+    await sql(rig, f"UPDATE subscriptions SET expires_at = now() - interval '{int(made != 'in time')} h'")
+    await ruled(rig)
+    await sql(rig, "UPDATE subscriptions SET expires_at = now() + '1h'")
+    await sql(rig, "UPDATE matches SET due = now()")
+    assert bool(await ruled(rig)) == taken

@@ -14,16 +14,16 @@ from kestrel.net.clock import clock
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
-    lines = []
+    lines, now = [], clock.caught_up(clock.now())
     for one, lifetime in zip(request.terms.clauses, request.clause_lifetimes or repeat(None), strict=False):
         copies = f"{one.copies} {'copy' if one.copies == 1 else 'copies'} at {one.expression}"
-        ends = "" if lifetime is None else f"for {format_duration(lifetime)}, until {clock.now() + lifetime:%F %R} UTC"
+        ends = "" if lifetime is None else f"for {format_duration(lifetime)}, until {now + lifetime:%F %R} UTC"
         lines.append(", ".join(filter(None, (copies, one.apartness, ends))) + ".")
     if len(lines) > 1:
         lines.append(f"That is {request.terms.copies} copies in all, each at a store of its own.")
     if request.lifetime is None:
         return [*lines, "The rule never ends, and erases nothing."]
-    ends = f"The rule ends in {format_duration(request.lifetime)}, on {clock.now() + request.lifetime:%F %R} UTC"
+    ends = f"The rule ends in {format_duration(request.lifetime)}, on {now + request.lifetime:%F %R} UTC"
     lines.append(f"{ends}{', unless it is still locked' * request.terms.locked}.")
     if not request.erases:
         return [*lines, "Nothing is erased then: spare copies go, and the last copy of each file stays."]

@@ -104,6 +104,14 @@ class Clock:
         behind = self.trust.origin + steady() - reading.timestamp() if self.trust else 0.0
         return timedelta(seconds=behind if behind > LEAP else 0.0)
 
+    def caught_up(self, reading: datetime) -> datetime:
+        """The moment from which a lifetime runs that is given at this reading."""
+        return reading + self.lag(reading)
+
+    def corrected(self, reading: datetime) -> datetime:
+        """Without a leap either way."""
+        return self.caught_up(reading) if self.lag(reading) else min(reading, self.surely_reached())
+
     def least_for_writes(self) -> float | None:
         """What the catalogue's clock must have reached. One that stays behind may be right, so it is then let be."""
         if not self.trust or (self._behind_since is not None and steady() - self._behind_since > HAND_OVER):

@@ -15,6 +15,7 @@ from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.names import Did
 from kestrel.model.rules import CameBack, RuleRequest
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -36,7 +37,7 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
     ended: dict[int, list[EndedRule]] = defaultdict(list)
     if taken:
         await former_locks.keep(tx, [row["id"] for row in taken])
-        now = await tx.now()
+        now = clock.corrected(await tx.now())
         for row in taken:
             ended[row["did"]].append(EndedRule.of(rules.from_row(row), now, by_upload=row["by_upload"]))
     return ended

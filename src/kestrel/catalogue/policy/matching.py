@@ -25,6 +25,7 @@ from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
 from kestrel.model.sentences import Sentence
 from kestrel.model.subscriptions import Subscription
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -66,7 +67,7 @@ def _matcher_of(wanted: Mapping[str, object]) -> Matcher:
 async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
-    since = {row["id"]: row["since"] for row in offered}
+    since = {row["id"]: min(row["since"], clock.surely_reached()) for row in offered}
     live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()))}
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
     anew = {row["did"] for row in offered if row["anew"]}
@@ -78,7 +79,7 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         for candidate in states:
             accounts[did] = candidate.account
             due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
-            in_time = (id_ for id_ in due if live[id_]["active"] or since[offer] <= live[id_]["active_until"])
+            in_time = (id_ for id_ in due if not live[id_]["until"] or since[offer] <= live[id_]["until"])
             for id_ in in_time:
                 matches[id_, did].insert(0, note := json.dumps(_note(candidate, matcher.keys_of[id_])))
                 noted += len(note)
@@ -191,7 +192,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
         return False
     live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
     standing = await _still_taken(tx, live, {(row[0], row[1]): row[-1] for row in due})
-    due, now = [row[:-1] for row in due if row[:2] in standing], await tx.now()
+    due, now = [row[:-1] for row in due if row[:2] in standing], clock.caught_up(await tx.now())
 
     @cache
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
