@@ -6,7 +6,7 @@
 
 **Cause.** A named node could take the first turn. The others kept etcd's majority for it, so its name was dropped, and the third node was not fit to be named.
 
-**Fix.** A named node waits before it notes that it is leaving: for 2 s, or for up to 15 s while the third node is not in step. It does so only while all three are members and none has such a note. So the third goes first, and the other two stop with no change to `/sync`.
+**Fix.** A named node waits before it notes that it is leaving: for 2 s, or for up to 15 s while the third node is not in step. It does so only while all three [are there](joint-stop-with-third-patroni-away.md) and none has such a note. So the third goes first, and the other two stop with no change to `/sync`.
 The order of the notes still decides alone, so two nodes never both take themselves to be first.
 
 **Cost.** The primary or its standby, if stopped alone, takes 2 s longer, or 15 s if the third node lags or has just died. The catalogue serves meanwhile.

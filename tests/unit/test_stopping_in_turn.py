@@ -91,6 +91,32 @@ async def test_a_named_node_leaves_the_first_turn_to_the_third_and_for_longer_if
     assert (clock.now, consensus.note.call_count) == (speaks_at, 1)
 
 
+@pytest.mark.parametrize(("voting", "third_goes_at", "speaks_at"), [("abc", 7, 7), ("abc", 99, 16), ("ab", 99, 0)])
+async def test_a_third_node_whose_patroni_is_away_gets_the_first_turn_if_it_still_votes(
+    monkeypatch, voting, third_goes_at, speaks_at
+):
+    clock = SimpleNamespace(now=0)
+
+    async def seen():
+        return view("a", "b", members_a=1, members_b=1, leaving_c=2 * (clock.now >= third_goes_at))
+
+    async def tick(_):
+        clock.now += 1
+
+    async def look(*_):
+        return set(voting if clock.now < third_goes_at else "ab"), set("ab")
+
+    consensus = AsyncMock(**{"view.side_effect": seen})
+    monkeypatch.setattr(leaving, "Consensus", lambda *_: consensus)
+    monkeypatch.setattr(leaving, "_look", look)
+    monkeypatch.setattr(leaving, "ask_patroni", AsyncMock(return_value={}))
+    monkeypatch.setattr(leaving, "asyncio", SimpleNamespace(sleep=tick))
+    monkeypatch.setattr(leaving, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    group = [SimpleNamespace(name=each) for each in "abc"]
+    await leaving.wait_for_turn(SimpleNamespace(name="b", group=group, session=nullcontext))
+    assert (clock.now, consensus.note.call_count) == (speaks_at, 1)
+
+
 async def test_the_wait_comes_after_the_services_have_stopped_even_if_the_start_failed(tmp_path):
     (directory := Directory(tmp_path)).make()
     command, seen = AsyncMock(return_value=[sys.executable, "-c", "import time; time.sleep(600)"]), []

@@ -33,7 +33,7 @@ async def wait_for_turn(node: Node) -> None:
             if len(voting) < 2:  # Etcd has no majority. In an election it is silent too, but not for good.
                 return
             with suppress(Unanswered):
-                if not said and not await _defers(node, session, consensus, time.monotonic() - began):
+                if not said and not await _defers(node, session, consensus, voting, time.monotonic() - began):
                     said = bool(await consensus.note(f"leaving/{node.name}", b""))
                 view = await consensus.view()
                 if not view.system or (said and is_turn_of(node.name, view, voting, running)):
@@ -59,13 +59,16 @@ def _said_at(name: str | None, view: View) -> int:
     return revision if revision > view.revisions.get(f"starts/{name}", 0) else 0
 
 
-async def _defers(node: Node, session: aiohttp.ClientSession, consensus: Consensus, waited: float) -> bool:
+async def _defers(
+    node: Node, session: aiohttp.ClientSession, consensus: Consensus, voting: set[str], waited: float
+) -> bool:
     """Whether to leave the first turn to the third node, in case that is about to stop too.
 
-    Etcd tells whether it is there. One that lags may have too busy a link to answer.
+    It is there if it votes, or has Patroni's key in etcd. One that lags may have too busy a link to answer.
     """
     view = await consensus.view()
-    all_stay = all(f"members/{each.name}" in view.revisions and not _said_at(each.name, view) for each in node.group)
+    there = voting | {each.name for each in node.group if f"members/{each.name}" in view.revisions}
+    all_stay = all(each.name in there and not _said_at(each.name, view) for each in node.group)
     named = {view.leader, view.synchronous}
     if node.name not in named or not all_stay or waited > _PATIENCE:
         return False
