@@ -96,6 +96,7 @@ Another model, which wrote none of these, read each. None hid a fault, and four 
 | `test_later_data_stays_apart.py` had two rules with no files keep both copies after their drains, as an expected failure. It then passed, by letting the drains look again once there were files | Narrower, but nothing was lost (read) | That no longer asks for the rules to be moved while empty. A new expected failure did, with the same rules and the same demand, after removing the stores too. It passes for every grouping since [the fix](bugs/drain-leaves-rule-of-empty-dataset.md), whose author read this. The old mark named the wrong bug, which got a test of its own |
 | A match of an expired subscription gets its rule once that is extended, where it was expected to be lost | Rightly changed (read) | It still gets none while expired. Losing the match also lost the record of the rules that it had given |
 | A match of 0.2 is set up by the migration itself in `test_nothing_missed.py` | As strict (read) | The assertions are the same |
+| Three tests of drains beside rules with no files, in `test_later_data_stays_apart.py`, wait for a first file or use one rule | Narrower, and stated (read) | Such rules are now left to the operator where others share their data. A new test demands that refusal, and the copies are still counted |
 
 Two tests had never been seen to fail, and both do without their fix. With cuts counted by task, that of
 [restarts](bugs/restarts-rest-a-healthy-copy.md) fails. If any dataset that had a file forgives its attach, `test_a_repeat_at_tape_sends_the_rest_however_late` fails.

@@ -25,6 +25,9 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 92002 | `6cad057` | 335 s, K = 1, wide | 199 | 196,921 | 68 | No breach. The moment was in a downtime of DISK0 |
 | 41001 | `c42163e` | 335 s, K = 1, the other guess | 203 | 195,856 | 0 | No breach |
 | 53017 | `b35bc4f` | 240 s, K = 0.5 | 143 | 102,057 | 0 | No breach |
+| 64109 | `80c9abf` | The same | 144 | 103,412 | 6 | No breach of P1 to P7, but **the run failed**: [write-offs were never answered](../bugs/write-off-passed-over.md) while other writes were |
+| 64211 | `80c9abf` | The same, `--sick` | 126 | 109,432 | 0 | No breach |
+| 64307 | `80c9abf` | The same, without | 155 | 91,085 | 936 | **The run failed**: [one rule that fitted was refused](../bugs/small-rule-took-too-long.md). No other breach |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).

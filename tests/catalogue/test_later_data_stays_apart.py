@@ -358,3 +358,17 @@ async def test_a_rule_with_no_files_for_both_of_two_stores_is_moved_when_one_is_
     await rig.add_rule("set", "B|C", 2)
     await drain(world, "B", "D")
     assert (await report_on(rig, "B")).done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty-dataset-blocks-drain")
+async def test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain(rig):
+    world = await World(rig).fill(1)
+    await rig.create("empty")
+    await rig.attach("box.set", "empty")
+    await rig.add_rule("box.set", "B")
+    await change_store(rig, "D", can_write=False)
+    await rig.add_rule("empty", "B|D")
+    await world.copy()
+    await change_store(rig, "D", can_write=True)
+    await drain(world, "B", "D")
+    assert not any(group.blocked for group in (await report_on(rig, "B")).groups)

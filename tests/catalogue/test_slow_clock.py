@@ -123,3 +123,23 @@ async def test_a_subscription_takes_what_was_made_before_its_end_whenever_that_i
     await sql(rig, "UPDATE subscriptions SET expires_at = now() + '1h'")
     await sql(rig, "UPDATE matches SET due = now()")
     assert bool(await ruled(rig)) == taken
+
+
+async def test_an_inactive_subscription_takes_nothing_in_a_leap(rig, monkeypatch):
+    await subscribe(rig)
+    await leap_ahead(rig, monkeypatch)
+    await sql(rig, "UPDATE subscriptions SET active = false, active_until = now() - interval '1 minute'")
+    await rig.create("raw1")
+    await ruled(rig)
+    assert not await sql(rig, "SELECT FROM matches")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="undo-after-step-stretches-rule")
+async def test_an_undo_adds_nothing_to_a_lifetime_that_was_given_after_a_leap(rig, monkeypatch):
+    await rig.create("set")
+    await leap_ahead(rig, monkeypatch)
+    await add_as(rig, 1, "set", "A", lifetime=3600)
+    await erase(rig, "set")
+    await undo(rig, "set")
+    [end] = await ends_of_rules(rig)
+    assert end - await rig.db.read(Tx.now) < 1.5 * HOUR

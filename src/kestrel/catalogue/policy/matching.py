@@ -12,6 +12,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import suppress
+from datetime import datetime
 from functools import cache, lru_cache
 
 from kestrel.catalogue.db.statements import array_text, statements_beside
@@ -67,8 +68,13 @@ def _matcher_of(wanted: Mapping[str, object]) -> Matcher:
 async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
-    since = {row["id"]: min(row["since"], clock.surely_reached()) for row in offered}
-    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()))}
+    since, reached = {row["id"]: row["since"] for row in offered}, clock.surely_reached()
+    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), reached)}
+
+    def was_live(id_: int, then: datetime) -> bool:
+        end = live[id_]["expires_at"]
+        return (live[id_]["active"] or then <= live[id_]["active_until"]) and (not end or min(then, reached) <= end)
+
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
     anew = {row["did"] for row in offered if row["anew"]}
     matches: dict[Match, list[str]] = defaultdict(list)
@@ -79,7 +85,7 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         for candidate in states:
             accounts[did] = candidate.account
             due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
-            in_time = (id_ for id_ in due if not live[id_]["until"] or since[offer] <= live[id_]["until"])
+            in_time = (id_ for id_ in due if was_live(id_, since[offer]))
             for id_ in in_time:
                 matches[id_, did].insert(0, note := json.dumps(_note(candidate, matcher.keys_of[id_])))
                 noted += len(note)

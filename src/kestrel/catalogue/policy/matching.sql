@@ -3,9 +3,8 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, filter::text, filter_version, first_did, account, priority,
-    least(CASE WHEN NOT active THEN active_until END, expires_at) AS until
-FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= $1, true) ORDER BY id;
+SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at
+FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= least($1, $2), true) ORDER BY id;
 
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
