@@ -12,3 +12,5 @@ The empty attempt was recorded as pending and written, and the one with the byte
 **Cost:** A read more for each claim. Of two runs of one account that write the same file to one silent store, the later still gets the note.
 
 **Test:** `tests/rucio/test_claims.py`, `test_a_claim_at_a_silent_store_is_not_noted_for_a_path_that_was_only_looked_up`. It failed without the fix.
+
+The test first read the note after the store had resumed, and lost a race with the API's own check once. A pause of 2 s there made it fail for certain. It now reads while the store is silent, passes with that pause, and still fails without the fix.

@@ -31,11 +31,12 @@ def test_a_claim_at_a_silent_store_is_not_noted_for_a_path_that_was_only_looked_
     begin_upload(cluster, mei, path := new_file(), finished=False)
     with cluster.held("verifier"):
         assert write(cluster, mei, path, path.read_bytes()) != path_to_write(mei, path)
-        with cluster.paused("store"), pytest.raises(RucioError, match="Keep your own copy"):
-            mei.update_replicas_states(STORE, claim(path))
-        noted = "SELECT incarnation FROM {} JOIN dids ON id = file WHERE name = %s"
-        [signed] = cluster.sql(noted.format("signed_uploads"), [path.name])
-        assert cluster.sql(noted.format("whole_uploads"), [path.name]) == [signed]
+        with cluster.paused("store"):  # Once it answers, the API's own check ends the upload, and the note goes.
+            with pytest.raises(RucioError, match="Keep your own copy"):
+                mei.update_replicas_states(STORE, claim(path))
+            noted = "SELECT incarnation FROM {} JOIN dids ON id = file WHERE name = %s"
+            [signed] = cluster.sql(noted.format("signed_uploads"), [path.name])
+            assert cluster.sql(noted.format("whole_uploads"), [path.name]) == [signed]
     cluster.wait_until(lambda: all(one["state"] == "ok" for one in cluster.client.get("/v1/status")["stores"]))
 
 
