@@ -2,14 +2,19 @@
 
 import asyncio
 import os
-from contextlib import suppress
-from unittest.mock import AsyncMock
+from contextlib import nullcontext, suppress
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from kestrel.api import merging
+from kestrel.api.call import Call
+from kestrel.api.routes.grid.audit import WritingOff, write_off
 from kestrel.catalogue.admin import drain_reports, draining
+from kestrel.catalogue.db.connections import BORROWER, Loan
 from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import lost_files, replicas, uploads
+from kestrel.catalogue.names.dids import Author
 from kestrel.daemons import evaluator, expirer, reaper
 from kestrel.daemons.verifier import Verifier
 from kestrel.model.errors import DataIdentifierNotFound
@@ -20,7 +25,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, OffMarker, StorageError
 from kestrel.storage.tape import Locality, Tape
-from kestrel.verification.remains import remains_of
+from kestrel.verification.remains import as_listed, remains_of
 from tests.support.rig import did, eventually, running_rig
 from tests.support.trust import Doubts
 
@@ -88,9 +93,8 @@ async def test_a_file_that_is_unlisted_after_the_look_is_not_written_off(rig, lo
     if looked:
         await declare_bad(rig, "A")
         rig.on_disk("f")["A"].unlink()
-    remains = await remains_of(
-        rig.context, await rig.db.read(lambda tx: lost_files.look_at(tx, [did("f")], rig.author))
-    )
+    [listed] = await rig.db.read(lambda tx: as_listed(tx, [([did("f")], rig.author)]))
+    remains = await remains_of(rig.context, listed)
     await rig.upload("f", "A")
     await declare_bad(rig, "A")
     [error] = await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f")], rig.author, remains))
@@ -108,6 +112,35 @@ async def test_a_stores_silence_permits_no_write_off_until_it_is_declared_dead(r
     assert "has its bytes" in await refusal(rig)
     set_fault(rig.sites["A"].state, "down")
     assert not await refusal(rig)
+
+
+@pytest.mark.parametrize("dead", [False, True])
+async def test_a_write_off_waits_for_no_turn_of_its_account_before_it_writes(rig, monkeypatch, dead):
+    """Each wait is as long as another write's only one, and a try that runs out loses those that it has made."""
+    monkeypatch.setattr(merging, "SHARED_FOR", None)
+    await rig.upload("f", "A")
+    await declare_bad(rig, "A")
+    if dead:
+        await drain(rig, "A", dead=True)
+        set_fault(rig.sites["A"].state, "down")
+    steps, call = [], Call(rig.context, {}, Mock(), Mock())
+    call.caller = Mock(id=rig.author.account, admin=rig.author.admin, person=rig.author.person)
+    call.write_once = lambda work: steps.append("write") or rig.db.run(work)
+    token = BORROWER.set(lambda _: steps.append("turn") or nullcontext(Loan()))
+    [outcome] = await write_off(call, WritingOff([str(did("f"))]))
+    BORROWER.reset(token)
+    assert steps[:2] == ["write", "turn"]
+    assert (outcome.error is None) == dead
+
+
+async def test_write_offs_that_share_a_read_each_get_only_their_own_lost_files(rig):
+    for name in "fg":
+        await rig.upload(name, "A")
+    await declare_bad(rig, "A")
+    f, g, stranger = did("f"), did("g"), Author(rig.author.account + 1000)
+    asked = [([f, g, f, did("unknown")], rig.author), ([f], stranger), ([g], rig.author), ([], rig.author)]
+    found = await rig.db.read(lambda tx: as_listed(tx, asked))
+    assert [[file.did for file in listed.lost] for listed in found] == [[f], [], [], []]
 
 
 async def test_a_tape_file_that_its_store_vouches_for_is_not_written_off(rig, audit):

@@ -29,7 +29,7 @@ from kestrel.model.rules import Clause, RuleRequest, Terms
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
 from kestrel.verification.markers import mark_new_stores
-from kestrel.verification.remains import remains_of
+from kestrel.verification.remains import as_listed, remains_of
 from kestrel.verification.uploads import UploadChecker
 from tests.support.standins import Issuer, Standins
 
@@ -190,7 +190,8 @@ class Rig:
     async def write_off(self, *names, author=author):
         """As the API does it. Returns each file's refusal, or None."""
         wanted = [did(name) if isinstance(name, str) else name for name in names]
-        remains = await remains_of(self.context, await self.db.read(lambda tx: lost_files.look_at(tx, wanted, author)))
+        [listed] = await self.db.read(lambda tx: as_listed(tx, [(wanted, author)]))
+        remains = await remains_of(self.context, listed)
         return await self.db.run(lambda tx: lost_files.write_off(tx, wanted, author, remains))
 
     async def progress(self, uuid):

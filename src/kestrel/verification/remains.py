@@ -2,13 +2,18 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.copies import absences
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.lifecycle import lost_files
+from kestrel.catalogue.names.dids import Author
 from kestrel.decisions.ending import Remains
 from kestrel.model.files import File, Replica
+from kestrel.model.names import Did
 from kestrel.model.settings import PATIENCE, READ_DIRECTLY
 from kestrel.model.tasks import Later
 from kestrel.runner.batcher import batched_reads, batched_writes
@@ -69,9 +74,21 @@ class Sifter:
         return file.id, replica.incarnation, f"{shown} {replica.read_at}"  # A good reading ends a spell too.
 
 
-async def remains_of(context: Context, lost: Collection[File]) -> dict[Replica, Remains]:
+class Listed(NamedTuple):
+    """All that a write-off needs of the catalogue before it asks the stores."""
+
+    lost: list[File]
+    dead: set[int]  # Stores.
+
+
+async def as_listed(tx: Tx, asked: Sequence[tuple[Sequence[Did], Author]]) -> list[Listed]:
+    dead = await draining.dead_stores(tx)
+    return [Listed(lost, dead) for lost in await lost_files.look_at(tx, asked)]
+
+
+async def remains_of(context: Context, listed: Listed) -> dict[Replica, Remains]:
     """A store that is drained as dead is asked too, but its silence is believed."""
-    sifter, dead = Sifter(context), await context.db.read(draining.dead_stores)
+    sifter, (lost, dead) = Sifter(context), listed
     seen = {r: Remains.NONE_SOUND if r.store in dead else Remains.UNSEEN for file in lost for r in file.replicas}
 
     async def look(file: File, replica: Replica) -> None:

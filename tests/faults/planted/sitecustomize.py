@@ -110,8 +110,8 @@ def blind_write_offs():
     from kestrel.api.routes.grid import audit
     from kestrel.decisions.ending import Remains
 
-    async def none_sound(_, lost):
-        return {replica: Remains.NONE_SOUND for file in lost for replica in file.replicas}
+    async def none_sound(_, listed):
+        return {replica: Remains.NONE_SOUND for file in listed.lost for replica in file.replicas}
 
     audit.remains_of = none_sound
 

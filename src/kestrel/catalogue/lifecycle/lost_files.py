@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
+from itertools import chain
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import by_store, files, paths
@@ -81,11 +82,15 @@ async def accept_as_it_is(tx: Tx, store: Store) -> None:
     tx.events.append(Event("store.accepted", store=store.id, detail="What it does not have now is lost."))
 
 
-async def look_at(tx: Tx, names: Sequence[Did], author: Author) -> list[File]:
-    """Those that are listed as lost, and that the author could write off."""
-    entries = (await dids.find(tx, names)).values()
-    ids = (entry.id for entry in entries if author.admin or author.account in (entry.owner, entry.scope_owner))
-    return [file for file in (await files.look(tx, ids)).values() if file.lost]
+async def look_at(tx: Tx, asked: Sequence[tuple[Sequence[Did], Author]]) -> list[list[File]]:
+    """Of each author's names, those that are listed as lost and that the author could write off."""
+    found = await dids.find(tx, (name for names, _ in asked for name in names))
+    allowed: list[set[int]] = []
+    for names, author in asked:
+        entries = (found[name] for name in names if name in found)
+        allowed.append({one.id for one in entries if author.admin or author.account in (one.owner, one.scope_owner)})
+    lost = {id_: file for id_, file in (await files.look(tx, chain(*allowed))).items() if file.lost}
+    return [[lost[id_] for id_ in sorted(ids) if id_ in lost] for ids in allowed]
 
 
 async def write_off(

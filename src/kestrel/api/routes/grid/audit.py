@@ -9,21 +9,25 @@ import msgspec
 from msgspec import Meta
 
 from kestrel.api.call import Call
+from kestrel.api.merging import Merged
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.audit import dark, findings
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle import lost_files
+from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.people import accounts
 from kestrel.model.audit import DarkState, LossOutcome
 from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.findings import DarkFinding, Declaration, Loss, SoleCopy, StoreAudit
-from kestrel.model.names import parse_did
-from kestrel.verification.remains import remains_of
+from kestrel.model.names import Did, parse_did
+from kestrel.verification.remains import Listed, as_listed, remains_of
 
 Names = Annotated[list[Annotated[str, Meta(max_length=5000)]], Meta(max_length=MOST_HELD)]
 Number = Annotated[int, Meta(ge=0, le=2**62)]
+# Merged, so that a write-off waits for its account's turn only once, as other writes do.
+_LISTED: Merged[tuple[list[Did], Author], Listed] = Merged(as_listed, writes=False, weigh=lambda asked: len(asked[0]))
 
 
 class OneStore(Input):
@@ -100,7 +104,7 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
 async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
     """Takes lost files out of their datasets for good, so that their rules can be satisfied."""
     names = [parse_did(did) for did in body.dids]
-    remains = await remains_of(call.context, await call.read(lambda tx: lost_files.look_at(tx, names, call.author)))
+    remains = await remains_of(call.context, await _LISTED.one(call, (names, call.author)))
 
     async def work(tx: Tx) -> list[WrittenOff]:
         outcomes = zip(body.dids, await lost_files.write_off(tx, names, call.author, remains), strict=True)
