@@ -12,4 +12,4 @@
 
 **Test.** `test_a_marked_server_is_asked_though_the_redirector_no_longer_names_it` in `tests/drivers/test_new_data_server.py`.
 
-**Tried, or left.** A server that does not answer, or answers with an error, still counts as away, and is waited for only for `verify.patience`.
+**Tried, or left.** A server that does not answer still counts as away, and is waited for only for `verify.patience`. One that answers with an error [no longer does](failing-server-leaves-roll-call.md).

@@ -130,6 +130,15 @@ async def test_a_marked_server_is_asked_though_the_redirector_no_longer_names_it
     assert (len(roll.shown), len(roll.lacking)) == (1, 2)
 
 
+async def test_a_server_that_answers_with_an_error_for_its_marker_lacks_it(driver, sites):
+    roll = await mark_first(driver, sites[0].store)
+    store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown)
+    (marker := sites[0].root / roll.marker).rmdir()
+    marker.symlink_to(marker.name)  # It cannot be looked up, as on a failing disk.
+    roll = await driver.server_markers.call_roll(store)
+    assert (len(roll.shown), len(replace(store, unmarked=roll.lacking).lost_markers)) == (2, 1)
+
+
 async def test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen(driver, sites):
     async def physics():
         yield b"physics"

@@ -9,7 +9,7 @@ import pytest
 import requests
 
 from kestrel.model.errors import CannotAuthenticate
-from tests.launcher.test_after_restore import GRID, cluster, upload  # noqa: F401
+from tests.launcher.test_after_restore import GRID, cluster, on_disk, resume, upload  # noqa: F401
 from tests.launcher.test_restoring_again import listed
 
 
@@ -137,3 +137,41 @@ def test_downtimes_are_the_present_ones_and_not_the_backups(cluster, tmp_path): 
         assert not restore(cluster, tmp_path / "backup")
         assert next(cluster.client.replicas("demo:one")).states == {"A": "AVAILABLE"}
         assert cluster.client.get("/v1/stores/B/downtime") == announced
+
+
+def test_a_store_that_was_dead_at_the_backup_is_not_believed_to_be_so_now(cluster, tmp_path):  # noqa: F811
+    upload(cluster.client, tmp_path, "demo:run", "one")
+    cluster.store_root("A")  # Until the client's path has gone.
+    cluster.client.put("/v1/stores/A/downtime", {})
+    with cluster.faulty("A", "down"):
+        cluster.cli("audit", "declare-lost", "A", "--all", "--reason", "a fire", "--yes")
+        cluster.cli("store", "drain", "A", "--dead")
+        cluster.cli("backup", tmp_path / "backup")
+        cluster.cli("store", "drain", "A", "--cancel")
+        notes = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
+        cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
+        refused = cluster.cli("audit", "write-off", "demo:one", "--yes", check=False)
+    assert refused.returncode and "may not be lost" in refused.stderr
+    assert any(note.startswith("A ") and "--dead" in note for note in notes)
+
+
+def test_a_newer_copy_is_not_passed_over_for_a_listed_one_that_is_gone(cluster, tmp_path):  # noqa: F811
+    def move(rule, to):
+        cluster.cli("rule", "remove", rule)
+        rule = cluster.client.add_rule("demo:run", where=to).id
+        assert cluster.client.wait(rule, timeout=60).state == "OK"
+        cluster.wait_until(lambda: on_disk(cluster, "one") == [to] and len(cluster.sql("SELECT FROM replicas")) == 1)
+        return rule
+
+    upload(cluster.client, tmp_path, "demo:run", "one")
+    cluster.store_root("A")  # Until the client's path has gone.
+    [rule] = cluster.client.rules("demo:run")
+    cluster.cli("backup", tmp_path / "backup")
+    move(move(rule.id, "B"), "A")
+    restore(cluster, tmp_path / "backup")
+    hindered = cluster.cli("recover", "--json", check=False)
+    assert hindered.returncode and "demo:one at A" in json.loads(hindered.stdout)["failed"]
+    cluster.cli("replica", "suspect", "demo:one", "--at", "A")
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM replicas WHERE state = 'available'"))
+    assert cluster.json("recover")["replicas"] == 1
+    cluster.client.download("demo:one", to=tmp_path / "back")

@@ -2,7 +2,7 @@
 
 import asyncio
 from datetime import timedelta
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -122,6 +122,27 @@ async def test_an_upload_that_cannot_be_recalled_shows_as_failing_and_then_as_lo
         await rig.set("verify.patience", "1s")
         await eventually(is_lost)
     assert [path.read_bytes() for path in rig.files_at("T")] == [DATA]
+
+
+async def test_recalls_that_take_long_to_fail_add_up_to_the_patience(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0.2, mount_delay=0.05)})
+    await rig.set("verify.patience", "150min")
+    await only_on_tape(rig, copied=True)
+    checker, file = verifier.Verifier(rig.context), await rig.file("f")
+    checker.recalls.require_on_disk = AsyncMock(side_effect=Later("The drive gave up.", blamed=rig.store("T").id))
+    task = Mock(store=rig.store("T").id, since=file.seen_at)
+
+    async def an_hour_passes(tx):
+        await tx.execute("UPDATE replicas SET read_at = read_at - interval '1 hour'")
+        await tx.execute("UPDATE absences SET since = since - interval '1 hour', seen_at = seen_at - interval '1 hour'")
+
+    for _ in range(3):
+        await rig.db.run(an_hour_passes)
+        with pytest.raises(Later, match="gave up"):
+            await checker.confirm_on_tape(task, file.id)
+    await rig.db.run(an_hour_passes)
+    await checker.confirm_on_tape(task, file.id)
+    assert (await rig.file("f")).lost and [path.read_bytes() for path in rig.files_at("T")] == [DATA]
 
 
 @pytest.mark.parametrize("copied", [False, True])

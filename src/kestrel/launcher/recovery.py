@@ -3,8 +3,10 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import compress
 from uuid import UUID
 
 from asyncpg import InvalidCatalogNameError
@@ -25,7 +27,7 @@ from kestrel.launcher.one_primary import one_primary
 from kestrel.launcher.postgres import with_database
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import Duplicate, FileConsistencyMismatch, KestrelError, ReplicaNotFound
-from kestrel.model.files import ReplicaState
+from kestrel.model.files import File, ReplicaState
 from kestrel.model.names import Did, incarnation_of, replica_path
 from kestrel.model.node import NodeConfig
 from kestrel.model.stores import Store
@@ -33,7 +35,12 @@ from kestrel.model.units import format_duration
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt
+from kestrel.verification.checks import fault_of
 from kestrel.verification.looks import MAY_BE_AWAY
+
+_UNSHOWN = (
+    " No store shows a copy that is listed. If those are gone, an audit or `kestrel replica suspect` unlists them."
+)
 
 
 @dataclass
@@ -189,7 +196,10 @@ class _Recovery:
             except KestrelError as refusal:
                 outcomes = [refusal] * len(steady)
             outcome_of = {one.path: outcome for one, outcome in zip(steady, outcomes, strict=True)}
-            safe = await self._db.read(partial(newer.accounted_for, wanted=some))
+            refused = [one for one in some if not isinstance(outcome_of.get(one.path), bool)]
+            listed = await self._db.read(partial(newer.accounted_for, wanted=refused))
+            verdicts = await asyncio.gather(*(self._is_safe(file, path) for path, file in listed.items()))
+            safe = set(compress(listed, verdicts))
             for upload, path in some:
                 outcome = outcome_of.get(path, Duplicate("Its upload URL is still valid, so it cannot be checked yet."))
                 if outcome is True:
@@ -200,4 +210,15 @@ class _Recovery:
                 elif path in unchecked and isinstance(outcome, ReplicaNotFound | FileConsistencyMismatch):
                     self._unfinished += path not in safe
                 else:
-                    self.result.failed[f"{upload.did} at {name}"] = outcome.message
+                    doubt = _UNSHOWN if path in listed and path not in safe else ""
+                    self.result.failed[f"{upload.did} at {name}"] = outcome.message + doubt
+
+    async def _is_safe(self, file: File, path: str) -> bool:
+        """A replica that the backup lists may have been deleted since, so its store must show it."""
+        if path in map(file.path, file.replicas):
+            return True
+        for replica in file.available:
+            with suppress(StorageError):
+                if not await fault_of(self._context, file, replica):
+                    return True
+        return False

@@ -10,6 +10,7 @@ from urllib.parse import unquote, urlsplit
 
 import asyncpg
 
+from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db.connections import CONNECTION_ERRORS
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
@@ -189,7 +190,7 @@ async def _take_over(
         await reports.replace(tx, backups or [])
         if job := upkeep.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)
-        return notes + await past.hand_on(tx)
+        return notes + await draining.doubt_deaths(tx) + await past.hand_on(tx)
 
     with closing(Database(staged_url, "restore", size=1)) as database:
         return await database.run(work, long=True)

@@ -73,8 +73,17 @@ class ServerMarkers:
         folders = {urlsplit(root).path for root in (store.url, *named)}  # The store may have had another.
         known = {url.removesuffix(marker) for url in (*store.unmarked, *store.marked_at)}
         roots = named | {root for root in known if urlsplit(root).path in folders}
-        found = _answers(await _at_each(roots, lambda root: self._redirectors.find(store, marker, root)))
+        found = _answers(await _at_each(roots, lambda root: self._shows(store, marker, root)))
         return _roll(marker, set(found), {root for root in found if found[root]})
+
+    async def _shows(self, store: Store, marker: str, root: str) -> bool:
+        """A server that fails to look it up, as on a broken mount, is not away. Its redirector denies its files."""
+        try:
+            return bool(await self._redirectors.find(store, marker, root))
+        except StorageError as error:
+            if error.kind is not Failure.OTHER:
+                raise
+            return False
 
     async def mark_first(self, store: Store, roots: set[str]) -> Roll:
         """For a cluster that has no server on record. Raises if none shows the marker in the end.

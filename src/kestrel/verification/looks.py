@@ -28,10 +28,11 @@ MAY_BE_AWAY = "It is not found, but a data server may be away."
 
 
 class Looks:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, lateness: timedelta = absences.LATENESS) -> None:
+        """A look at an unlisted replica may be late by `lateness`, and still go on with its spell of trouble."""
         self._context = context
         self._neighbours: dict[int, Batcher[int, bool]] = {}
-        self._note_absence = batched_writes(context.db, absences.note)
+        self._note_absence = batched_writes(context.db, partial(absences.note, lateness=lateness))
         self._note_failure = batched_writes(context.db, probes.note_failures)
         self._note_wait = batched_writes(context.db, probes.note_waits)
 

@@ -99,6 +99,14 @@ async def dead_stores(tx: Tx) -> set[int]:
     return set(await tx.column(SQL.dead))
 
 
+async def doubt_deaths(tx: Tx) -> list[str]:
+    """For a restore, since a store may have come back after the backup. Returns what the operator should know."""
+    return [
+        f"{name} is being drained, as in the backup, but no longer as dead. If it still is, repeat that with --dead."
+        for name in sorted(tx.grid.stores[id_].name for id_ in await tx.column(SQL.doubt_deaths))
+    ]
+
+
 async def advance(db: Database) -> bool:
     """Takes each drain one step further. What a crash leaves undone is met again in the next pass."""
     await db.peek(lambda tx: tx.execute(SQL.end_rests))

@@ -11,6 +11,9 @@ DELETE FROM drains WHERE store = $1;
 -- name: dead
 SELECT store FROM drains WHERE dead;
 
+-- name: doubt_deaths
+UPDATE drains SET dead = false WHERE dead RETURNING store;
+
 -- name: end_rests
 -- The rest after a long pass ends early once the store is empty.
 UPDATE drains d SET pass_from = now() WHERE pass_from > now() + '1 second' AND NOT emptied

@@ -18,7 +18,7 @@ from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import rules
 from kestrel.catalogue.restoring.replaced import Replaced
-from kestrel.model.files import DidKind
+from kestrel.model.files import DidKind, File
 from kestrel.model.names import Did
 
 SQL = statements_beside(__file__)
@@ -80,12 +80,12 @@ async def fill(tx: Tx, dataset: Did, owner: int, files: Collection[Did]) -> int:
     return len(wanted)
 
 
-async def accounted_for(tx: Tx, wanted: Collection[Existing]) -> set[str]:
-    """The paths whose own file has them as a replica, or is available elsewhere."""
+async def accounted_for(tx: Tx, wanted: Collection[Existing]) -> dict[str, File]:
+    """The paths whose own file has them as a replica, or is listed elsewhere. That may be the backup's stale word."""
     entries = await dids.find(tx, (one.upload.did for one in wanted))
     found = {file.did: file for file in (await look(tx, (entry.id for entry in entries.values()))).values()}
     return {
-        path
+        path: file
         for upload, path in wanted
         if (file := found.get(upload.did))
         and (file.bytes, file.adler32) == (upload.bytes, upload.adler32)
