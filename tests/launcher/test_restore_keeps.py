@@ -155,7 +155,7 @@ def test_a_store_that_was_dead_at_the_backup_is_not_believed_to_be_so_now(cluste
     assert any(note.startswith("A ") and "--dead" in note for note in notes)
 
 
-def test_a_newer_copy_is_not_passed_over_for_a_listed_one_that_is_gone(cluster, tmp_path):  # noqa: F811
+def test_a_newer_copy_is_named_while_the_listed_one_is_gone(cluster, tmp_path):  # noqa: F811
     def move(rule, to):
         cluster.cli("rule", "remove", rule)
         rule = cluster.client.add_rule("demo:run", where=to).id
@@ -169,8 +169,8 @@ def test_a_newer_copy_is_not_passed_over_for_a_listed_one_that_is_gone(cluster, 
     cluster.cli("backup", tmp_path / "backup")
     move(move(rule.id, "B"), "A")
     restore(cluster, tmp_path / "backup")
-    hindered = cluster.cli("recover", "--json", check=False)
-    assert hindered.returncode and "demo:one at A" in json.loads(hindered.stdout)["failed"]
+    [note] = cluster.json("recover")["notes"]
+    assert note.startswith("No store shows a listed copy of demo:one")
     cluster.cli("replica", "suspect", "demo:one", "--at", "A")
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM replicas WHERE state = 'available'"))
     assert cluster.json("recover")["replicas"] == 1

@@ -6,7 +6,6 @@ from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import compress
 from uuid import UUID
 
 from asyncpg import InvalidCatalogNameError
@@ -37,10 +36,6 @@ from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt
 from kestrel.verification.checks import fault_of
 from kestrel.verification.looks import MAY_BE_AWAY
-
-_UNSHOWN = (
-    " No store shows a copy that is listed. If those are gone, an audit or `kestrel replica suspect` unlists them."
-)
 
 
 @dataclass
@@ -196,29 +191,32 @@ class _Recovery:
             except KestrelError as refusal:
                 outcomes = [refusal] * len(steady)
             outcome_of = {one.path: outcome for one, outcome in zip(steady, outcomes, strict=True)}
-            refused = [one for one in some if not isinstance(outcome_of.get(one.path), bool)]
-            listed = await self._db.read(partial(newer.accounted_for, wanted=refused))
-            verdicts = await asyncio.gather(*(self._is_safe(file, path) for path, file in listed.items()))
-            safe = set(compress(listed, verdicts))
+            safe = await self._db.read(partial(newer.accounted_for, wanted=some))
+            passed_over = []
             for upload, path in some:
                 outcome = outcome_of.get(path, Duplicate("Its upload URL is still valid, so it cannot be checked yet."))
                 if outcome is True:
                     self.result.replicas += 1
                     self.result.bytes += upload.bytes
-                elif not outcome or (path in safe and isinstance(outcome, Duplicate | ReplicaNotFound)):
+                elif not outcome:
                     continue
+                elif path in safe and isinstance(outcome, Duplicate | ReplicaNotFound):
+                    passed_over.append((safe[path], path))
                 elif path in unchecked and isinstance(outcome, ReplicaNotFound | FileConsistencyMismatch):
                     self._unfinished += path not in safe
                 else:
-                    doubt = _UNSHOWN if path in listed and path not in safe else ""
-                    self.result.failed[f"{upload.did} at {name}"] = outcome.message + doubt
+                    self.result.failed[f"{upload.did} at {name}"] = outcome.message
+            await asyncio.gather(*(self._note_if_unshown(file, path, name) for file, path in passed_over))
 
-    async def _is_safe(self, file: File, path: str) -> bool:
-        """A replica that the backup lists may have been deleted since, so its store must show it."""
+    async def _note_if_unshown(self, file: File, path: str, store: str) -> None:
+        """The replicas that the backup lists may have been deleted since. Only the verifier may judge that."""
         if path in map(file.path, file.replicas):
-            return True
+            return
         for replica in file.available:
             with suppress(StorageError):
                 if not await fault_of(self._context, file, replica):
-                    return True
-        return False
+                    return
+        self.result.notes.append(
+            f"No store shows a listed copy of {file.did}, and {path} at {store} was not registered. "
+            "Repeat this once an audit or `kestrel replica suspect` has unlisted those that are gone."
+        )
