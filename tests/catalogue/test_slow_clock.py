@@ -9,7 +9,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.subscriptions import Template
-from kestrel.net.clock import HAND_OVER, Trust, clock, steady
+from kestrel.net.clock import HAND_OVER, Skips, Trust, clock, steady
 from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.orders import give_lifetime
 from tests.support.rig import only
@@ -26,6 +26,7 @@ def fall_behind(rig, monkeypatch):
         now = await rig.db.read(Tx.now)
         monkeypatch.setattr(clock, "trust", Trust((now + SLOW).timestamp() - steady()))
         monkeypatch.setattr(clock, "_behind_since", None)
+        monkeypatch.setattr(clock, "_skips", Skips())  # Or later tests in this process would see a leap.
         clock.note_catalogue(now, steady() - 3600, steady() - seconds_ago)
         return now + SLOW
 

@@ -1,6 +1,7 @@
 """A restore or a dump keeps to one server of a replicated catalogue, and ends if that is deposed."""
 
 import asyncio
+import time
 from contextlib import suppress
 from urllib.parse import urlsplit
 
@@ -15,6 +16,7 @@ from kestrel.launcher import backup, comparison, restore, tools
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.postgres import connected
 from kestrel.model.errors import ServiceUnavailable
+from tests.support.cluster import wait_until
 
 GONE = Server("127.0.0.1", 1)
 WATCH = primary.Lookout._watch
@@ -40,6 +42,7 @@ def beside_another(url):
 
 @pytest.fixture
 def plan(cluster, timelines, monkeypatch):
+    time.sleep(1)  # A restore names the replaced catalogue by the second in which it began.
     plan = Plan.load(cluster.directory)
     timelines.update({GONE: "1", servers_in(cluster.database_url)[0]: "2"})
     for name in ("url", "admin_url"):
@@ -135,6 +138,6 @@ async def test_a_program_that_is_given_up_takes_its_workers_along(tmp_path):
     worker = psutil.Process(int(pid))
     running.cancel()
     done, _ = await asyncio.wait([running], timeout=10)
-    with suppress(psutil.NoSuchProcess):
-        assert worker.status() == psutil.STATUS_ZOMBIE
+    with suppress(psutil.NoSuchProcess):  # It closes its pipe a moment before it is dead.
+        wait_until(lambda: worker.status() == psutil.STATUS_ZOMBIE, 5)
     assert done

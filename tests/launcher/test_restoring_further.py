@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import shutil
 import subprocess
+import time
 from contextlib import asynccontextmanager
 from functools import partial
 from urllib.parse import urlsplit
@@ -208,6 +209,7 @@ def test_a_second_restore_that_dies_keeps_the_password_of_a_first_that_died(star
         raise ServiceUnavailable("The machine has lost its power.")
 
     for swaps in (True, False):
+        time.sleep(1)  # A restore names the replaced catalogue by the second in which it began.
         monkeypatch.setattr(restore, "swapping", partial(dying, swaps))
         with pytest.raises(ServiceUnavailable, match="power"):
             asyncio.run(restore.restore(Plan.load(cluster.directory), cluster.directory, tmp_path / "backup"))
