@@ -14,7 +14,7 @@ from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Tape
 from tests.support.standins import speaking
-from tests.transfers.test_recalls import archive
+from tests.transfers.test_recalls import archive, stagings  # noqa: F401
 from tests.transfers.test_tape_rescue import lose_to_deletion, until_available
 
 OPEN = "SELECT count(*) FROM stage_requests"
@@ -190,7 +190,7 @@ async def test_a_destination_whose_queue_is_always_long_is_waited_for_in_the_end
 
 
 @pytest.mark.parametrize("tape", ["U", "T"])
-async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recalls(start, monkeypatch, tape):
+async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recalls(start, monkeypatch, stagings, tape):  # noqa: F811
     monkeypatch.setattr(stalls, "PATIENCE", 1)
     monkeypatch.setattr(stalls, "SHORTEST_PAUSE", 0.2)
     quick = {"tape": TapeSpec(mount_delay=0.01)}
@@ -208,9 +208,7 @@ async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recal
         await rig.place("good", tape)
         monkeypatch.setattr(Driver, "copy", hanging)
         await rig.add_rule("bad", "B", priority=5)
-        await rig.until("SELECT count(DISTINCT recall) > 0 FROM tasks")
-        first = await rig.value("SELECT min(recall::text) FROM tasks")
-        await rig.until("SELECT min(recall::text) <> $1 FROM tasks", first)  # The first trial.
+        await rig.until_true(lambda: 1 in map(len, stagings[1:]))  # The first trial.
         await rig.place("good", "B")
 
 
