@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/unit/test_merged_writes.py`. The seed was not run again.
+**Test.** `tests/unit/test_merged_writes.py`. The seed was [run once more](../fault-testing/runs.md), with no breach.

@@ -7,7 +7,7 @@ No promise about data was broken. The record has the order of each call's failed
 
 | Seconds | Each call's tries | What was going on |
 |---|---|---|
-| 0 to 11 | One timed out, and 7 to 9 found no API or lost their answer | One API's machine was shut down, and then the other API. DISK3 restarted |
+| 0 to 11 | One timed out, and 7 or 8 found no API or lost their answer | One API's machine was shut down, and then the other API. DISK3 restarted |
 | 11 to 28 | Three timed out | Other writes were answered, the same account's `declare-lost` in a median of 1 to 3 s |
 | 28 to 35 | Four got 503 | The primary was paused, and another took over |
 | 35 to 48 | One timed out, and ten found no API | One API was left, and then none |
@@ -27,4 +27,7 @@ That wait stays: a shorter one would believe a drained store's silence sooner.
 
 **Cost.** None. A call that names over 100 files still waits twice.
 
-**Test.** `tests/audit/test_write_offs.py`, `test_a_write_off_waits_for_no_turn_of_its_account_before_it_writes`. Both cases failed without the fix. The seed's runs are [listed](../fault-testing/runs.md).
+**Test.** `tests/audit/test_write_offs.py`, `test_a_write_off_waits_for_no_turn_of_its_account_before_it_writes`. Both cases failed without the fix.
+
+The seed was run once more, and [failed another check](../fault-testing/runs.md). No call was passed over. Of 545 write-offs, 41 timed out on their first try, as did 75 of 574 `declare-lost` calls.
+That machine was far busier: 1,367 calls were never answered, 11 write-offs and 12 declarations among them. So the run shows only that write-offs now fare no worse than other writes.

@@ -28,6 +28,8 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 64109 | `80c9abf` | The same | 144 | 103,412 | 6 | No breach of P1 to P7, but **the run failed**: [write-offs were never answered](../bugs/write-off-passed-over.md) while other writes were |
 | 64211 | `80c9abf` | The same, `--sick` | 126 | 109,432 | 0 | No breach |
 | 64307 | `80c9abf` | The same, without | 155 | 91,085 | 936 | **The run failed**: [one rule that fitted was refused](../bugs/small-rule-took-too-long.md). No other breach |
+| 64307 | `4870e87` | As before, with that fixed | 154 | 107,191 | 0 | No breach |
+| 64109 | `ba488ea` | As before, with the write-offs' wait fixed, at a load of up to 175 | 143 | 88,659 | 1,367 | **The run failed**: one breach of "the last good copy stays", for an upload that was never confirmed (below). No call was passed over |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
@@ -45,6 +47,11 @@ It was wrong a fifth time under the wide 92002. Twice a store sent wrong bytes w
 gave the file up, and deleted the upload some 25 s later. The client's next upload came only after that, and since the name was then verified, the first counted
 as its last copy. But nothing had been verified, or answered `pending`. Such a path is now excused if its client heard only `failed`, its store was corrupting during that call,
 and the file was not yet known to be verified. Four planted cases hold it so. Judged again, the record has no breach. Nobody else has checked this change.
+
+The second run of 64109 met nearly the same case, and the checker has not been changed for it. A new file's only upload was whole at DISK3, and every try of its `finish` failed, for 64 s.
+The copy within the store came out wrong while DISK3 was corrupting. We infer that the upload was then read wrong too. The file was abandoned, and its bytes were deleted 34 s after they were written.
+Nothing had been verified or answered `pending`, and a try that a proxy had held back was told `failed`. The client sent the file again, which was verified two minutes after that deletion, and is whole.
+The excuse above needs an answered `finish`, so it did not apply. By our reading P4 was kept and the check is too wide, but nobody else has checked that.
 
 Seed 31001 failed for two reasons.
 - The restore's moment fell in a downtime of DISK0, so 460 files that are only there were not listed afterwards. All had their bytes. The restore now keeps the present downtimes.
