@@ -8,13 +8,14 @@ import pytest
 
 from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.grid import store_removal
-from kestrel.catalogue.policy import revision, rules
+from kestrel.catalogue.policy import revision, rules, shortfalls
+from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.files import DidKind
 from kestrel.model.rules import Clause, Grouping
 from tests.catalogue.test_undo_model import World
 from tests.support.rig import running_rig
-from tests.support.rule_steps import add_as, change_store, new_account, settle, sql
+from tests.support.rule_steps import add_as, change_store, locked_at, new_account, revising, settle, sql
 from tests.support.tapes import DATA, erase, undo
 
 
@@ -296,16 +297,57 @@ async def test_a_rule_with_no_files_that_allows_other_stores_keeps_from_another_
     assert await copies_of_later_files(world, empty) == {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="next-drain-merges-empty-rules")
-async def test_a_reworded_rule_with_no_files_is_not_drained_onto_a_newer_rules_store(rig):
+async def reworded_then_cornered(rig, top):
+    """The rule is left with C and D, of which a newer rule has D. Then C is drained."""
     world = await World(rig).fill(0)
-    await rig.add_rule("set", "B")
+    rule = await rig.add_rule(top, "B")
     await change_store(rig, "D", can_write=False)
     await drain(world, "B", "C|D")
     await change_store(rig, "D", can_write=True)
-    await rig.add_rule("set", "D")
+    await remove(rig, "B")
+    newer = await rig.add_rule("set", "D")
     await drain(world, "C")
+    return world, rule, newer
+
+
+@pytest.mark.parametrize(
+    "top",
+    [
+        "set",
+        pytest.param(
+            "box.set",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="next-drain-merges-empty-rules"),
+        ),
+    ],
+)
+async def test_a_reworded_rule_with_no_files_is_not_drained_onto_a_newer_rules_store(rig, top):
+    world, _, _ = await reworded_then_cornered(rig, top)
     assert not (await report_on(rig, "C")).done or await copies_of_later_files(world, ["set"]) == {2}
+
+
+@pytest.mark.parametrize("way_out", ["moved", "cancelled", "other removed"])
+async def test_a_reworded_rule_that_waits_keeps_its_store_though_a_file_comes(rig, way_out):
+    world, rule, newer = await reworded_then_cornered(rig, "set")
+    assert "kestrel rule move" in (await blocked_by(rig, "C"))[rule.hex]
+    await copies_of_later_files(world, ["set"])
+    await evaluator.retry_hopeful(rig.db, shortfalls.Outlooks({}, {}))
+    await drain(world, "C")
+    assert "would leave one fewer" in (await blocked_by(rig, "C"))[rule.hex]
+    with pytest.raises(UnsupportedOperation, match=rule.hex):
+        await remove(rig, "C")
+    if way_out == "moved":
+        await rig.db.run(revising(rule, "E"))
+    elif way_out == "cancelled":
+        await rig.db.run(partial(draining.cancel, name="C"))
+        await rig.db.refresh_grid()
+    else:
+        await rig.remove_rule(newer)
+    await settle(rig)
+    await evaluator.retry_hopeful(rig.db, shortfalls.Outlooks({}, {}))
+    await world.copy()
+    assert await locked_at(rig, "set.f") == {"moved": "DE", "cancelled": "CD", "other removed": "D"}[way_out]
+    if way_out != "cancelled":
+        await remove(rig, "C")
 
 
 async def test_reworded_rules_keep_later_datasets_apart_after_a_clause_has_ended(rig):
@@ -360,15 +402,91 @@ async def test_a_rule_with_no_files_for_both_of_two_stores_is_moved_when_one_is_
     assert (await report_on(rig, "B")).done
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty-dataset-blocks-drain")
-async def test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain(rig):
+async def with_an_empty_dataset(rig):
     world = await World(rig).fill(1)
     await rig.create("empty")
     await rig.attach("box.set", "empty")
-    await rig.add_rule("box.set", "B")
-    await change_store(rig, "D", can_write=False)
-    await rig.add_rule("empty", "B|D")
+    return world
+
+
+async def add_while_closed(rig, closed, *arguments, **options):
+    await change_store(rig, closed, can_write=False)
+    rule = await rig.add_rule(*arguments, **options)
+    await settle(rig)
+    await change_store(rig, closed, can_write=True)
+    return rule
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
+@pytest.mark.parametrize("to", ["D", "D|E"])
+async def test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain(rig, grouping, to):
+    world = await with_an_empty_dataset(rig)
+    rule = await rig.add_rule("box.set", "B")
+    await add_while_closed(rig, "D", "empty", "B|D", grouping=grouping)
     await world.copy()
-    await change_store(rig, "D", can_write=True)
-    await drain(world, "B", "D")
+    await drain(world, "B", to)
+    assert await sql(rig, "SELECT clauses -> 0 ->> 'expression' FROM rules WHERE uuid = $1", rule) == [(to,)]
     assert not any(group.blocked for group in (await report_on(rig, "B")).groups)
+
+
+@pytest.mark.parametrize("also_at_the_store", [False, True])
+async def test_an_empty_datasets_rule_that_chose_the_destination_blocks_the_drain(rig, also_at_the_store):
+    world = await World(rig).fill(1)
+    rule = await rig.add_rule("box.set", "B")
+    await rig.create("inner", DidKind.CONTAINER)
+    await rig.attach("box.set", "inner")
+    await rig.create("empty")
+    await rig.attach("inner", "empty")
+    other = await add_while_closed(rig, "B", "inner", "B|D")
+    if also_at_the_store:
+        await rig.create("second")
+        await rig.attach("inner", "second")
+        await sql(
+            rig,
+            "INSERT INTO placements (rule, dataset, stores) SELECT r.id, d.id, ARRAY[$2::int] FROM rules r, dids d "
+            "WHERE r.uuid = $1 AND d.name = 'second'",
+            other,
+            rig.db.grid.store_named("B").id,
+        )
+    await world.copy()
+    await drain(world, "B", "D")
+    assert "would leave one fewer" in (await blocked_by(rig, "B"))[rule.hex]
+
+
+@pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.ALL])
+async def test_a_rule_with_files_that_allows_other_stores_keeps_from_an_empty_datasets_rule(rig, grouping):
+    world = await with_an_empty_dataset(rig)
+    await change_store(rig, "C", can_write=False)
+    await add_while_closed(rig, "D", "box.set", "B|C|D", grouping=grouping)
+    await change_store(rig, "C", can_write=True)
+    await rig.add_rule("empty", "D")
+    await world.copy()
+    await drain(world, "B", move_rules=False)
+    assert await copies_of_later_files(world, ["empty"]) == {2}
+
+
+async def test_reworded_rules_keep_later_datasets_apart_after_a_change_of_copies(rig):
+    world = await World(rig).fill(1)
+    stated = [await rig.add_rule("box.set", name) for name in "BC"]
+    await world.copy()
+    await drain(world, "B", "C|D|E")
+    await drain(world, "C", "D|E")
+    for copies in 2, 1:
+        await rig.db.run(revising(stated[0], copies=copies))
+    await rig.db.run(revising(stated[1], where="D|E"))
+    await world.copy()
+    assert await copies_of_later_files(world, await join(rig, "later")) == {2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reworded-rule-joins-empty-datasets-rule")
+async def test_a_reworded_rule_with_files_is_not_drained_onto_an_empty_datasets_rule(rig):
+    world = await with_an_empty_dataset(rig)
+    await rig.add_rule("box.set", "B", grouping=Grouping.ALL)
+    await world.copy()
+    await change_store(rig, "D", can_write=False)
+    await drain(world, "B", "C|D")
+    await change_store(rig, "D", can_write=True)
+    await rig.add_rule("empty", "D")
+    await drain(world, "C")
+    blocked = any(group.blocked for group in (await report_on(rig, "C")).groups)
+    assert blocked or await copies_of_later_files(world, ["empty"]) == {2}

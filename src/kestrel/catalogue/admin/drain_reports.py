@@ -25,7 +25,10 @@ UNDER_WAY = {
     Cause.ERASING: "Their owner is erasing them. They go when that is final.",
 }
 LOST = "These files have no good copy, so what is left of them is kept. See `kestrel audit lost`."
-NEEDED = "The rule has no files here, but no other stores can meet it. See `kestrel rule move`."
+NEEDED = (
+    "The rule has no files here, but no other stores can meet it, or only those of other rules' copies. "
+    "See `kestrel rule move`."
+)
 
 
 class Group(msgspec.Struct):

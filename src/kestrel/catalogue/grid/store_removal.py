@@ -66,7 +66,7 @@ async def _refuse_if_used(tx: Tx, store: Store) -> None:
         )
     if needing := await rule_stores.needing(tx, store.id, MOST_NAMED):
         raise UnsupportedOperation(
-            f"Without {store.name}, no stores could meet some rules, such as "
+            f"Without {store.name}, no stores could meet some rules with copies of their own, such as "
             f"{', '.join(f'{rule.uuid.hex} on {rule.name}' for rule in needing)}. Give each other stores with "
             "kestrel rule move, or remove it."
         )

@@ -66,7 +66,8 @@ async def revise(
     rules.check_terms(new.terms, tx.grid, rule.terms)
     if twin := await tx.value(SQL.twin, rule.id, rule.did, new.account, rules.columns_of(new.terms)[0]):
         raise DuplicateRule(f"The account already has such a rule there: {twin.hex}.", rule=twin.hex)
-    await _set_terms(tx, rule, new, actor)
+    same_words = {one.expression for one in new.terms.clauses} == {one.expression for one in rule.terms.clauses}
+    await _set_terms(tx, rule, new, actor, redirected=rule.redirected and same_words)
     if _decisive(new) == _decisive(rule):
         return None
     return await _place_again(tx, rule, changed(new, avoid=()), best_effort=False, inherited=inherited)
@@ -210,6 +211,9 @@ async def _place_again(
         leaves = draining.union(new.avoid)
         moving = [one for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
         ids = [one.id for one in moving]
+        if old.terms.copies == 1 and not any(unit.files for unit in units):  # No lock will show the evaluator that.
+            chose = {*(old.stores or ()), *(store for unit in units for store in unit.current)}
+            neighbours.note_departures(tx, [(old.id, store) for store in chose & draining if len(chose) == 1])
         try:
             taken = await neighbours.taken(tx, old, ids, draining, briefly=divisible)
             left = new.avoid if new.redirected else ()
@@ -224,10 +228,13 @@ async def _place_again(
             _ask_for_survey(tx, new)
         units = [changed(unit, taken=taken[unit.id]) if unit.id in taken else unit for unit in units]
         bare = [one.id for one in moving if one.id not in taken and not (one.files and one.current)]
-        if not new.redirected:  # Else all those are its rivals.
-            empty = [one.id for one in moving if not one.files and draining.intersection(one.current)]
-            chosen = await neighbours.chosen_by_unlike(tx, new, empty)
-            units = [changed(unit, taken=chosen[unit.id]) if unit.id in chosen else unit for unit in units]
+        unproven = []  # No copy shows what is separate, so the stores of rules with other clauses count as taken.
+        if not new.redirected:
+            unproven = [one.id for one in moving if not one.files and draining.intersection(one.current)]
+        elif best_effort and grouping is Grouping.ALL and not taken and _allows(new, draining, tx):
+            unproven = ids  # Also in later tries, when it has left the draining store.
+        chosen = await neighbours.chosen_by_unlike(tx, new, unproven)
+        units = [changed(unit, taken=chosen[unit.id]) if unit.id in chosen else unit for unit in units]
         contested = await neighbours.contested(tx, new, bare)
         units = [changed(unit, contested=contested[unit.id]) if unit.id in contested else unit for unit in units]
     stays = new.account != old.account and _placing(new.terms) == _placing(old.terms)
@@ -257,6 +264,10 @@ async def _place_again(
     charged = [(new.account, store) for store, size in plan.cost.items() if size > subject.reserved.get(store, 0)]
     await quotas.confirm(tx, {new.account: plan.budget}, charged, beside_held=not forced)
     return plan if walks else None
+
+
+def _allows(rule: Rule, stores: set[int], tx: Tx) -> bool:
+    return any(stores & tx.grid.index.matching(clause.expression) for clause in rule.terms.clauses)
 
 
 def _ask_for_survey(tx: Tx, rule: Rule) -> None:
