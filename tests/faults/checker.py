@@ -181,16 +181,33 @@ def _protected(h, file, moment):
 
 
 def _failed_on_wrong_reads(h):
-    """The paths of uploads that a store garbled while they were checked, and whose client heard only `failed`."""
-    tickets = (call.answer[0] for call in h.calls["upload"] if call.done)
-    paths, heard = {ticket.get("attempt"): ticket.get("url") for ticket in tickets}, defaultdict(list)
-    for call in (call for call in h.calls["finish"] if call.done):
-        heard[paths.get(call.answer[0].get("attempt"))].append(call)
+    """The paths of uploads that a store garbled while they were checked, and whose client heard `failed` or nothing."""
+    started = [call for call in h.calls["upload"] if call.done]
+    paths = {call.answer[0].get("attempt"): call.answer[0].get("url") for call in started}
+    starts = defaultdict(list)
+    for call in started:
+        starts[call.about["file"], call.about["store"]].append(call)
+    finishes, path_of = defaultdict(list), {}
+    for call in h.calls["finish"]:
+        before = [one for one in starts[call.about["file"], call.about["store"]] if one.answered <= call.sent]
+        if call.done:
+            path_of[call.id] = paths.get(call.answer[0].get("attempt"))
+        elif call.given_up < NEVER and before:
+            path_of[call.id] = max(before, key=lambda one: one.answered).answer[0].get("url")
+        else:
+            continue
+        finishes[path_of[call.id]].append(call)
+    answered = (call for call in h.calls["finish"] + h.calls["late try"] if call.done)
+    told = {
+        path_of[id_]
+        for call in answered
+        if (id_ := call.about.get("of", call.id)) in path_of and call.answer[0]["state"] != "failed"
+    }
     return {
         path
-        for path, calls in heard.items()
-        if all(call.answer[0]["state"] == "failed" for call in calls)
-        and h.spells(calls[0].about["store"], ("corrupt",), calls[0].sent, calls[0].answered)
+        for path, (first, *_) in finishes.items()
+        if path not in told
+        and h.spells(first.about["store"], ("corrupt",), first.sent, min(first.answered, first.given_up))
     }
 
 

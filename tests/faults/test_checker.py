@@ -101,6 +101,13 @@ def misread(*states, fault="corrupt"):
     return [started, Fault(fault, "store", "host", -3, 0.5, "A"), *earlier_upload(status=201), *told]
 
 
+def misread_unanswered(*late_states, fault="corrupt", given_up=-2.5):
+    """Its client gave up on `finish`. Some tries were held back, and answered afterwards."""
+    asked = Call("asked", "finish", {"file": "f", "store": "A", "account": "owner"}, given_up - 0.4, given_up=given_up)
+    late = [call(-2.4, "late try", [{"attempt": "e", "state": state}], of="asked") for state in late_states]
+    return [*misread(fault=fault), asked, *late]
+
+
 def duplicate(store):
     error = {"ExceptionClass": "DuplicateRule", "details": {"rule": "r"}}
     return call(9, "add rule", [{"error": error}], **rule(9, "s", store).about)
@@ -261,6 +268,8 @@ def breaches(extra):
         earlier_upload(status=0),
         started_early("catalogue machine"),
         misread("failed"),
+        misread_unanswered(),
+        misread_unanswered("failed"),
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
@@ -329,6 +338,9 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", misread()),
         ("P4", misread("pending", "failed")),
         ("P4", misread("failed", fault="slow")),
+        ("P4", misread_unanswered("pending")),
+        ("P4", misread_unanswered(fault="slow")),
+        ("P4", misread_unanswered(given_up=-3.1)),
         ("P4", late_deletion(pending=False)),
         ("P4", listed_and_deleted(50)),
         ("P4", [rule(0, "s", "A"), at_store(8, "delete", "A")]),
