@@ -16,4 +16,4 @@ moved, so that no rule gains an end. A first "another" becomes "one".
 which failed without the fix. Of about 20,000 generated sentences that 0.1's parser takes, none has another lifetime after
 the migration, or is refused for it.
 
-**Not done:** Some of them [name other stores](old-sentence-names-other-stores.md).
+Some of them also [named other stores](old-sentence-names-other-stores.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A match that stood under a new filter noted the filter's version, but not the values of its new keys.
 
-**Fix.** It is recorded by the same statement as any other match, with those values. [A gap remains](new-filter-key-sees-only-today.md) until its first try under the new filter.
+**Fix.** It is recorded by the same statement as any other match, with those values. [A gap remained](new-filter-key-sees-only-today.md) until its first try under the new filter.
 
 **Cost.** One more statement for each waiting match after a change of the filter.
 

@@ -96,6 +96,17 @@ def test_false_as_text_does_not_offer_a_dataset_to_the_subscriptions_anew(root, 
     assert [offered("false"), offered("perhaps"), offered("true")] == [(201, 0), (400, 0), (201, 1)]
 
 
+def test_a_subscription_is_listed_as_inactive_while_it_has_expired(root, catalogue_url):
+    path = "/subscriptions/root/brief"
+    order = {"filter": {"scope": ["none"]}, "replication_rules": [{"copies": 1, "rse_expression": "A"}]}
+    assert root("POST", path, {"options": order}).ok
+    with psycopg.connect(catalogue_url) as connection:
+        connection.execute("UPDATE subscriptions SET expires_at = now() - interval '1 day' WHERE name = 'brief'")
+    assert json.loads(root("GET", path).text)["state"] == "INACTIVE"
+    assert root("PUT", path, {"options": {"lifetime": 1}}).ok
+    assert json.loads(root("GET", path).text)["state"] == "ACTIVE"
+
+
 async def test_a_page_of_erasures_is_full_although_one_ends_while_it_is_read(root, db, monkeypatch):
     for number in range(3):
         root.ok("POST", f"/dids/s/dated{number}", {"type": "DATASET", "lifetime": 3600})

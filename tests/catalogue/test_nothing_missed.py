@@ -215,8 +215,9 @@ async def waiting_for_quota(rig, **fields):
 async def upgrade(rig):
     """The matches are as the migrations leave those of 0.2."""
     await sql(rig, "UPDATE matches SET taken_as = DEFAULT")
-    [script] = [one.read_text() for one in MIGRATIONS if one.stem == "0360_matches_of_unknown_metadata"]
-    await sql(rig, script)
+    scripts = {one.stem: one for one in MIGRATIONS}
+    for name in ("0360_matches_of_unknown_metadata", "0388_metadata_that_was_set_once"):
+        await sql(rig, scripts[name].read_text())
 
 
 async def with_quota(rig):
@@ -307,10 +308,7 @@ async def test_a_subscription_that_expired_and_is_extended_brings_no_removed_rul
     assert await with_quota(rig) == ["B"]
 
 
-TOO_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="new-filter-key-sees-only-today")
-
-
-@pytest.mark.parametrize("tried_between", [True, pytest.param(False, marks=TOO_LATE)])
+@pytest.mark.parametrize("tried_between", [True, False])
 async def test_a_waiting_match_remembers_the_value_of_a_key_that_the_filter_gained(rig, tried_between):
     await waiting_for_quota(rig)
     await describe(rig, stage="valid")
@@ -324,20 +322,82 @@ async def test_a_waiting_match_remembers_the_value_of_a_key_that_the_filter_gain
     assert await with_quota(rig) == ["B"]
 
 
+@pytest.mark.parametrize(("stage", "kept"), [("valid", True), ("bad", False)])
+async def test_it_does_so_while_the_subscription_is_inactive(rig, stage, kept):
+    await waiting_for_quota(rig)
+    await describe(rig, stage=stage)
+    assert await ruled(rig) == {}
+    await update(rig, filter={"pattern": "raw", "stage": "valid"}, active=False)
+    await describe(rig, stage="published")
+    assert await with_quota(rig) == []
+    await update(rig, active=True)
+    assert await with_quota(rig) == ["B"] * kept
+
+
+async def test_no_other_subscription_takes_what_a_waiting_match_remembers(rig):
+    await waiting_for_quota(rig)
+    other = {"filter": {"stage": "golden"}, "rules": [Template("one copy at C")]}
+    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "other", retroactive=True, **other))
+    await describe(rig, stage="valid")
+    assert await ruled(rig) == {}
+    await sql(rig, """UPDATE subscriptions SET filter = '{"stage": "valid"}', filter_version = 1""")
+    await describe(rig, stage="published")
+    assert await with_quota(rig) == ["B"]
+
+
 UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="narrowed-filter-ignored-after-upgrade")
 
 
 @pytest.mark.parametrize(
-    ("old", "stream", "kept"),
-    [({}, "muon", True), ({}, "test", False), pytest.param({"stream": ".*"}, "test", False, marks=UNRECORDED)],
+    ("old", "streams", "kept"),
+    [
+        ({}, ["muon"], True),
+        ({}, ["test"], False),
+        ({"stream": ".*"}, ["muon"], True),
+        ({"stream": ".*"}, ["test"], False),
+        ({"stream": ".*"}, ["muon", "test"], True),
+        pytest.param({"stream": ".*"}, ["cosmic", "test"], False, marks=UNRECORDED),
+    ],
 )
-async def test_a_filter_that_is_narrowed_by_metadata_drops_a_match_of_the_last_release(rig, old, stream, kept):
+async def test_a_filter_that_is_narrowed_by_metadata_drops_a_match_of_the_last_release(rig, old, streams, kept):
     await waiting_for_quota(rig, filter={"pattern": "raw"} | old)
-    await describe(rig, stream=stream)
+    for stream in streams:
+        await describe(rig, stream=stream)
     assert await ruled(rig) == {}
     await upgrade(rig)
     await update(rig, filter={"pattern": "raw", "stream": "muon"})
     assert await with_quota(rig) == ["B"] * kept
+
+
+async def test_a_match_of_the_last_release_stands_if_it_was_taken_before_its_key_was_set(rig):
+    await waiting_for_quota(rig, filter={"stream": None})
+    assert await ruled(rig) == {}
+    await describe(rig, stream="test")
+    await upgrade(rig)
+    await update(rig, filter={"pattern": "raw", "stream": None})
+    assert await with_quota(rig) == ["B"]
+
+
+async def test_or_if_the_start_of_its_history_has_gone(rig):
+    await waiting_for_quota(rig, filter={"stream": ".*"})
+    await describe(rig, stream="muon")
+    assert await ruled(rig) == {}
+    await sql(rig, "DELETE FROM event_batches")
+    await describe(rig, stream="test")
+    await upgrade(rig)
+    await update(rig, filter={"stream": "muon"})
+    assert await with_quota(rig) == ["B"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-sentence-remakes-removed-rule")
+async def test_going_back_to_a_sentence_of_the_last_release_brings_no_removed_rule_back(rig):
+    await subscribe(rig)
+    await rig.create("raw1")
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await sql(rig, "UPDATE matches SET made = '{}'")  # As 0.2 left it.
+    for store in "CB":
+        await update(rig, rules=[Template(f"one copy at {store}")], retroactive=True)
+        assert await rules_of(rig) == [("C", False)]
 
 
 async def test_what_the_last_release_did_not_record_stays_unknown_when_it_matches_again(rig):

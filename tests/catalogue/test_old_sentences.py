@@ -1,19 +1,21 @@
 """A subscription keeps only its sentence, so an upgrade must keep that sentence's meaning."""
 
 import json
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
+import msgspec
 import psycopg
-import pytest
 
 from kestrel.catalogue.db import migrate
-from kestrel.model.expressions import StoreIndex
+from kestrel.model.grid import Grid
 from kestrel.model.sentences import parse_sentence
 from kestrel.model.stores import Store
+from kestrel.model.subscriptions import Template
 
-INDEX = StoreIndex(
+GRID = Grid(
     [Store(n, f"S{n}", "", n % 2 == 1, {"site": site}) for n, site in enumerate(["geneva"] * 2 + ["chicago"] * 2)]
 )
+INDEX = GRID.index
 AS_IN_THE_FIRST_RELEASE = {
     "two copies on tape, one at Geneva, one at Chicago": [(2, {1, 3}), (1, {0, 1}), (1, {2, 3})],
     "One on tape at Geneva and another at Chicago, for a year": [(1, {1}), (1, {2, 3})],
@@ -22,7 +24,7 @@ AS_IN_THE_FIRST_RELEASE = {
 }
 
 
-async def reworded(url, monkeypatch, written_at, sentences, site="stanford"):
+async def migrated(url, monkeypatch, written_at, sentences, site="stanford"):
     """Sentences that were stored when that was the last migration."""
     with monkeypatch.context() as patch:
         patch.setattr(migrate, "MIGRATIONS", [one for one in migrate.MIGRATIONS if one.name[:4] <= written_at])
@@ -42,11 +44,15 @@ async def reworded(url, monkeypatch, written_at, sentences, site="stanford"):
         await migrate.migrate(url)
         first, *rules = connection.execute("SELECT rules FROM subscriptions").fetchone()[0]
     assert first == other
-    return [rule["sentence"] for rule in rules]
+    return msgspec.convert(rules, list[Template])
+
+
+async def reworded(*arguments, **options):
+    return [rule.sentence for rule in await migrated(*arguments, **options)]
 
 
 async def upgraded(*arguments):
-    clauses = (parse_sentence(text, INDEX).clauses for text in await reworded(*arguments))
+    clauses = (rule.meaning(GRID, datetime.now(UTC))[0].clauses for rule in await migrated(*arguments))
     return [[(one.copies, INDEX.matching(one.expression)) for one in some] for some in clauses]
 
 
@@ -88,6 +94,14 @@ async def test_a_lifetime_of_the_second_release_stays_with_its_clause(database_u
     assert await reworded(database_url, monkeypatch, "0067", said) == said
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="old-sentence-names-other-stores")
 async def test_an_or_of_the_first_release_still_binds_before_other_conditions(database_url, monkeypatch):
-    assert await upgraded(database_url, monkeypatch, "0007", ["one on tape at Geneva or disk"]) == [[(1, {1})]]
+    meant = {
+        "one on tape at Geneva or disk": [(1, {1})],
+        "one on disk at Chicago OR on tape, one at S0 or Chicago on disk": [(1, {2}), (1, {0, 2})],
+        "two on tape at Geneva or Chicago": [(2, {1, 3})],
+    }
+    assert await upgraded(database_url, monkeypatch, "0007", meant) == list(meant.values())
+
+
+async def test_an_or_of_the_second_release_still_starts_an_alternative(database_url, monkeypatch):
+    assert await upgraded(database_url, monkeypatch, "0067", ["one on tape at Geneva or disk"]) == [[(1, {0, 1, 2})]]

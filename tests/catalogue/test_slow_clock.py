@@ -75,6 +75,10 @@ async def leap_ahead(rig, monkeypatch):
     return right
 
 
+async def made_at(rig, moment):
+    return await rig.db.run(lambda tx: tx.rows("UPDATE rules SET created_at = $1 RETURNING uuid", moment))
+
+
 async def ends_of_rules(rig):
     return [end for (end,) in await sql(rig, "SELECT expires_at FROM rules WHERE NOT ended ORDER BY expires_at")]
 
@@ -135,12 +139,38 @@ async def test_an_inactive_subscription_takes_nothing_in_a_leap(rig, monkeypatch
     assert not await sql(rig, "SELECT FROM matches")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="undo-after-step-stretches-rule")
-async def test_an_undo_adds_nothing_to_a_lifetime_that_was_given_after_a_leap(rig, monkeypatch):
+@pytest.mark.parametrize("given", ["rule", "extension"])
+async def test_an_undo_adds_nothing_to_a_lifetime_that_was_given_after_a_leap(rig, monkeypatch, given):
     await rig.create("set")
-    await leap_ahead(rig, monkeypatch)
+    right = await leap_ahead(rig, monkeypatch)
     await add_as(rig, 1, "set", "A", lifetime=3600)
+    if given == "extension":
+        [(uuid,)] = await made_at(rig, right)
+        await rig.db.run(lambda tx: rules.set_lifetime(tx, uuid, HOUR, rig.author))
     await erase(rig, "set")
     await undo(rig, "set")
     [end] = await ends_of_rules(rig)
-    assert end - await rig.db.read(Tx.now) < 1.5 * HOUR
+    assert end - await rig.db.read(Tx.now) == pytest.approx(HOUR, abs=timedelta(minutes=5))
+
+
+async def test_a_clause_from_before_the_leap_keeps_its_time_beside_such_a_lifetime(rig, monkeypatch):
+    await rig.create("set")
+    right = await leap_ahead(rig, monkeypatch)
+    await add_as(rig, 1, "set", "A")
+    [(uuid,)] = await made_at(rig, right)
+    await rig.db.run(lambda tx: tx.execute("UPDATE rules SET clause_ends = $1", [right + HOUR]))
+    await rig.db.run(lambda tx: rules.set_lifetime(tx, uuid, 5 * HOUR, rig.author))
+    await erase(rig, "set")
+    await undo(rig, "set")
+    left = only(await sql(rig, "SELECT clause_ends[1] - now(), expires_at - now() FROM rules WHERE NOT ended"))
+    assert [one / HOUR for one in left] == pytest.approx([1, 5], abs=0.1)
+
+
+async def test_a_date_that_was_given_in_a_leap_comes_no_sooner_for_an_undo_after_it(rig):
+    await rig.create("set")
+    await add_as(rig, 1, "set", "A", lifetime=5 * 3600)
+    await made_at(rig, await rig.db.read(Tx.now) + SLOW)
+    [before] = await ends_of_rules(rig)
+    await erase(rig, "set")
+    await undo(rig, "set")
+    assert only(await ends_of_rules(rig)) - before == pytest.approx(timedelta(), abs=timedelta(minutes=5))

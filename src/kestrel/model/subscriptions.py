@@ -30,6 +30,7 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     locked: bool = False
     purge_replicas: bool = False
     comment: str | None = None
+    or_binds_first: bool = False  # In its sentence, as in version 0.1.
 
     @property
     def digest(self) -> int:
@@ -42,7 +43,8 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     def _wish(self, grid: Grid, now: datetime) -> Sentence:
         if self.sentence is not None and (self.copies, self.rse_expression, self.lifetime) == (None, None, None):
-            if (sentence := parse_sentence(self.sentence, grid.index, now)).erases:
+            sentence = parse_sentence(self.sentence, grid.index, now, or_binds_first=self.or_binds_first)
+            if sentence.erases:
                 raise InvalidObject('A subscription never erases. Say "for 180 days" in place of "delete after".')
             return sentence
         if self.sentence is not None or self.copies is None or self.rse_expression is None:

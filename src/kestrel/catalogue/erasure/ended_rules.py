@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import asyncpg
 import msgspec
@@ -39,7 +39,8 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
         await former_locks.keep(tx, [row["id"] for row in taken])
         now = clock.corrected(await tx.now())
         for row in taken:
-            ended[row["did"]].append(EndedRule.of(rules.from_row(row), now, by_upload=row["by_upload"]))
+            given_at = row["end_given_at"] or row["created_at"], row["clause_ends_given_at"] or row["created_at"]
+            ended[row["did"]].append(EndedRule.of(rules.from_row(row), now, given_at, by_upload=row["by_upload"]))
     return ended
 
 
@@ -48,7 +49,7 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
     placed: dict[object, Placements] = defaultdict(dict)
     for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((row["did"],) for row in cancelled)):
         placed[rule][dataset] = tuple(stores)
-    wanted = []
+    wanted, now = [], await tx.now()
     for id_, stored, began, name, _ in cancelled:
         ended = msgspec.convert(stored, list[EndedRule])
         due = [one for one in ended if not one.expires_at or one.expires_at > (one.ended_at or began)]
@@ -58,7 +59,9 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
             unknown = (other for other in due if other is not one and not chosen[other.uuid])
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
             came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals, one.redirected)
-            wanted.append((id_, _request(Did(*name), one, one.ended_at or began, person, came_back, placed[one.uuid])))
+            wanted.append(
+                (id_, _request(Did(*name), one, one.ended_at or began, now, person, came_back, placed[one.uuid]))
+            )
     restored, refused = [], []
     requests = [request for _, request in wanted]
     await tx.for_all(SQL.free_rule_ids, ((request.uuid,) for request in requests))
@@ -73,19 +76,32 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
 
 
 def _request(
-    did: Did, ended: EndedRule, then: datetime, person: str | None, came_back: CameBack, placements: Placements
+    did: Did,
+    ended: EndedRule,
+    then: datetime,
+    now: datetime,
+    person: str | None,
+    came_back: CameBack,
+    placements: Placements,
 ) -> RuleRequest:
     """With the time that it had left `then`."""
+
+    def left(end: datetime | None, given_at: datetime | None) -> timedelta | None:
+        """One that was given after `then` is by a clock that had leapt. It never comes sooner than it would have."""
+        if end and given_at and then < given_at <= end:
+            return end - max(then, min(given_at, now))
+        return end - then if end else None
+
     return RuleRequest(
         did,
         ended.account,
         ended.terms,
-        ended.expires_at - then if ended.expires_at else None,
+        left(ended.expires_at, ended.end_given_at),
         ended.uuid,
         ended.subscription,
         person,
         by_upload=ended.by_upload,
-        clause_lifetimes=tuple(end - then if end else None for end in ended.clause_ends or ()) or None,
+        clause_lifetimes=tuple(left(end, ended.clause_ends_given_at) for end in ended.clause_ends or ()) or None,
         came_back=came_back,
         stores=ended.stores,
         placements=placements,

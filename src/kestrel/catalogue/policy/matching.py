@@ -69,14 +69,21 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
     since, reached = {row["id"]: row["since"] for row in offered}, clock.surely_reached()
-    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), reached)}
+    anew = {row["did"] for row in offered if row["anew"]}
+    only_for = {row["id"]: row["only_for"] for row in offered if row["only_for"]}
+    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), reached, list(only_for.values()))}
 
     def was_live(id_: int, then: datetime) -> bool:
         end = live[id_]["expires_at"]
-        return (live[id_]["active"] or then <= live[id_]["active_until"]) and (not end or min(then, reached) <= end)
+        active = live[id_]["active"] or ((until := live[id_]["active_until"]) and then <= until)
+        return bool(active) and (not end or min(then, reached) <= end)
+
+    def is_for(id_: int, did: int, offer: int | None) -> bool:
+        if offer in only_for:
+            return bool(id_ == only_for[offer])
+        return (did in anew or did >= live[id_]["first_did"]) and was_live(id_, since[offer])
 
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
-    anew = {row["did"] for row in offered if row["anew"]}
     matches: dict[Match, list[str]] = defaultdict(list)
     accounts: dict[int, str] = {}
     passed, noted = [], 0
@@ -84,9 +91,7 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         passed.append(offer)
         for candidate in states:
             accounts[did] = candidate.account
-            due = (id_ for id_ in matcher.matching(candidate) if did in anew or did >= live[id_]["first_did"])
-            in_time = (id_ for id_ in due if was_live(id_, since[offer]))
-            for id_ in in_time:
+            for id_ in (id_ for id_ in matcher.matching(candidate) if is_for(id_, did, offer)):
                 matches[id_, did].insert(0, note := json.dumps(_note(candidate, matcher.keys_of[id_])))
                 noted += len(note)
         if len(matches) >= MOST_MATCHES or noted >= MOST_NOTED:

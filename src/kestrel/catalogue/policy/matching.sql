@@ -4,13 +4,15 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
 
 -- name: filters
 SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at
-FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= least($1, $2), true) ORDER BY id;
+FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= least($1, $2), true) OR id = ANY($3::bigint[])
+ORDER BY id;
 
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
 
 -- name: take_offered
-SELECT did, id, anew, since FROM unmatched WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
+SELECT did, id, anew, since, only_for FROM unmatched
+WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 
 -- name: pass_offered
 DELETE FROM unmatched WHERE id = ANY($1::bigint[]);

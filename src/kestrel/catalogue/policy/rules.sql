@@ -56,14 +56,14 @@ UPDATE rules SET purge = $2 WHERE id = $1;
 
 -- name: set_lifetime
 -- Only saying "delete after" gives an order. Moving the date does not renew it.
-UPDATE rules SET expires_at = now() + $2::interval, updated_at = now(),
+UPDATE rules SET expires_at = now() + $2::interval, end_given_at = now(), updated_at = now(),
     erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases),
     order_giver = CASE WHEN $3 THEN $4 ELSE order_giver END, order_person = CASE WHEN $3 THEN $5 ELSE order_person END,
     order_serial = CASE WHEN $3 THEN nextval('orders_and_rights') ELSE order_serial END
 WHERE id = $1 RETURNING expires_at;
 
 -- name: set_clause_ends
-UPDATE rules SET clause_ends = (
+UPDATE rules SET clause_ends_given_at = now(), clause_ends = (
     SELECT array_agg(now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
 WHERE id = $1;
 

@@ -33,6 +33,7 @@ class Standing(NamedTuple):
     waiting: int  # Matches whose rules are not all made.
     error: str | None
     unused_keys: list[str]  # Of its filter. No data has them yet.
+    live: bool  # It is active, and has not expired.
 
 
 def from_row(row: asyncpg.Record) -> Subscription:
@@ -50,7 +51,7 @@ async def listed(tx: Tx, account: int | None = None, name: str | None = None) ->
         one = from_row(row)
         error = fault_of(one.filter) or row["error"] or _unreadable(one, tx.grid, now)
         unused = [key for key, value in one.filter.items() if key not in used and value is not False]
-        found.append(Standing(one, row["owner"], row["waiting"], error, unused))
+        found.append(Standing(one, row["owner"], row["waiting"], error, unused, row["live"]))
     return found
 
 

@@ -1,5 +1,5 @@
 -- name: listed
-SELECT s.*, a.name AS owner, coalesce(m.waiting, 0) AS waiting, m.error
+SELECT s.*, a.name AS owner, coalesce(m.waiting, 0) AS waiting, m.error, s.id IN (SELECT id FROM live_subscriptions) AS live
 FROM subscriptions s JOIN accounts a ON a.id = s.account
 LEFT JOIN (SELECT subscription, count(*) AS waiting, min(error) AS error FROM matches WHERE due IS NOT NULL GROUP BY 1) m
     ON m.subscription = s.id

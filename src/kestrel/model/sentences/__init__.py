@@ -31,10 +31,12 @@ class Sentence(NamedTuple):
     clause_lifetimes: ClauseLifetimes = None
 
 
-def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) -> Sentence:
+def parse_sentence(
+    text: str, index: StoreIndex, now: datetime | None = None, *, or_binds_first: bool = False
+) -> Sentence:
     if len(text) > LONGEST:
         raise InvalidObject(f"A sentence may have {LONGEST:,} characters; this has {len(text):,}.")
-    wishes, overall = _read(Words(text), index, now or datetime.now(UTC))
+    wishes, overall = _read(Words(text), index, now or datetime.now(UTC), or_binds_first=or_binds_first)
     if not wishes:
         raise InvalidObject('The sentence asks for no copies. Start it like "two copies on disk".')
     for before, wish in pairwise(wishes):
@@ -59,10 +61,10 @@ def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) ->
     )
 
 
-def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], Span | None]:
+def _read(words: Words, index: StoreIndex, now: datetime, *, or_binds_first: bool) -> tuple[list[Wish], Span | None]:
     """The clauses, and the end that is given for them all, first or last."""
     places = places_of(index)
-    reader, wishes = ClauseReader(words, places, now), list[Wish]()
+    reader, wishes = ClauseReader(words, places, now, or_binds_first=or_binds_first), list[Wish]()
     overall, leading, joint = None, False, ""
     words.take("please")
     words.take(*_OPENINGS)

@@ -122,7 +122,7 @@ async def _listed(call: Call, account: str | None = None, name: str | None = Non
             id=rucio_id(one.id),
             account=owner,
             name=one.name,
-            state="ACTIVE" if one.active else "INACTIVE",
+            state="ACTIVE" if live else "INACTIVE",
             filter=msgspec.json.encode(one.filter).decode(),
             replication_rules=msgspec.json.encode(one.rules).decode(),
             policyid=one.priority,
@@ -135,7 +135,7 @@ async def _listed(call: Call, account: str | None = None, name: str | None = Non
             error=error,
             unused_keys=unused_keys,
         )
-        for one, owner, waiting, error, unused_keys in await _find(call, account, name)
+        for one, owner, waiting, error, unused_keys, live in await _find(call, account, name)
     ]
 
 
