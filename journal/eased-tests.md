@@ -103,3 +103,19 @@ Two tests had never been seen to fail, and both do without their fix. With cuts 
 
 `make mutations` caught 126 of its 127 entries. The other, `founded-anew`, took out the folder's record of a founding, and a newer record at the server
 covers its test. The folder's is still needed with someone else's server. Each record and the refusal now have an entry, and all three are caught.
+
+## Races in the newest tests
+
+A model that wrote none of them ran the tests with daemons three ways: with a pause before each statement, with slow transactions and a
+process that stalls, and beside a load of 50 to 185 on 32 cores. Only the pauses made one fail. The others below were found by reading.
+
+| Test | Race | Change |
+|---|---|---|
+| `test_pins.py`, files that a tape store cannot serve | It had about a second to read the first request's id. With a pause it read the trial's, and waited for ever | It waits for the trial's own request. It still fails if a stall at one tape store holds up the other |
+| `test_slow_clock.py` | If no heartbeat had come before it, the process's clock kept a leap of ten minutes for later tests | That record is put back |
+| `test_one_primary.py`, and the two restores that die in `test_restoring_further.py` | A replaced catalogue is named by the second. With that held still, four tests failed. A restore that begins in the second of the last one fails before its swap | They wait a second |
+| `test_one_primary.py`, the worker that is killed | It closes its pipe just before it is dead. Not seen in 102 tries | It is given 5 s of its 20 |
+
+The same model read these changes, and none is eased. `test_claims.py` reads its note while the store is silent, and still fails without its fix.
+The overlapping stops of `test_deploy.py` must wait 6 s in place of 4, which covers the third node's head start. `test_fitness.py` gained a
+condition and its refusal. Two tests of `test_stopping_in_turn.py` leave the head start out and demand the same counts, and two new ones cover it.
