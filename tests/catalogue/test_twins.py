@@ -5,11 +5,14 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.admin import draining
+from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import planning, rules, twins
 from kestrel.model.errors import DuplicateRule, InvalidRSEExpression
 from kestrel.model.expressions import MAX_LENGTH, MAX_NESTING
 from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
+from kestrel.model.subscriptions import Template
+from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, expire, locked_at, pass_time, revising, settle, sql
 from tests.support.tapes import DATA, erase, on_two_tapes, reap, rig_with_tapes, undo
@@ -118,3 +121,54 @@ async def test_a_drain_moves_rules_that_become_twins_and_each_stays_the_uploads(
         await settle(rig)
     assert await locked_at(rig, "f") == "BB"
     assert await sql(rig, "SELECT by_upload FROM rules WHERE uuid = ANY($1::uuid[])", both) == [(True,), (True,)]
+
+
+async def uploaded_and_subscribed(rig, template):
+    await subscribe(rig, rules=[template])
+    await rig.create("raw1")
+    await rig.upload("f", "A", DATA, "raw1")
+    await add_as(rig, 1, "raw1", "A", by_upload=True)
+    await ruled(rig)
+
+
+async def locks_after_delete_after(rig):
+    await add_as(rig, 1, "raw1", "A|A", lifetime=60, erases=True)
+    await pass_time(rig, 2)
+    await expire(rig)
+    await settle(rig)
+    return await locked_at(rig, "f")
+
+
+@pytest.mark.parametrize("words", ["forever", "for 1 hour"])
+async def test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_the_upload(rig, words):
+    await uploaded_and_subscribed(rig, Template(f"one copy at A {words}"))
+    assert await locks_after_delete_after(rig) == "A"
+    await pass_time(rig, 60)
+    await expire(rig)
+    await settle(rig)
+    assert await locked_at(rig, "f") == "A" * (words == "forever")
+
+
+@pytest.mark.parametrize(
+    ("template", "stood_in"),
+    [
+        (Template("one copy at A"), True),
+        (Template(copies=1, rse_expression="A"), True),
+        (Template("one copy at B"), False),
+        (Template(copies=2, rse_expression="A|B"), False),
+    ],
+)
+async def test_the_upgrade_finds_the_rules_of_uploads_that_stood_in(rig, template, stood_in):
+    await uploaded_and_subscribed(rig, template)
+    await sql(rig, "UPDATE rules SET by_upload = subscription IS NULL")
+    for (own,) in await sql(rig, "SELECT uuid FROM rules WHERE NOT by_upload"):
+        await rig.remove_rule(own)
+    await sql(rig, only([one.read_text() for one in MIGRATIONS if one.stem == "0400_uploads_that_stood_in"]))
+    assert await locks_after_delete_after(rig) == "A" * stood_in
+
+
+async def test_the_rule_of_an_upload_does_not_pass_for_the_repeat_of_a_stated_one(rig):
+    await rig.create("set")
+    await add_as(rig, 1, "set", "A", by_upload=True)
+    [refusal] = await rig.db.run(lambda tx: rules.add(tx, [rig.request("set", "A")]))
+    assert not refusal.details["same_request"] and "delete after" in refusal.message

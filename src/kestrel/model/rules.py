@@ -153,6 +153,7 @@ class Rule:
     came_back: CameBack | None = None
     redirected: bool = False  # A drain has put its own words in the place of a store's name.
     in_parts: str | None = None  # Set if the evaluator places its datasets again, as it meets them.
+    by_upload: bool = False
 
     @property
     def wish(self) -> str:
@@ -166,7 +167,12 @@ class Rule:
         return any(end and (own is None or end + SAME_END < now + own) for end, own in zip(ends, wanted, strict=True))
 
     def stands_in_for(self, request: RuleRequest, now: datetime) -> bool:
-        """Whether it keeps the copies as surely as this request for the same clauses would."""
+        """Whether it keeps the copies as surely as this request for the same clauses would.
+
+        An upload's must then count as stated, and would hold up a "delete after" for longer than a request that ends.
+        """
+        if self.by_upload and request.lifetime is not None:
+            return False
         return not (self.ends_before(request, now) or self.erases or self.terms.locked < request.terms.locked)
 
     @property

@@ -49,6 +49,7 @@ MOST_COPIES = 200
 LONGEST_TEXT = 4000
 MOST_IN_ALL, BRIEFLY_IN_ALL = 2 * planning.MOST_UNITS, 25_000  # Collections beneath the DIDs of one transaction.
 A_STATEMENT = 2000  # Rules. Encoding more would hold up the process's other calls.
+ENDS_AS_AN_UPLOADS = """It is an upload's, so a "delete after" would end it, and not wait for it."""
 
 
 class Accepted(NamedTuple):
@@ -61,7 +62,7 @@ def from_row(row: asyncpg.Record) -> Rule:
     terms = Terms(tuple(Clause(**clause) for clause in row["clauses"]), Grouping(grouping), *others)
     stores = None if row["stores"] is None else tuple(row["stores"])
     same = ("id", "uuid", "did", "account", "expires_at", "created_at", "updated_at", "subscription", "shortfall")
-    columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected", "in_parts")}
+    columns = {name: row[name] for name in (*same, "stuck_since", "erases", "redirected", "in_parts", "by_upload")}
     columns["clause_ends"] = row["clause_ends"] and tuple(row["clause_ends"])
     columns["came_back"] = row["came_back"] and msgspec.convert(row["came_back"], CameBack)
     return Rule(terms=terms, stores=stores, avoid=tuple(row["avoid"]), **columns)
@@ -144,6 +145,7 @@ async def add(
     stated = {uuid: rule_ids.Stated(*asked or (None, None)) for key, uuid, asked in found if uuid == key[0]}
     twins = {key[1:]: uuid for key, uuid, _ in found if uuid != key[0]}
     digests = {uuid: asked[1] for _, uuid, asked in found if asked}
+    of_uploads = {row[0] for row in await earlier if row[2]}
     live = await get(tx, stated) if stated else {}
     units, budgets, space = await beneath, await allowed, await room.read(tx, [one.id for one in targets.values()])
     few = {id_: some for id_, some in units.items() if id_ not in held and len(some) <= planning.MANY_UNITS}
@@ -167,7 +169,10 @@ async def add(
                 continue
             if twin := twins.get(key[1:]):
                 message = f"The account already has this rule on {request.did}: {twin.hex}."
-                raise DuplicateRule(message, rule=twin.hex, same_request=digests.get(twin) == rule_ids.digest(request))
+                repeated = digests.get(twin) == rule_ids.digest(request)
+                if twin in of_uploads and not request.by_upload:
+                    message, repeated = f"{message} {ENDS_AS_AN_UPLOADS}", False
+                raise DuplicateRule(message, rule=twin.hex, same_request=repeated)
             if key[1:3] in put_off:
                 raise Lengthy("A rule before it has yet to be planned.")
             if not anyhow:
@@ -275,6 +280,13 @@ async def confirm_unchanged(tx: Tx, seen: Collection[Rule]) -> None:
     """For choices made under these rules' terms. They then stay as they are until the transaction ends."""
     if len(await tx.for_all(SQL.unchanged, ((rule.id, rule.updated_at) for rule in seen))) < len(seen):
         raise Retry("a rule was changed meanwhile")
+
+
+async def count_as_stated(tx: Tx, uploads: Collection[Rule]) -> None:
+    """From the commit on, a "delete after" waits for these rules of uploads, and does not end them."""
+    if uploads:
+        await confirm_unchanged(tx, uploads)
+        await tx.execute(SQL.count_as_stated, [rule.id for rule in uploads])
 
 
 async def get(tx: Tx, uuids: Collection[UUID]) -> dict[UUID, Rule]:

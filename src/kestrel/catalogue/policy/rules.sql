@@ -1,7 +1,8 @@
 -- name: earlier
 -- For each request, the rule that it repeats or duplicates. The sum keeps the plan off the index of accounts, with
 -- which each request would read all the rules of its account.
-SELECT found.uuid, (SELECT (did, digest) FROM stated_rules WHERE uuid = found.uuid)
+SELECT found.uuid, (SELECT (did, digest) FROM stated_rules WHERE uuid = found.uuid),
+    (SELECT by_upload FROM rules WHERE uuid = found.uuid)
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[]) WITH ORDINALITY new (uuid, did, account, clauses, n),
     LATERAL (SELECT coalesce(
         (SELECT uuid FROM stated_rules WHERE uuid = new.uuid),
@@ -44,6 +45,9 @@ ON CONFLICT DO NOTHING RETURNING rule;
 -- name: unchanged
 SELECT FROM rules JOIN unnest($1::bigint[], $2::timestamptz[]) seen (id, updated_at) USING (id, updated_at)
 ORDER BY id FOR NO KEY UPDATE OF rules;
+
+-- name: count_as_stated
+UPDATE rules SET by_upload = false WHERE id = ANY($1::bigint[]);
 
 -- name: get
 SELECT * FROM rules WHERE uuid = ANY($1::uuid[]) AND ended IS NOT TRUE;

@@ -41,7 +41,8 @@ async def _add(
             own = twin.subscription and twin.subscription == request.subscription
             return twin.stands_in_for(request, twin.created_at if own else now)
 
-        twins = {n: uuid for n, uuid in twins.items() if not meets(found.get(uuid), requests[n])}
+        met = {n: found[twins.pop(n)] for n in list(twins) if meets(found.get(twins[n]), requests[n])}
+        await rules.count_as_stated(tx, {twin.id: twin for twin in met.values() if twin.by_upload}.values())
     again = [replace(requests[n], terms=requests[n].terms.reworded()) for n in twins]
     for n, outcome in zip(
         twins, await _add(tx, again, returning=returning, reworded=True, briefly=briefly), strict=True
