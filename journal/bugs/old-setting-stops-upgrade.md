@@ -12,7 +12,7 @@ it. A stored `api.token_life=0s` did the same, and so did such a duration in the
 made where text comes in: `check_setting`, for the API, grid files, cluster files and `--set`. By reading, the parsers of
 sizes, names, attributes, URLs, expressions and filters refuse nothing stored that 0.2 took.
 
-**Cost:** A `settling` or a stand-in's delay may again be typed as `3.500d`.
+**Cost:** A stand-in's delay may again be typed as `3.500d`. So could [a `settling`](settling-passes-point-guard.md).
 
 **Test:** `catalogue/test_old_settings.py`, which tries odd values for every setting. It failed without the fix.
 

@@ -83,3 +83,8 @@ def test_typing_such_a_duration_is_still_refused(key):
 def test_so_is_a_grid_file_with_one(line):
     with pytest.raises(InvalidObject, match=r"thousands|sign in"):
         parse_grid_file(line.encode())
+
+
+def test_and_one_with_such_a_settling():
+    with pytest.raises(InvalidObject, match="thousands"):
+        parse_grid_file(b'[stores.A]\nsettling = "1.000d"')

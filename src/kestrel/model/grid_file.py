@@ -17,7 +17,7 @@ from kestrel.model.errors import InvalidObject
 from kestrel.model.settings import check_setting
 from kestrel.model.spelling import suggestion
 from kestrel.model.stores import Store, StoreKind
-from kestrel.model.units import parse_limit, read_duration
+from kestrel.model.units import check_point, parse_limit, read_duration
 
 T = TypeVar("T", bound=msgspec.Struct)
 Scalar = str | bool | int | float
@@ -127,6 +127,7 @@ def parse_grid_file(content: bytes) -> GridFile:
     for key, text in grid.settings.items():
         check_setting(key, text)
     for name, store in grid.stores.items():
+        check_point(store.settling or "")
         if store.url is not None and store.standin is not None:
             raise InvalidObject(f"In the grid file, [stores.{name}] has both a url and a standin table. Keep one.")
     return grid
