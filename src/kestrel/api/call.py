@@ -45,7 +45,7 @@ class Call:
     room = unread = 0
     turn: tuple[Turns, Turn] | None = None
     crowded = False  # It came behind many of its kind, and has had no connection yet.
-    overran = False
+    overran = stalled = False
     tried_to_write = committed = False
     slow = False  # It has had to give up a connection for others.
 

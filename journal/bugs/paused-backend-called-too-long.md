@@ -1,0 +1,17 @@
+# A small call was refused as too long when its PostgreSQL session was paused
+
+**Found by** an independent test of the core, by a model.
+
+**How it showed.** One session was stopped for 30 s. The call that had it, which set one metadata key, got 422 `TookTooLong`, so its client did not repeat it. 0.2 does the same.
+
+**Cause.** `api/loans.py` took any connection that was lost late, while the catalogue committed for others, for too much work.
+
+**Fix.** The catalogue ends a transaction after 20 s. Work that only our own deadline of 25 s stops gets one more try. If that runs out of time too, the call is
+refused there and then: the patience for retries is over by that time, and its 503 would have the client repeat for ever.
+
+**Cost.** A read of several statements that really is too long runs twice, and is refused after 50 s, not 25.
+
+**Still open.** A session that goes on between the 20th and the 25th second ends itself as one that was at work does, and the call gets 422. Nothing is changed
+by such a call. Giving those a second try too would run every transaction that is too long twice, with its locks.
+
+**Test.** `tests/api/test_stalled_sessions.py`.
