@@ -41,6 +41,23 @@ async def test_matches_wait_while_their_subscription_is_inactive(rig, change):
         assert len(await ruled(rig)) == rules
 
 
+@pytest.mark.parametrize("how", ["inactive", "expired"])
+@pytest.mark.parametrize("applied", [False, True])
+async def test_a_backlog_is_matched_by_whether_the_subscription_was_live_at_the_time(rig, how, applied):
+    await subscribe(rig)
+    for n in range(3):
+        await rig.create(f"raw_on{n}")
+        await update(rig, **({"active": False} if how == "inactive" else {"lifetime": timedelta(0)}))
+        if n:  # The first pause has nothing.
+            await rig.create(f"raw_off{n}")
+        await update(rig, active=True, lifetime=timedelta(days=1), retroactive=applied)
+    await rig.create("raw_on3")
+    assert set(await ruled(rig)) == {f"raw_on{n}" for n in range(4)} | ({"raw_off1", "raw_off2"} if applied else set())
+    await update(rig, active=False)
+    await update(rig, active=True)
+    assert await sql(rig, "SELECT isempty(passed_over) FROM subscriptions") == [(True,)]
+
+
 @pytest.mark.parametrize("how", ["erased", "detached", "unlinked"])
 async def test_a_file_keeps_the_history_of_the_rules_that_were_above_it(rig, how):
     async def rules_seen():

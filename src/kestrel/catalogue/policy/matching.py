@@ -81,6 +81,8 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     def is_for(id_: int, did: int, offer: int | None) -> bool:
         if offer in only_for:
             return bool(id_ == only_for[offer])
+        if any(span.lower <= offer < span.upper for span in live[id_]["passed_over"]):
+            return False
         return (did in anew or did >= live[id_]["first_did"]) and was_live(id_, since[offer])
 
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))

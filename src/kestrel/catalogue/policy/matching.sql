@@ -3,7 +3,7 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
-SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at
+SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at, passed_over
 FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= least($1, $2), true) OR id = ANY($3::bigint[])
 ORDER BY id;
 

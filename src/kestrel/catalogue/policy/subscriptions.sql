@@ -12,6 +12,17 @@ SELECT * FROM subscriptions WHERE account = $1 AND name = $2 FOR NO KEY UPDATE;
 INSERT INTO subscriptions (account, name, filter, rules, priority) VALUES ($1, $2, '{}', '[]', 3)
 ON CONFLICT DO NOTHING RETURNING id;
 
+-- name: pass_over
+-- If it is inactive or has expired by $2: notes the offers that it would not take now, and forgets those that have gone.
+-- They are told by id, so that no step of a clock can put a later one among them.
+UPDATE subscriptions s SET passed_over = coalesce((
+    SELECT (s.passed_over + int8multirange(int8range(coalesce(max(id) FILTER (WHERE since <= live.until), 0), max(id), '(]')))
+        * int8multirange(int8range(min(id), NULL))
+    FROM unmatched HAVING count(*) > 0), '{}')
+FROM (SELECT least(CASE WHEN NOT active THEN coalesce(active_until, '-infinity') END, CASE WHEN expires_at < $2 THEN expires_at END)
+      FROM subscriptions WHERE id = $1) live (until)
+WHERE s.id = $1 AND live.until < clock_timestamp();
+
 -- name: change
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
     expires_at = coalesce(now() + $7::interval, expires_at), updated_at = now(),
