@@ -153,6 +153,7 @@ async def test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_th
     ("template", "stood_in"),
     [
         (Template("one copy at A"), True),
+        (Template("One copy at A."), True),
         (Template(copies=1, rse_expression="A"), True),
         (Template("one copy at B"), False),
         (Template(copies=2, rse_expression="A|B"), False),

@@ -93,6 +93,13 @@ def test_a_copy_that_something_keeps_stays(store, replica, wants):
     assert file.holders == (1, 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="last-copy-left-in-cache")
+def test_the_last_copy_outside_a_cache_stays():
+    file = file_at([1, 2])
+    file.change(file.replicas[0], cached_at=NOW)
+    assert granted(file, [intent(2, [1])], grid(cache=True)) == []
+
+
 @pytest.mark.parametrize(("age", "bad", "goes"), [(0, (), True), (31, (), False), (0, [2], False)])
 def test_a_scratch_copy_is_doomed_only_with_a_witness(age, bad, goes):
     file, scratch = file_at([1, 2, 3], bad=bad), Replica(9, 2, ReplicaState.LEFTOVER, keep_until=NOW + 60 * SECOND)

@@ -7,7 +7,7 @@ WHERE r.by_upload AND NOT r.ended AND (r.did, r.account) = (m.did, s.account)
     AND EXISTS (
         SELECT FROM jsonb_array_elements(s.rules) template
         WHERE upper(r.clauses -> 0 ->> 'expression') = ANY(
-            regexp_split_to_array(upper(coalesce(template ->> 'sentence', template ->> 'rse_expression')), '[^A-Z0-9_-]+')))
+            regexp_split_to_array(upper(coalesce(template ->> 'sentence', template ->> 'rse_expression')), '\.*([^A-Z0-9._-]|$)')))
     AND jsonb_array_length(s.rules) > greatest(
         (SELECT count(*) FROM rules own WHERE own.did = r.did AND NOT own.ended AND own.subscription = s.id),
         (SELECT count(*) FROM events_of(r.did) WHERE kind = 'rule.added' AND actor = 'subscription ' || s.name));
