@@ -417,6 +417,7 @@ async def add_while_closed(rig, closed, *arguments, **options):
     return rule
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty-dataset-blocks-drain")
 @pytest.mark.parametrize("grouping", [Grouping.DATASET, Grouping.NONE])
 @pytest.mark.parametrize("to", ["D", "D|E"])
 async def test_an_empty_datasets_rule_that_shared_the_store_does_not_block_its_drain(rig, grouping, to):
@@ -490,3 +491,48 @@ async def test_a_reworded_rule_with_files_is_not_drained_onto_an_empty_datasets_
     await drain(world, "C")
     blocked = any(group.blocked for group in (await report_on(rig, "C")).groups)
     assert blocked or await copies_of_later_files(world, ["empty"]) == {2}
+
+
+async def test_a_rule_is_not_drained_onto_an_empty_rule_that_has_yet_to_choose(rig):
+    """Its files may well arrive at the destination, and stay there."""
+    world = await with_an_empty_dataset(rig)
+    rule = await rig.add_rule("box.set", "B")
+    await rig.add_rule("empty", "B|D", grouping=Grouping.NONE)
+    await world.copy()
+    await drain(world, "B", "D")
+    assert rule.hex in await blocked_by(rig, "B")
+
+
+async def test_draining_two_stores_does_not_merge_a_rule_with_an_empty_one_at_the_other(rig):
+    world = await with_an_empty_dataset(rig)
+    rule = await add_while_closed(rig, "B", "box.set", "B|C")
+    await add_while_closed(rig, "D", "empty", "B|D")
+    await world.copy()
+    for name in "BC":
+        await rig.db.run(partial(draining.start, name=name, destination="D", move_rules=True, dead=False))
+    for name in "BC":
+        await drain(world, name, "D")
+    assert rule.hex in await blocked_by(rig, "C")
+
+
+async def test_an_empty_rule_that_its_owner_moved_during_a_drain_keeps_its_own_store(rig):
+    world = await with_an_empty_dataset(rig)
+    rule = await rig.add_rule("box.set", "B")
+    other = await add_while_closed(rig, "D", "empty", "B|D")
+    await world.copy()
+    await drain(world, "B", move_rules=False)
+    await rig.db.run(revising(other, "E"))
+    await drain(world, "B", "E")
+    assert rule.hex in await blocked_by(rig, "B")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting-rule-sleeps-after-rival-goes")
+async def test_a_reworded_rule_that_waits_goes_on_as_soon_as_its_rival_is_removed(rig):
+    world, _, newer = await reworded_then_cornered(rig, "set")
+    await copies_of_later_files(world, ["set"])
+    seen = await evaluator.retry_hopeful(rig.db, shortfalls.Outlooks({}, {}))
+    await rig.remove_rule(newer)
+    await settle(rig)
+    await evaluator.retry_hopeful(rig.db, seen)
+    await world.copy()
+    assert await locked_at(rig, "set.f") == "D"

@@ -125,11 +125,6 @@ def claimed(rule: Rule, store: int, open_to: Collection[int], claims: Iterable[C
     for clauses, redirected, chosen in claims:
         if redirected and any(clause.expression.startswith(once_alike) for clause in clauses):
             continue  # It would have shared the copy at the store.
-        undecided = not (chosen or redirected or rule.redirected)
-        if [one.copies for one in clauses] == [1] and (
-            chosen == (store,) or (undecided and store in grid.index.matching(clauses[0].expression))
-        ):
-            continue  # Likewise.
         need = len(its := set(chosen).intersection(open_to))
         if rule.stores is not None:  # It chooses once for all its data.
             bound |= its

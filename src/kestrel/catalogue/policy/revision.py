@@ -211,9 +211,6 @@ async def _place_again(
         leaves = draining.union(new.avoid)
         moving = [one for one in units if len(one.current) < new.terms.copies or leaves.intersection(one.current)]
         ids = [one.id for one in moving]
-        if old.terms.copies == 1 and not any(unit.files for unit in units):  # No lock will show the evaluator that.
-            chose = {*(old.stores or ()), *(store for unit in units for store in unit.current)}
-            neighbours.note_departures(tx, [(old.id, store) for store in chose & draining if len(chose) == 1])
         try:
             taken = await neighbours.taken(tx, old, ids, draining, briefly=divisible)
             left = new.avoid if new.redirected else ()
