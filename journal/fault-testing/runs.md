@@ -46,13 +46,15 @@ The checker was wrong four times. Each change was made after reading the calls, 
 It was wrong a fifth time under the wide 92002. Twice a store sent wrong bytes while a new file's only upload was being checked. Kestrel told the client `failed`,
 gave the file up, and deleted the upload some 25 s later. The client's next upload came only after that, and since the name was then verified, the first counted
 as its last copy. But nothing had been verified, or answered `pending`. Such a path is now excused if its client heard only `failed`, its store was corrupting during that call,
-and the file was not yet known to be verified. Four planted cases hold it so. Judged again, the record has no breach. Nobody else has checked this change.
+and the file was not yet known to be verified. Four planted cases hold it so. Judged again, the record has no breach. A second reader agreed.
 
 The second run of 64109 met nearly the same case. A new file's only upload was whole at DISK3, and every try of its `finish` failed, for 64 s.
 The copy within the store came out wrong while DISK3 was corrupting. We infer that the upload was then read wrong too. The file was abandoned, and its bytes were deleted 34 s after they were written.
 Nothing had been verified or answered `pending`, and a try that a proxy had held back was told `failed`. The client sent the file again, which was verified two minutes after that deletion, and is whole.
 The excuse above needed an answered `finish`. P4 speaks of verified copies, so the check was wrong. The excuse now also covers a `finish` that was given up while its store was corrupting,
-and no longer applies if a late try heard anything but `failed`. Five more planted cases hold it so. Judged again, the record has no breach. The run was not repeated.
+and no longer applies if a late try heard anything but `failed`. A second reader agreed that the check had been wrong, and made up three breaches that the new one passed.
+So the corruption must also precede the deletion, no repeated start may have been told `pending`, and the feed must show no earlier verification. Those three are among nine more planted cases.
+Judged again, the record has no breach. The run was not repeated, and the last narrowing had no reader.
 
 Seed 31001 failed for two reasons.
 - The restore's moment fell in a downtime of DISK0, so 460 files that are only there were not listed afterwards. All had their bytes. The restore now keeps the present downtimes.

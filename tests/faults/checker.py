@@ -5,6 +5,7 @@ Each check yields (promise, complaint) for every case that it could judge. The c
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import combinations
 
 from tests.faults import (
@@ -181,7 +182,7 @@ def _protected(h, file, moment):
 
 
 def _failed_on_wrong_reads(h):
-    """The paths of uploads that a store garbled while they were checked, and whose client heard `failed` or nothing."""
+    """By path, when a store began to garble an upload under check, whose client heard only `failed`, or nothing."""
     started = [call for call in h.calls["upload"] if call.done]
     paths = {call.answer[0].get("attempt"): call.answer[0].get("url") for call in started}
     starts = defaultdict(list)
@@ -203,12 +204,26 @@ def _failed_on_wrong_reads(h):
         for call in answered
         if (id_ := call.about.get("of", call.id)) in path_of and call.answer[0]["state"] != "failed"
     }
+    pending = {call.answer[0].get("attempt") for call in started if call.answer[0].get("pending")}
+    told |= {one.answer[0].get("url") for one in started if one.answer[0].get("attempt") in pending}
     return {
-        path
+        path: min(spell.began for spell in spells)
         for path, (first, *_) in finishes.items()
         if path not in told
-        and h.spells(first.about["store"], ("corrupt",), first.sent, min(first.answered, first.given_up))
+        if (spells := h.spells(first.about["store"], ("corrupt",), first.sent, min(first.answered, first.given_up)))
     }
+
+
+def _verified_by_the_feed(h):
+    """By file, a moment by which it was. An event's own time counts unless a catalogue's clock has been wrong."""
+    moments = defaultdict(lambda: NEVER)
+    for call in (call for call in h.calls["events"] if call.done):
+        for event in call.answer["events"]:
+            if event["kind"] == "replica.uploaded" and event["did"]:
+                at = datetime.fromisoformat(event["at"]).timestamp() if "at" in event and not h.skews else call.answered
+                name = event["did"].partition(":")[2]
+                moments[name] = min(moments[name], at)
+    return moments
 
 
 def last_copies_stay(h):
@@ -218,10 +233,11 @@ def last_copies_stay(h):
     windows = {
         call.answer[0].get("url"): h.soonest(call.sent, UPLOAD_WINDOW) for call in h.calls["upload"] if call.done
     }
-    garbled = _failed_on_wrong_reads(h)
+    garbled, in_the_feed = _failed_on_wrong_reads(h), _verified_by_the_feed(h)
     for file, copy in _deletions(h, sent_too=True):
         late = (copy.store, copy.path) in given_up or windows.get(copy.path, NEVER) < copy.written
-        if (late or copy.path in garbled) and copy.deleted + h.slack < file.verified:
+        misread = garbled.get(copy.path, NEVER) - h.slack < copy.deleted < in_the_feed[file.name] + h.slack
+        if (late or misread) and copy.deleted + h.slack < file.verified:
             continue
         if file.verified < NEVER and _protected(h, file, copy.deleted):
             moment = copy.deleted

@@ -108,6 +108,20 @@ def misread_unanswered(*late_states, fault="corrupt", given_up=-2.5):
     return [*misread(fault=fault), asked, *late]
 
 
+def garbled_after_its_deletion():
+    asked = Call("asked", "finish", {"file": "f", "store": "A", "account": "owner"}, -2.9, given_up=-0.5)
+    return [*misread(fault="slow"), asked, Fault("corrupt", "store", "host", -0.9, 0.2, "A")]
+
+
+def restarted_as_pending():
+    return call(-2.3, "upload", [{"error": None, "url": None, "attempt": "e", "pending": True}], **STORY[0].about)
+
+
+def uploaded_in_the_feed(at):
+    event = {"kind": "replica.uploaded", "did": "run:f", "store": "A", "at": f"1969-12-31T23:59:{60 + at}Z"}
+    return call(20, "events", {"events": [event]}, reader="y")
+
+
 def duplicate(store):
     error = {"ExceptionClass": "DuplicateRule", "details": {"rule": "r"}}
     return call(9, "add rule", [{"error": error}], **rule(9, "s", store).about)
@@ -270,6 +284,7 @@ def breaches(extra):
         misread("failed"),
         misread_unanswered(),
         misread_unanswered("failed"),
+        [*misread_unanswered(), uploaded_in_the_feed(-1)],
         [Call("lost", "remove rule", {"rule": "r"}, 8), at_store(9, "delete", "B")],
         [*ERASURE, at_store(9 + ERASURE_WINDOW, "delete", "B")],
         [*SHORT_RULE, Fault("skew", "catalogue machine", "host", 14, 2, 90)],
@@ -340,6 +355,9 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P4", misread("failed", fault="slow")),
         ("P4", misread_unanswered("pending")),
         ("P4", misread_unanswered(fault="slow")),
+        ("P4", garbled_after_its_deletion()),
+        ("P4", [*misread_unanswered(), restarted_as_pending()]),
+        ("P4", [*misread_unanswered(), uploaded_in_the_feed(-2.5)]),
         ("P4", misread_unanswered(given_up=-3.1)),
         ("P4", late_deletion(pending=False)),
         ("P4", listed_and_deleted(50)),
