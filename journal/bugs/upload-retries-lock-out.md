@@ -8,7 +8,7 @@
 
 **Fix:** A file that has an open upload at a store that is down is refused with the detail `store_away`, and nothing is opened.
 (`ServiceUnavailable` was tried first: it fails the whole call, which the client then repeats for a minute.) The client counts
-that as unanswered.
+that as unanswered. Programs that do not ask for this [get more attempts first](old-client-exits-1-at-silent-store.md).
 
 **Cost:** A repeat is refused for the seconds that Kestrel takes to see that the store is back.
 

@@ -11,6 +11,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
+from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.client import manifest
 from kestrel.client.importing.grid import GridImport
 from kestrel.client.importing.ledger import Ledger
@@ -31,7 +32,7 @@ class SmallRucio(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Answering)
         self.cluster, self.folder, self.name = cluster, folder, f"u{secrets.token_hex(4)}"
         self.files, self.rules, self.attributes, self.stores = {}, [], [], ["A", "B"]
-        self.store_attributes = {}
+        self.store_attributes, self.status = {}, "ACTIVE"
         self.open, self.monotonic, self.limit, self.failing = True, False, 10**6, None
         self.reading_at_b = "davs"  # Or "srm", which Rucio then prefers, or None if only its transfers may read.
 
@@ -90,7 +91,7 @@ class SmallRucio(ThreadingHTTPServer):
             case ["accounts"]:
                 return [{"account": self.name}]
             case ["accounts", _]:
-                return [{"account_type": "USER", "email": None, "status": "ACTIVE"}]
+                return [{"account_type": "USER", "email": None, "status": self.status}]
             case ["accounts", _, "attr"]:
                 return [self.attributes]
             case ["accounts", _, "identities"]:
@@ -329,3 +330,42 @@ def test_a_store_that_was_removed_is_imported_again_with_its_attributes(rucio):
         GridImport(rucio, client, ledger := Ledger(lambda *_: None)).run()
         assert "attribute tier of AGAIN" not in ledger.problems and client.store("AGAIN")["attributes"]["tier"] == "2"
         client.delete("/rses/AGAIN")
+
+
+def test_a_suspension_is_taken_once_and_never_lifted(rucio):
+    client, path, thing = rucio.cluster.client, f"/accounts/{rucio.name}", f"status of {rucio.name}"
+    assert rucio.run() == {}
+    rucio.status = "SUSPENDED"
+    assert (rucio.run(), client.get(path)["status"]) == ({}, "SUSPENDED")
+    client.put(path, {"status": "ACTIVE"})
+    assert (list(rucio.run()), client.get(path)["status"]) == ([thing], "ACTIVE")
+    client.put(path, {"status": "SUSPENDED"})
+    rucio.status = "ACTIVE"
+    assert (list(rucio.run()), client.get(path)["status"]) == ([thing], "SUSPENDED")
+
+
+def test_an_accounts_attribute_that_was_changed_here_is_reported(rucio):
+    client, path = rucio.cluster.client, f"/accounts/{rucio.name}/attr"
+    rucio.attributes = [{"key": key, "value": "True"} for key in "abcd"]
+    assert rucio.run() == {}
+    client.post(f"{path}/a", {"value": "here"})
+    client.delete(f"{path}/b")
+    rucio.attributes[2]["value"] = "there"
+    assert rucio.run().keys() == {f"attribute {key} of account {rucio.name}" for key in "ab"}
+    assert {one["key"]: one["value"] for one in client.get(path)} == {"a": "here", "c": "there", "d": True}
+
+
+def test_nothing_is_undone_after_an_import_that_kept_no_values(rucio):
+    rule, cluster = rucio.add_rule(locked=True), rucio.cluster
+    assert rucio.run() == {}
+    cluster.sql("DELETE FROM imported_values RETURNING 1")
+    [upgrade] = (one for one in MIGRATIONS if one.stem.endswith("unrecorded_import"))
+    cluster.sql(upgrade.read_text().replace(";", " RETURNING 1"))
+    cluster.client.put(f"/v1/rules/{rule['id']}", {"locked": False, "lifetime": "30d"})
+    cluster.client.delete(f"/accounts/{rucio.name}/limits/global/B")
+    changed = {f"rule {rule['id']}", f"limit of {rucio.name} on B"}
+    assert rucio.run().keys() == changed
+    rucio.attributes = [{"key": "later", "value": "x"}]  # From now on, what is new in Rucio is taken.
+    assert rucio.run().keys() == changed
+    assert ours(rucio, rule)["expires_at"] and not ours(rucio, rule)["locked"]
+    assert [one["expression"] for one in cluster.client.get("/v1/quotas", account=rucio.name)] == ["A"]

@@ -281,3 +281,17 @@ def test_a_retirement_has_its_figures_after_a_lost_answer(cluster, run, monkeypa
     command = "account", "retire", "ada", "--heir", "root"
     expected = cluster.json(*command, "--dry-run")
     assert expected["files"] == 12 and with_a_lost_answer(cluster, monkeypatch, "/retire", *command) == expected
+
+
+def test_a_login_that_ends_during_the_settling_asks_for_a_repeat(cluster, run, monkeypatch):
+    send, finishes = Server.send, []
+
+    def expiring(self, method, path, body, headers, *rest):
+        if path == "/v1/uploads/finish":
+            headers = headers | ({"X-Rucio-Auth-Token": "expired"} if finishes else {})
+            finishes.append(body)
+        return send(self, method, path, body, headers, *rest)
+
+    monkeypatch.setattr(Server, "send", expiring)
+    with pytest.raises(ServiceUnavailable, match="login ended before"):
+        cluster.client.upload(run.folder / f"{run.tag}-0", to="UNSYNCED", dataset=run.did, patience=600)

@@ -126,6 +126,12 @@ def test_an_expired_token_without_a_password_says_what_to_do(server):
         Client.at(server.url, token="t").post("/x")
 
 
+def test_a_token_that_cannot_be_renewed_is_refused_with_the_servers_reason(server):
+    server.script = [(401, refusal("CannotAuthenticate", "The bearer token lacks the scope 'profile'."))]
+    with pytest.raises(CannotAuthenticate, match="lacks the scope"):
+        Client.at(server.url, token="a.b.c").post("/x")
+
+
 def test_a_listing_that_breaks_off_is_never_silently_short(server):
     server.script = [b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n1\n\r\n"]
     with pytest.raises(ServiceUnavailable, match="broke off"):

@@ -7,10 +7,11 @@ import zlib
 from datetime import timedelta
 from functools import partial
 from itertools import cycle
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from kestrel.api.routes.copies import uploads as routes
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.queues import health
@@ -278,6 +279,39 @@ async def test_repeats_at_a_store_that_is_down_use_up_no_attempts(start):
     with pytest.raises(UnsupportedOperation, match="not answering"):
         await rig.start_upload("f", "A", DATA)
     assert len((await rig.file("f")).replicas) == 1
+
+
+async def repeated_while_down(rig, times, **options):
+    """The outcomes of a program's starts of one file."""
+    both = health.Direction.READING | health.Direction.WRITING
+    await rig.db.run(lambda tx: health.trip(tx, rig.store("A").id, both, "silent"))
+    await rig.db.refresh_grid()
+
+    async def each(_, wanted):
+        return await rig.db.run(lambda tx: uploads.start(tx, list(wanted)))
+
+    call = Mock(author=rig.author, grid=rig.db.grid)
+    body = routes.Starting(store="A", files=[routes.NewFile(did="t:f", bytes=1, adler32="00620062")], **options)
+    with patch.object(routes, "STARTS", Mock(each=each)):
+        return [only(await routes.start_uploads(call, body)) for _ in range(times)]
+
+
+async def test_a_program_gets_urls_at_a_store_that_is_down_but_cannot_use_up_its_attempts(start):
+    tickets = await repeated_while_down(rig := await start(), uploads.MOST_OPEN)
+    assert [bool(one.url) for one in tickets] == [True] * 40 + [False] * 10
+    await rig.db.run(lambda tx: tx.execute("UPDATE stores SET sick_reading_since = NULL, sick_writing_since = NULL"))
+    await rig.db.refresh_grid()
+    assert (await rig.start_upload("f", "A", b"a")).is_to_be_written
+
+
+async def test_a_program_may_ask_for_no_further_url_at_a_store_that_is_down(start):
+    first, second = await repeated_while_down(await start(), 2, unless_down=True)
+    assert first.url and second.error.details["store_silent"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-client-exits-1-at-silent-store")
+async def test_no_number_of_repeats_at_a_store_that_is_down_gets_an_error(start):
+    assert not any(one.error for one in await repeated_while_down(await start(), uploads.MOST_OPEN))
 
 
 async def test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name(start):

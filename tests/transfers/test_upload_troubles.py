@@ -505,3 +505,21 @@ async def test_an_upload_that_failed_in_the_buffer_is_rescued_from_tape_only_onc
     with pytest.raises(Later, match="No good bytes") if spoilt else nullcontext():
         await rescuer.rescue(Mock(store=replica.store, since=file.seen_at), file.id)
     assert bool((await rig.file("f")).available) != spoilt
+
+
+@pytest.mark.parametrize(
+    ("token", "left", "dataset", "ends"),
+    [("a.b.c", 15, None, True), ("a.b.c", 3600, None, False), ("ours", 15, None, False), ("a.b.c", 15, "set", False)],
+)
+async def test_rucios_wait_ends_while_an_issuers_token_can_still_attach(start, token, left, dataset, ends):
+    rig = await start()
+    await rig.fill("set", "B", 1)
+    await rig.change("A", settling=timedelta(hours=1))
+    file, replica = await rig.start_upload("f", "A", b"x", dataset)
+    file = only(await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)])))
+    call = Mock(grid=rig.db.grid, read_at=time.monotonic(), caller=Mock(id=file.owner))
+    call.request = Mock(method="PUT", headers={b"x-rucio-auth-token": token.encode()})
+    call.signed_in.expires_at = time.monotonic() + left
+    call.require_caller.side_effect = InterruptedError("It has begun to wait.")
+    with pytest.raises(UnsupportedOperation if ends else InterruptedError):
+        await rucio_uploads._await_safety(call, rig.store("A"), file)

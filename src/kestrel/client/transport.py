@@ -152,6 +152,8 @@ class Transport:
             response = self._persist(method, path, content, {"X-Rucio-Auth-Token": token}, timeout, streaming, call)
             if response.status != 401:
                 break
+            if self.profile.password is None:
+                raise CannotAuthenticate(f"{_refusal(response).message} Run: kestrel login {self.url}")
         self.doubts += bool(response.doubt)
         if response.status >= 300:
             raise amended(_refusal(response), response.doubt)

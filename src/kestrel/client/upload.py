@@ -12,7 +12,7 @@ from kestrel.client.crew import BATCH_FILES, Crew, Meter
 from kestrel.client.records import Uploaded
 from kestrel.client.stores import SILENCES, Changed, StoreFailure, Stores, Summed, sum_up
 from kestrel.client.transport import Transport
-from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
 from kestrel.model.names import Did
 
 TRIES = 3
@@ -20,6 +20,7 @@ OUTAGE = 15.0  # Seconds for which a store that does not answer is waited for, a
 PATIENCE = 60.0  # Seconds, beyond the time that the store needs to settle.
 SLOWEST_CHECK = 500_000  # Bytes a second, at which a store is still waited for. It copies each upload twice.
 CHANGED = "It changed while it was being uploaded. Send it when its writer has finished."
+SIGNED_OUT = "The login ended before every file was confirmed. Keep your own copies, and repeat this with a new one."
 NAME_TAKEN = ("FileConsistencyMismatch", "DataIdentifierAlreadyExists")
 
 
@@ -56,7 +57,10 @@ class Upload:
             time.sleep(max(0.3, min(10, self._settled_at - now, give_up - now)))
             waiting, self._pending = list(self._pending.items()), {}
             for some in batches(waiting, BATCH_FILES):
-                self._result.failed |= self._finish(dict(some))
+                try:
+                    self._result.failed |= self._finish(dict(some))
+                except CannotAuthenticate as refusal:
+                    raise ServiceUnavailable(f"{SIGNED_OUT} {refusal.message}") from None
         self._result.pending = list(self._pending.values())
         self._result.size = sum(sizes[did] for did in self._result.sent)
         return self._result
@@ -95,7 +99,8 @@ class Upload:
             {"did": str(did), "bytes": size, "adler32": f"{sum_:08x}", "md5": md5}
             for did, ((size, sum_), md5, _) in sums.items()
         ]
-        tickets = self._api.post("/v1/uploads", {"store": self._store, "dataset": str(self._dataset), "files": wanted})
+        starting = {"store": self._store, "dataset": str(self._dataset), "files": wanted, "unless_down": True}
+        tickets = self._api.post("/v1/uploads", starting)
         written, failures, meters = {}, {}, {}
         for did, ticket in zip(sums, tickets, strict=True):
             if ticket["error"] and "store_silent" in ticket["error"]["details"]:

@@ -18,7 +18,7 @@ from kestrel.model.events import Event
 
 SQL = statements_beside(__file__)
 
-REFUSAL = "The token is unknown, expired or revoked. Sign in again."
+REFUSAL = "The token is unknown, has expired or was revoked. Sign in again."
 
 
 class Login(NamedTuple):

@@ -20,7 +20,7 @@ def _selection(pattern: str, account: str | None, store: str | None) -> dict[str
 def held() -> None:
     """Review and erase last copies that no rule wants.
 
-    They count against their owner's uploads. A PATTERN is matched against SCOPE:NAME, and * stands for any text.
+    They count against their owner's quota. A PATTERN is matched against SCOPE:NAME, and * stands for any text.
     """
 
 

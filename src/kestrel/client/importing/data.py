@@ -29,6 +29,7 @@ def import_rucio(rucio: Rucio, kestrel: Client, ledger: Ledger) -> None:
     grid = GridImport(rucio, kestrel, ledger)
     left_out = DataImport(rucio, kestrel, ledger, grid).run(grid.run())
     RuleImport(rucio, kestrel, ledger, grid).run(left_out)
+    grid.taken.note_complete()
     kestrel.post("/v1/import/pause", {"finished": True})
 
 

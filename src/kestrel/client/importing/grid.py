@@ -14,7 +14,7 @@ from kestrel.client.importing.source import Rucio
 from kestrel.client.importing.taken import Taken
 from kestrel.client.transport import Transport, route
 from kestrel.model.errors import Duplicate, UnsupportedOperation
-from kestrel.model.grid_file import as_text
+from kestrel.model.grid_file import Scalar, as_text
 from kestrel.model.urls import single_slashes
 
 SWITCHES = ("availability_read", "availability_write", "availability_delete")
@@ -79,7 +79,7 @@ class GridImport:
                 if not url:  # What was taken was for a namesake that has been removed.
                     self.taken.pop(thing, None)
                 take = partial(self._kestrel.post, route("rses", name, "attr", key), {"value": value})
-                self._follow(thing, as_text(value), stated.get(key), take)
+                self._follow(thing, as_text(value), stated.get(key), take, new=not url)
         if not url:
             protocol = _web_protocol(rse)
             self._kestrel.put(route("rses", name), {switch: rse[switch] for switch in SWITCHES})
@@ -93,9 +93,11 @@ class GridImport:
         self._roots[name] = sorted(roots, key=len, reverse=True)
         self._ledger.count("stores")
 
-    def _follow(self, thing: str, theirs: str, ours: str | None, take: Callable[[], object]) -> None:
+    def _follow(self, thing: str, theirs: str, ours: str | None, take: Callable[[], object], *, new: bool) -> None:
         """Takes Rucio's value only if ours is still what an import last took."""
         with self._ledger.trying(thing):
+            if not new:
+                self.taken.presume(thing, theirs)
             if ours not in (theirs, self.taken.get(thing)):
                 raise UnsupportedOperation(
                     f"It is {theirs} in Rucio, and {ours or 'not set'} in Kestrel. Change either."
@@ -120,13 +122,18 @@ class GridImport:
             self._kestrel.post(path, {"type": account["account_type"], "email": account["email"]})
             new = True
         self._ledger.count("accounts")
+        self._follow_status(name, "ACTIVE" if account["status"] == "ACTIVE" else "SUSPENDED", new=new)
         if account["status"] != "ACTIVE":  # Rucio tells nothing more of such an account.
-            self._kestrel.put(path, {"status": "SUSPENDED"})
             return
+        stated = {one["key"]: _label(one["value"]) for one in self._kestrel.get(f"{path}/attr")}
         for attribute in self._rucio.get(f"{path}/attr/"):
-            if new or attribute["key"] != "admin":
-                self._kestrel.post(path + route("attr", attribute["key"]), {"value": attribute["value"]})
-            elif str(attribute["value"]).lower() in ("true", "1") and not self._kestrel.get(path)["admin"]:
+            key, value = attribute["key"], attribute["value"]
+            take = partial(self._kestrel.post, path + route("attr", key), {"value": value})
+            if key != "admin":
+                self._follow(f"attribute {key} of account {name}", _label(value), stated.get(key), take, new=new)
+            elif new:
+                take()
+            elif str(value).lower() in ("true", "1") and not self._kestrel.get(path)["admin"]:
                 # The right may have been taken away here since an earlier run.
                 self._ledger.problems[f"rights of {name}"] = "It is an administrator in Rucio, and not in Kestrel."
         theirs = {one["identity"] for one in self._rucio.values(f"{path}/identities") if one["type"] == "OIDC"}
@@ -147,10 +154,29 @@ class GridImport:
                 body = {"bytes": -1 if size == math.inf else int(size)}
                 take = partial(self._kestrel.post, path + route("limits", "global", expression), body)
                 theirs_in_words = "unlimited" if size == math.inf else f"{int(size)} bytes"
-                self._follow(
-                    f"limit of {name} on {expression}", theirs_in_words, None if limit < 0 else f"{limit} bytes", take
-                )
+                ours_in_words = None if limit < 0 else f"{limit} bytes"
+                self._follow(f"limit of {name} on {expression}", theirs_in_words, ours_in_words, take, new=new)
             self._ledger.count("limits")
+
+    def _follow_status(self, name: str, theirs: str, *, new: bool) -> None:
+        """Takes each of Rucio's suspensions once. It lifts none, since an operator may want it here too."""
+        thing, path = f"status of {name}", route("accounts", name)
+        ours = self._kestrel.get(path)["status"]
+        if not new:
+            self.taken.presume(thing, theirs)
+        if ours == theirs:
+            self.taken.note({thing: theirs})
+        elif ours == self.taken.get(thing, "ACTIVE") == "ACTIVE":
+            self._kestrel.put(path, {"status": theirs})
+            self.taken.note({thing: theirs})
+        else:
+            self._ledger.problems[thing] = f"It is {theirs} in Rucio, and {ours} in Kestrel. Change either."
+
+
+def _label(value: Scalar) -> str:
+    """As Kestrel gives an account's attribute back."""
+    text = as_text(value)
+    return text.lower() if text.lower() in ("true", "false") else text
 
 
 def _web_protocol(rse: dict[str, Any]) -> dict[str, Any]:

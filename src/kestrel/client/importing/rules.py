@@ -84,6 +84,8 @@ class RuleImport:
             change["lifetime"] = wanted["lifetime"]
         if rule["locked"] and not ours.locked:
             change["locked"] = True
+        if change:
+            self._grid.taken.presume(f"rule {rule['id']}", _terms(rule))
         if change and _terms(rule) == self._grid.taken.get(f"rule {rule['id']}", ""):
             self._report(rule, "It was shortened or unlocked in Kestrel, and not in Rucio. Change either.")
         elif change:
