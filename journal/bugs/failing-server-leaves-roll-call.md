@@ -13,4 +13,4 @@ The status names only those that lack it, and only they keep "not found" from be
 
 **Test.** `test_a_server_that_answers_with_an_error_for_its_marker_lacks_it` in `tests/drivers/test_new_data_server.py`. It failed without the fix.
 
-**Tried, or left.** One that is silent or busy, refuses the token, or answers 502 to 504 still counts as away.
+**Tried, or left.** One that is silent or busy, or answers 502 to 504, still counts as away. One that refuses the token [no longer does](failing-server-permits-write-off.md).

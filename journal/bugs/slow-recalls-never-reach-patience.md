@@ -1,15 +1,15 @@
-# An upload whose recalls took long to fail stayed pending for ever
+# An upload whose recalls take long to fail stays pending for ever
+
+**Open.** A fix was tried and undone.
 
 **Found by** a lead from an independent test of the fixes to uploads, by a model.
 
-**How it showed.** In the test, with recalls that are made to fail an hour apart. A sole copy that had reached tape unread never became a lost file. It is a gap in [an earlier fix](unrecallable-upload-stays-pending.md).
+**How it shows.** In the test, with recalls that are made to fail an hour apart. A sole copy that has reached tape unread never becomes a lost file. Its bytes stay. It is a gap in [an earlier fix](unrecallable-upload-stays-pending.md).
 
-**Cause.** A spell of trouble begins anew when a look is over five minutes late. A failure is noted once for each recall, so each that took longer began a new spell.
+**Cause.** A spell of trouble begins anew when a look is over five minutes late. A failure is noted once for each recall, so each that takes longer begins a new spell.
 
-**Fix.** Failed recalls may be a day apart. As before, at most two hours of each gap count, and only a failure can end the wait.
+**Tried.** b0d432de let failed recalls be a day apart, with at most two hours of each gap counted. That also [counted downtimes and a stopped verifier](downtime-counts-as-failing-recalls.md), and called an upload lost early, which is worse.
 
-**Cost.** None. Recalls that take over two hours to fail still stretch `verify.patience`, and those that take over a day never reach it.
+**What may mend it.** Count only the time from the failed recall's request, less downtimes and time in which no verifier ran. Counting a repeated recall as failing while it runs would make a file lost after one failure and a long queue.
 
-**Test.** `test_recalls_that_take_long_to_fail_add_up_to_the_patience` in `tests/transfers/test_pending_uploads.py`. It failed without the fix.
-
-**Tried, or left.** Counting a repeated recall as failing while it runs would make a file lost after one failure and a long queue.
+**Test.** `test_recalls_that_take_long_to_fail_add_up_to_the_patience` in `tests/transfers/test_pending_uploads.py`, an expected failure.

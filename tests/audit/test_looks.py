@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import timedelta
 
 import pytest
@@ -17,6 +17,7 @@ from kestrel.net.client import Http
 from kestrel.standin.faults import set_fault
 from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
+from kestrel.verification.looks import Looks
 from tests.audit.test_trust import spoil_cached_checksum
 from tests.support.rig import eventually
 from tests.support.trust import Doubts
@@ -193,6 +194,20 @@ async def test_time_beside_a_bare_server_does_not_use_up_the_patience(rig, doubt
         await rig.db.refresh_grid()
         with pytest.raises(Later, match="may be away"):
             await Verifier(rig.context).probe(doubts.task("probe", "A", file), file.id)
+
+
+@pytest.mark.parametrize("pending", [False, True])
+async def test_only_an_upload_that_promised_nothing_ends_unserved_beside_a_bare_server(rig, doubts, audit, pending):
+    await rig.set("verify.patience", "0s")
+    file, replica = await rig.start_upload("f", "A", DATA)
+    if pending:
+        await rig.db.run(lambda tx: uploads.note_pending(tx, [(file.id, replica)]))
+    await doubts.state_kind("A", "xrootd-cluster")
+    await audit.sql("UPDATE stores SET marked_at = '{a/m}', unmarked = '{a/m}'")
+    await rig.db.refresh_grid()
+    file = await rig.file("f")
+    with pytest.raises(Later, match="mount may be away") if pending else nullcontext():
+        assert "did not serve it" in await Looks(rig.context).unserved(file, *file.replicas)
 
 
 async def test_hours_in_which_nobody_looked_do_not_use_up_the_patience(rig, doubts, audit):

@@ -359,6 +359,21 @@ async def test_nothing_is_written_off_while_a_server_has_lost_its_marker(rig, au
     assert bool(await refusal(rig)) == (had_it and kind == "xrootd-cluster")
 
 
+async def test_nothing_is_written_off_at_a_failing_server_until_the_store_is_accepted(rig, audit, monkeypatch):
+    await rig.upload("f", "A")
+    await lost_long_ago(rig, audit, "A")
+    await Doubts(rig).state_kind("A", "xrootd-cluster")
+    await rig.set("verify.patience", "0s")
+    await audit.sql("UPDATE stores SET marked_at = '{a/m}', unmarked = '{a/m}'")
+    await rig.db.refresh_grid()
+    failure = StorageError("It answered 500.", store=rig.store("A").id, kind=Failure.OTHER)
+    monkeypatch.setattr(Driver, "stat", AsyncMock(side_effect=failure))
+    assert "may not be lost" in (await refusal(rig) or "")
+    await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, rig.store("A")))
+    await rig.db.refresh_grid()
+    assert not await refusal(rig)
+
+
 async def test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_brings_them_back(rig, audit):
     store, marker = rig.store("A"), ".kestrel-old"
     await audit.sql(f"UPDATE stores SET marker = '{marker}', marked_at = '{{a/{marker}}}', unmarked = '{{b/{marker}}}'")

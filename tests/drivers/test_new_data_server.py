@@ -139,6 +139,17 @@ async def test_a_server_that_answers_with_an_error_for_its_marker_lacks_it(drive
     assert (len(roll.shown), len(replace(store, unmarked=roll.lacking).lost_markers)) == (2, 1)
 
 
+async def test_a_server_that_alone_denies_access_to_its_marker_lacks_it(driver, sites):
+    roll = await mark_first(driver, sites[0].store)
+    store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown)
+    sites[0].root.chmod(0)  # As sites guard a bare mount point.
+    try:
+        roll = await driver.server_markers.call_roll(store)
+    finally:
+        sites[0].root.chmod(0o755)
+    assert (len(roll.shown), len(replace(store, unmarked=roll.lacking).lost_markers)) == (2, 1)
+
+
 async def test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen(driver, sites):
     async def physics():
         yield b"physics"

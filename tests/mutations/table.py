@@ -698,7 +698,7 @@ MUTATIONS = {
     ),
     "missing-beside-bare-server": Mutation(
         "verification/looks.py",
-        "store.lost_markers",
+        "self._context.db.grid.stores[replica.store].lost_markers",
         "set()",
         "audit/test_write_offs.py::test_nothing_is_written_off_while_a_server_has_lost_its_marker",
     ),

@@ -2,6 +2,7 @@
 
 import asyncio
 from datetime import timedelta
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -18,6 +19,7 @@ from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 from kestrel.verification.tape import Localities
 from tests.support.rig import did, eventually
+from tests.support.trust import Doubts
 from tests.transfers.test_upload_copies import DATA, answered_pending, rot, written
 
 SETTLING = timedelta(minutes=10)
@@ -124,25 +126,44 @@ async def test_an_upload_that_cannot_be_recalled_shows_as_failing_and_then_as_lo
     assert [path.read_bytes() for path in rig.files_at("T")] == [DATA]
 
 
-async def test_recalls_that_take_long_to_fail_add_up_to_the_patience(start):
+async def with_failing_recalls(start, patience):
+    """Returns the rig, and one try of the verifier at an upload that is only on tape."""
     rig = await start(T={"tape": TapeSpec(archive_delay=0.2, mount_delay=0.05)})
-    await rig.set("verify.patience", "150min")
+    await rig.set("verify.patience", patience)
     await only_on_tape(rig, copied=True)
     checker, file = verifier.Verifier(rig.context), await rig.file("f")
     checker.recalls.require_on_disk = AsyncMock(side_effect=Later("The drive gave up.", blamed=rig.store("T").id))
-    task = Mock(store=rig.store("T").id, since=file.seen_at)
+    return rig, partial(checker.confirm_on_tape, Mock(store=rig.store("T").id, since=file.seen_at), file.id)
 
-    async def an_hour_passes(tx):
-        await tx.execute("UPDATE replicas SET read_at = read_at - interval '1 hour'")
-        await tx.execute("UPDATE absences SET since = since - interval '1 hour', seen_at = seen_at - interval '1 hour'")
 
+async def an_hour_passes(tx):
+    await tx.execute("UPDATE replicas SET read_at = read_at - interval '1 hour'")
+    await tx.execute("UPDATE absences SET since = since - interval '1 hour', seen_at = seen_at - interval '1 hour'")
+
+
+@pytest.mark.xfail(strict=True, raises=Later, reason="slow-recalls-never-reach-patience")
+async def test_recalls_that_take_long_to_fail_add_up_to_the_patience(start):
+    rig, confirm = await with_failing_recalls(start, "150min")
     for _ in range(3):
         await rig.db.run(an_hour_passes)
         with pytest.raises(Later, match="gave up"):
-            await checker.confirm_on_tape(task, file.id)
+            await confirm()
     await rig.db.run(an_hour_passes)
-    await checker.confirm_on_tape(task, file.id)
+    await confirm()
     assert (await rig.file("f")).lost and [path.read_bytes() for path in rig.files_at("T")] == [DATA]
+
+
+async def test_a_downtime_is_no_time_in_which_recalls_failed(start):
+    rig, confirm = await with_failing_recalls(start, "30min")
+    await rig.db.run(an_hour_passes)
+    with pytest.raises(Later, match="gave up"):
+        await confirm()
+    await rig.db.run(an_hour_passes)
+    now = await rig.db.read(lambda tx: tx.now())
+    await Doubts(rig).change("T", downtimes=[(now - timedelta(hours=1), now - timedelta(minutes=1))])
+    with pytest.raises(Later, match="gave up"):
+        await confirm()
+    assert not (await rig.file("f")).lost
 
 
 @pytest.mark.parametrize("copied", [False, True])

@@ -4,7 +4,6 @@ from collections import Counter
 from functools import partial
 
 from kestrel.catalogue.audit import probes, scrubbing
-from kestrel.catalogue.copies import absences
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import buffers
@@ -50,7 +49,6 @@ class Verifier:
         self._times_asked = batched_reads(context.db, probes.times_asked)
         self._dismiss = batched_writes(context.db, probes.dismiss)
         self._looks = Looks(context)
-        self._recall_looks = Looks(context, absences.RECALL_LATENESS)
         self._sifter = Sifter(context)
         self._scratches = Scratches(context)
         self.recalls = SingleRecalls(context)
@@ -126,7 +124,7 @@ class Verifier:
         """None until its recalls have failed for `verify.patience`."""
         error = StorageError(failure.reason.rstrip("."), store=replica.store, kind=Failure.OTHER)
         try:
-            return await self._recall_looks.unserved(file, replica, error)
+            return await self._looks.unserved(file, replica, error)
         except Later:
             return None
 

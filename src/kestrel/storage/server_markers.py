@@ -73,8 +73,12 @@ class ServerMarkers:
         folders = {urlsplit(root).path for root in (store.url, *named)}  # The store may have had another.
         known = {url.removesuffix(marker) for url in (*store.unmarked, *store.marked_at)}
         roots = named | {root for root in known if urlsplit(root).path in folders}
-        found = _answers(await _at_each(roots, lambda root: self._shows(store, marker, root)))
-        return _roll(marker, set(found), {root for root in found if found[root]})
+        outcomes = await _at_each(roots, lambda root: self._shows(store, marker, root))
+        found = _answers(outcomes)  # Others take the token, so one that does not may guard a bare mount point.
+        denying = {
+            root for root, one in outcomes.items() if isinstance(one, StorageError) and one.kind is Failure.DENIED
+        }
+        return _roll(marker, set(found) | denying, {root for root in found if found[root]})
 
     async def _shows(self, store: Store, marker: str, root: str) -> bool:
         """A server that fails to look it up, as on a broken mount, is not away. Its redirector denies its files."""

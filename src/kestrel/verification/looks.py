@@ -27,12 +27,19 @@ NEIGHBOURS = 10  # Replicas that are asked for at a store that has no marker, as
 MAY_BE_AWAY = "It is not found, but a data server may be away."
 
 
+def _is_unanswered(replica: Replica) -> bool:
+    return replica.state is ReplicaState.UPLOADING and not was_pending(replica)
+
+
+def _is_replaceable(file: File, replica: Replica) -> bool:
+    return bool(file.available) and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
+
+
 class Looks:
-    def __init__(self, context: Context, lateness: timedelta = absences.LATENESS) -> None:
-        """A look at an unlisted replica may be late by `lateness`, and still go on with its spell of trouble."""
+    def __init__(self, context: Context) -> None:
         self._context = context
         self._neighbours: dict[int, Batcher[int, bool]] = {}
-        self._note_absence = batched_writes(context.db, partial(absences.note, lateness=lateness))
+        self._note_absence = batched_writes(context.db, absences.note)
         self._note_failure = batched_writes(context.db, probes.note_failures)
         self._note_wait = batched_writes(context.db, probes.note_waits)
 
@@ -55,12 +62,9 @@ class Looks:
         vouched = bool(store.marker) or await self._shows_neighbours(file, store.id)
         if facts := await facts_of(self._context, file, replica, from_disk=False):  # The mount may have just returned.
             return facts
-        replaceable = file.available and replica.state not in (ReplicaState.AVAILABLE, *DISCARDED)
-        if patient and not replaceable:
+        if patient and not _is_replaceable(file, replica):
             self._require_open(file, replica)
-            if bare := store.lost_markers:
-                await self._note_wait((file.id, store.id))
-                raise Later(f"It is not found, but {min(bare)} is gone too, so a mount may be away.", delay=30)
+            await self._require_markers(file, replica, "It is not found")
             hidden = trust_in(store).may_hide and replica.state in DISCARDED
             unsure = hidden or not (vouched and trust_in(store).knows_absence)
             if unsure or await self._context.driver.dangles(store, file.path(replica)):
@@ -90,15 +94,22 @@ class Looks:
         grid, how = self._context.db.grid, error or "it is not found"
         self._require_open(file, replica)
         await self._context.driver.require_mount(grid.stores[replica.store])
+        if not (_is_unanswered(replica) or _is_replaceable(file, replica)):
+            await self._require_markers(file, replica, "It is not served")
         await self._outlast(file, replica, f"The store lists a replica and does not serve it: {how}")
         return f"the store did not serve it for {format_duration(grid[PATIENCE])}: {how}"
 
     def _require_open(self, file: File, replica: Replica) -> None:
         """A store may be closed to readers for good, and still take uploads. Those that promised nothing must end."""
         store = self._context.db.grid.stores[replica.store]
-        unanswered = replica.state is ReplicaState.UPLOADING and not was_pending(replica)
-        if store.in_downtime(file.seen_at) or not (store.can_read or unanswered):
+        if store.in_downtime(file.seen_at) or not (store.can_read or _is_unanswered(replica)):
             raise Later(f"{store.name} is not open for reading, so what it lacks now proves nothing.", delay=30)
+
+    async def _require_markers(self, file: File, replica: Replica, trouble: str) -> None:
+        """Any file of a cluster may lie at the data server that has lost its marker."""
+        if bare := self._context.db.grid.stores[replica.store].lost_markers:
+            await self._note_wait((file.id, replica.store))
+            raise Later(f"{trouble}, but {min(bare)} is gone too, so a mount may be away.", delay=30)
 
     async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
         """For a trouble that may pass. That of a listed replica is timed with its probe, and so shows as a problem."""

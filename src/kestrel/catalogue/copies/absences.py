@@ -11,16 +11,15 @@ SQL = statements_beside(__file__)
 
 # The next look is due after a quarter of the spell so far. One that comes after half, and this, begins a new spell.
 LATENESS = timedelta(minutes=5)
-RECALL_LATENESS = timedelta(days=1)  # A recall may take hours to fail, and nothing is seen meanwhile.
 LONGEST_GAP = timedelta(seconds=2 * LONGEST_RETRY)  # Time in which nobody could look says nothing, so no more counts.
 
 
-async def note(tx: Tx, missing: list[tuple[int, Replica]], lateness: timedelta = LATENESS) -> list[timedelta]:
+async def note(tx: Tx, missing: list[tuple[int, Replica]]) -> list[timedelta]:
     """Each is a file and its replica. Returns the length of each one's unbroken spell, since it was last verified."""
     latest = {(file, one.incarnation): one.verified_at or one.read_at for file, one in missing}
     wanted = [(*key, latest[key]) for key in sorted(latest)]
     await tx.execute(SQL.forget_outdated, *zip(*wanted, strict=True))
-    rows = await tx.rows(SQL.note, *zip(*sorted(latest), strict=True), lateness, LONGEST_GAP)
+    rows = await tx.rows(SQL.note, *zip(*sorted(latest), strict=True), LATENESS, LONGEST_GAP)
     await tx.execute(SQL.forget_old, 2 * len(missing))
     spells = {(file, incarnation): length for file, incarnation, length in rows}
     return [spells[file, replica.incarnation] for file, replica in missing]
