@@ -8,6 +8,7 @@
 
 **Fix.** A change also queues the values that it replaces, for each waiting match that has not been tried under its subscription's new filter, and for no other subscription.
 A value that had gone before the filter gained the key does not count, as it would not for a new subscription.
+It is [still open](gained-key-forgotten-if-old-key-moved.md) if an older key has moved on too.
 
 Not built: recording all metadata with each match copies up to 20 versions of it for each subscription. Recording the values as the filter changes writes every waiting match in one transaction, so a long queue could not be narrowed.
 

@@ -362,6 +362,57 @@ async def test_no_other_subscription_takes_what_a_waiting_match_remembers(rig):
     assert await with_quota(rig) == ["B"]
 
 
+async def test_a_change_of_metadata_is_queued_once_for_all_the_matches_that_wait_under_a_new_filter(rig):
+    await waiting_for_quota(rig)
+    for name in ("second", "third"):
+        fields = {"filter": {"pattern": "raw"}, "rules": [Template("one copy at B")], "retroactive": True}
+        await rig.db.run(partial(subscriptions.add, account=1, name=name, **fields))
+    await describe(rig, stage="valid")
+    assert await ruled(rig) == {}
+    await sql(rig, """UPDATE subscriptions SET filter = '{"stage": "valid"}', filter_version = filter_version + 1""")
+    await describe(rig, stage="published")
+    assert await sql(rig, "SELECT metadata ->> 'stage' FROM unmatched ORDER BY id") == [("valid",), ("published",)]
+    await sql(rig, "UPDATE matches SET due = now()")
+    assert await ruled(rig) == {}
+    assert [one.waiting for one in await rig.db.read(subscriptions.listed)] == [1, 1, 1]
+
+
+async def test_the_first_filter_of_a_subscription_is_no_change(rig):
+    """Or each change of metadata would look for its match."""
+    await subscribe(rig, filter={"pattern": "raw"})
+    assert await sql(rig, "SELECT filter_version FROM subscriptions") == [(0,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gained-key-forgotten-if-old-key-moved")
+async def test_a_waiting_match_remembers_a_gained_key_though_an_older_one_has_moved_on(rig):
+    await waiting_for_quota(rig, filter={"stream": "muon"})
+    for stream in ("muon", "merged"):
+        await describe(rig, stream=stream, stage="valid")
+        await ruled(rig)
+    await sql(rig, "UPDATE matches SET due = now() + '1 hour'")
+    await update(rig, filter={"stream": "muon", "stage": "valid"})
+    await describe(rig, stage="published")
+    assert await with_quota(rig) == ["B"]
+
+
+async def test_sending_a_sentence_of_the_first_release_again_brings_no_removed_rule_back(rig):
+    await subscribe(rig, rules=[Template("one copy at A or B", or_binds_first=True)])
+    await rig.create("raw1")
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await update(rig, rules=[Template("one copy at A or B")], retroactive=True)
+    assert await rules_of(rig) == []
+
+
+async def test_a_narrowed_filter_drops_a_match_that_the_last_release_had_not_tried(rig):
+    await waiting_for_quota(rig, filter={"stream": ".*"})
+    await describe(rig, stream="test")
+    await ruled(rig)
+    await sql(rig, "UPDATE matches SET error = NULL, attempts = 0")
+    await upgrade(rig)
+    await update(rig, filter={"stream": "muon"})
+    assert await with_quota(rig) == []
+
+
 UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="narrowed-filter-ignored-after-upgrade")
 
 

@@ -97,6 +97,7 @@ async def test_a_lifetime_of_the_second_release_stays_with_its_clause(database_u
 async def test_an_or_of_the_first_release_still_binds_before_other_conditions(database_url, monkeypatch):
     meant = {
         "one on tape at Geneva or disk": [(1, {1})],
+        "one on tape at Geneva\N{NO-BREAK SPACE}or\N{NO-BREAK SPACE}disk": [(1, {1})],
         "one on disk at Chicago OR on tape, one at S0 or Chicago on disk": [(1, {2}), (1, {0, 2})],
         "two on tape at Geneva or Chicago": [(2, {1, 3})],
     }

@@ -34,7 +34,9 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     @property
     def digest(self) -> int:
-        return int.from_bytes(blake2b(msgspec.json.encode(self), digest_size=8).digest(), signed=True)
+        """The same words are the same rule, whichever version they were given to."""
+        unmarked = msgspec.structs.replace(self, or_binds_first=False)
+        return int.from_bytes(blake2b(msgspec.json.encode(unmarked), digest_size=8).digest(), signed=True)
 
     def meaning(self, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
         wish = self._wish(grid, now)

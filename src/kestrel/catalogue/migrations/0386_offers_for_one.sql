@@ -1,2 +1,2 @@
--- If set, the offer is only for this subscription's waiting match, which has not been tried under its new filter.
-ALTER TABLE unmatched ADD only_for bigint;
+-- If set, the offer is only for these subscriptions' waiting matches, which have not been tried under their new filters.
+ALTER TABLE unmatched ADD only_for bigint[];

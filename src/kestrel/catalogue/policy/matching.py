@@ -70,8 +70,9 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         return False
     since, reached = {row["id"]: row["since"] for row in offered}, clock.surely_reached()
     anew = {row["did"] for row in offered if row["anew"]}
-    only_for = {row["id"]: row["only_for"] for row in offered if row["only_for"]}
-    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), reached, list(only_for.values()))}
+    only_for = {row["id"]: set(row["only_for"]) for row in offered if row["only_for"]}
+    named = list(set[int]().union(*only_for.values()))
+    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), reached, named)}
 
     def was_live(id_: int, then: datetime) -> bool:
         end = live[id_]["expires_at"]
@@ -80,7 +81,7 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
 
     def is_for(id_: int, did: int, offer: int | None) -> bool:
         if offer in only_for:
-            return bool(id_ == only_for[offer])
+            return id_ in only_for[offer]
         if any(span.lower <= offer < span.upper for span in live[id_]["passed_over"]):
             return False
         return (did in anew or did >= live[id_]["first_did"]) and was_live(id_, since[offer])
