@@ -92,6 +92,7 @@ class Subject(NamedTuple):
     parents: tuple[Parent, ...] = ()
     file: File | None = None  # Needed to write it off or to give it up.
     remains: Remains = Remains.UNSEEN
+    elsewhere: str | None = None  # Why it may have a copy that is not among its replicas.
     withdrawn: frozenset[int] = frozenset()  # The serials of orders after which it was uploaded or attached again.
 
     def owners(self, as_of: float = math.inf) -> set[int]:
@@ -236,7 +237,7 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
             f"{subject.name} may not be lost: a store that had it does not answer or may have a data server away, "
             "and is not being drained with --dead"
         )
-    return None
+    return f"{subject.name} may not be lost: {subject.elsewhere}" if subject.elsewhere else None
 
 
 def _rule_keeps(rule: Cover, order: Order) -> bool:

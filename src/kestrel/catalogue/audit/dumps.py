@@ -21,6 +21,7 @@ QUEUE = "dumps"
 CLOCK_SKEW = timedelta(minutes=5)
 ABANDONED_AFTER = timedelta(days=1)
 MOST_FAILURES = 5
+INCOMPLETE, REPEATED = "It is incomplete", "It is dump"  # How the notes begin on one that may lack files.
 
 
 class Tally(NamedTuple):

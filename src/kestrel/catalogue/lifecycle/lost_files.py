@@ -5,6 +5,7 @@ from datetime import datetime
 from itertools import chain
 from typing import NamedTuple
 
+from kestrel.catalogue.audit import whereabouts
 from kestrel.catalogue.copies import by_store, files, paths
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
@@ -107,6 +108,7 @@ async def write_off(
     outcomes: dict[Did, KestrelError | None] = dict.fromkeys(erased)
     async with files.hold(tx, (entry.id for entry in found.values())) as held:
         known = await subjects.load(tx, held)
+        doubts = await whereabouts.doubts(tx, [file for file in held.values() if file.lost])
         for name in set(names) - erased:
             try:
                 (entry := found[name]).check_author(author)
@@ -114,7 +116,7 @@ async def write_off(
                     raise DataIdentifierNotFound(f"{name} is not a file.")
                 seen = [remains.get(replica, Remains.UNSEEN) for replica in held[entry.id].replicas]
                 subject = known[entry.id]._replace(file=held[entry.id], remains=max(seen, default=Remains.NONE_SOUND))
-                _write_off(tx, held[entry.id], subject, author)
+                _write_off(tx, held[entry.id], subject._replace(elsewhere=doubts.get(entry.id)), author)
                 outcomes[name] = None
             except KestrelError as refusal:
                 outcomes[name] = refusal

@@ -82,7 +82,9 @@ class Judgement:
 
     async def _suspect_missing(self, counts: Counts) -> None:
         if counts.missing > max(MANY_MISSING, counts.matched / 20) and not await self._sample_shows_loss():
-            self._notes.append(f"It is incomplete: of the replicas that it lacks, all {SAMPLE} tried are at the store.")
+            self._notes.append(
+                f"{dumps.INCOMPLETE}: of the replicas that it lacks, all {SAMPLE} tried are at the store."
+            )
         else:
             await self._suspect(self._comparison.missing(), Job.CHECK, "lacks it")
 
@@ -115,7 +117,7 @@ class Judgement:
         twin = await self._db.read(lambda tx: dumps.twin_of(tx, dump, digest))
         # A quiet store really does give the same list twice. This one has gained replicas that the list does not show.
         if twin and tally.missing > (twin.missing or 0):
-            self._notes.append(f"It is dump {twin.id} again, so it says nothing new about dark files.")
+            self._notes.append(f"{dumps.REPEATED} {twin.id} again, so it says nothing new about dark files.")
             return
         newest = await self._db.read(lambda tx: dumps.is_newest(tx, dump))
         pages = (list(filter(is_data_path, page)) for page in self._comparison.unlisted())

@@ -1,0 +1,98 @@
+"""A restored catalogue does not know every copy, so a write-off waits until the stores have been looked through."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from kestrel.catalogue.audit import dumps
+from kestrel.catalogue.grid import ledger
+from kestrel.daemons.auditor import judging
+from kestrel.daemons.auditor.judging import judge
+from kestrel.model.names import replica_path
+from tests.audit.test_write_offs import declare_bad, drain, refusal, rig  # noqa: F401
+
+
+async def restored(audit, hours_ago):
+    """As any release has recorded it."""
+    await audit.db.run(lambda tx: ledger.begin(tx, f"until {hours_ago}", []))
+    at = datetime.now(UTC) - timedelta(hours=hours_ago)
+    await audit.sql("UPDATE restores SET at = $1 WHERE replaced = $2", at, f"until {hours_ago}")
+
+
+async def look_through(audit, stores, hours_ago=2):
+    for store in stores:
+        await audit.judge(store, hours_ago=hours_ago)
+
+
+@pytest.fixture
+async def data(rig, audit):  # noqa: F811
+    """The bytes of a file whose only listed copy is gone."""
+    await rig.upload("f", "A")
+    data = (path := rig.on_disk("f")["A"]).read_bytes()
+    path.unlink()
+    await declare_bad(rig, "A")
+    await restored(audit, hours_ago=10)
+    return data
+
+
+async def copy_at(rig, store, data):  # noqa: F811
+    file = await rig.file("f")
+    path = rig.sites[store].root / replica_path(*file.did, file.id, 7)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(data)
+    return path
+
+
+async def test_a_file_that_has_moved_is_written_off_at_no_step_of_the_search(rig, audit, data):  # noqa: F811
+    await copy_at(rig, "B", data)
+    assert "no whole dump of A, B, T, U" in await refusal(rig)
+    await look_through(audit, "ATU")
+    await audit.judge("B", hours_ago=0.5)
+    assert "no whole dump of B from" in await refusal(rig)
+    await rig.set("audit.grace", "1s")
+    await judge(rig.context, rig.store("B"))
+    assert "the dark file" in await refusal(rig)
+    await audit.clean("B")
+    assert "a store has its bytes" in await refusal(rig)
+
+
+async def test_each_restore_needs_dumps_of_its_own(rig, audit, data):  # noqa: F811
+    await look_through(audit, "ABTU", hours_ago=8)
+    await restored(audit, hours_ago=6)
+    assert "no whole dump of A, B, T, U" in await refusal(rig)
+    await look_through(audit, "ABTU")
+    assert not await refusal(rig)
+
+
+async def test_a_dead_store_and_one_without_dumps_do_not_block_it_for_ever(rig, audit, data):  # noqa: F811
+    await look_through(audit, "AT")
+    await drain(rig, "U", dead=False)
+    assert "no whole dump of B, U from" in await refusal(rig)
+    await drain(rig, "U", dead=True)
+    await audit.judge("B", b"")
+    assert not await refusal(rig)
+
+
+async def test_an_incomplete_dump_counts_only_if_it_is_handed_in_empty(rig, audit, data, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(judging, "MANY_MISSING", 0)
+    for name in "gh":
+        await rig.upload(name, "B")
+    await audit.age_replicas()
+    await look_through(audit, "ATU")
+    cut = "".join(f"{path}\n" for path in audit.paths("B") if "/g." not in path).encode()
+    for listing, name in ((cut, "cut"), (b"", "dumps/latest")):
+        assert dumps.INCOMPLETE in (await audit.judge("B", listing, name=name)).note
+        assert "no whole dump of B from" in await refusal(rig)
+    await audit.judge("B", b"")
+    assert not await refusal(rig)
+
+
+async def test_a_dark_namesake_blocks_it_until_it_has_gone(rig, audit, data):  # noqa: F811
+    path = await copy_at(rig, "B", bytes(len(data)))
+    await look_through(audit, "ABTU", hours_ago=4)
+    await audit.clean("B")
+    assert path.name in await refusal(rig)
+    path.unlink()
+    await audit.judge("B")
+    await audit.clean("B")
+    assert not await refusal(rig)
