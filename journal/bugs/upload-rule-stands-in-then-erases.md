@@ -13,10 +13,8 @@ hold the erasure up for longer than any other. Never letting it stand in would h
 `rule add --wait` also took an upload's rule for the repeat of its own request. It is now refused as a duplicate, and the refusal says what ends that rule.
 The import rewords its rules, and an undo lets no twin stand in, so neither had the mistake.
 
-Migration 0400 marks the rules that had stood in. Nothing recorded them, so it takes those whose account's subscription matched the collection, names the store, and
-made fewer rules than it has.
+Migration 0400 marks the rules that may have stood in. Nothing recorded them, so it [misses some](upgrade-misses-stand-in.md) and [marks too many](upgrade-cancels-delete-after.md).
 
-**Cost.** A subscription's rule with a lifetime takes quota beside the upload's. The migration misses a rule whose subscription has since been removed or
-pointed elsewhere. It marks one too many if the subscription's rule had a lifetime, or has ended and left the history: a "delete after" then waits, and says for what.
+**Cost.** A subscription's rule with a lifetime takes quota beside the upload's. On an empty dataset, the two [hold up a drain](twin-holds-up-drain.md).
 
-**Test.** The last three in `tests/catalogue/test_twins.py`, from `test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_the_upload` on.
+**Test.** `test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_the_upload` in `tests/catalogue/test_twins.py`, and those after it.

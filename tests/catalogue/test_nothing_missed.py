@@ -58,6 +58,19 @@ async def test_a_backlog_is_matched_by_whether_the_subscription_was_live_at_the_
     assert await sql(rig, "SELECT isempty(passed_over) FROM subscriptions") == [(True,)]
 
 
+async def test_a_subscription_that_is_off_during_the_upgrade_keeps_its_backlog(rig):
+    await subscribe(rig)
+    await rig.create("raw_on")
+    await update(rig, active=False)
+    await rig.create("raw_off")
+    await sql(rig, "UPDATE subscriptions SET active_until = NULL")
+    await sql(rig, "ALTER TABLE subscriptions DROP passed_over")
+    [migration] = (one.read_text() for one in MIGRATIONS if one.stem == "0401_offers_passed_over")
+    await rig.db.run(lambda tx: tx.connection.execute(migration))
+    await update(rig, active=True)
+    assert list(await ruled(rig)) == ["raw_on"]
+
+
 @pytest.mark.parametrize("how", ["erased", "detached", "unlinked"])
 async def test_a_file_keeps_the_history_of_the_rules_that_were_above_it(rig, how):
     async def rules_seen():

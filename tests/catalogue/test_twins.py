@@ -7,11 +7,12 @@ import pytest
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.policy import planning, rules, twins
+from kestrel.catalogue.policy import planning, rules, subscriptions, twins
 from kestrel.model.errors import DuplicateRule, InvalidRSEExpression
 from kestrel.model.expressions import MAX_LENGTH, MAX_NESTING
 from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
 from kestrel.model.subscriptions import Template
+from tests.catalogue.test_nothing_missed import update
 from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, expire, locked_at, pass_time, revising, settle, sql
@@ -123,12 +124,26 @@ async def test_a_drain_moves_rules_that_become_twins_and_each_stays_the_uploads(
     assert await sql(rig, "SELECT by_upload FROM rules WHERE uuid = ANY($1::uuid[])", both) == [(True,), (True,)]
 
 
-async def uploaded_and_subscribed(rig, template):
-    await subscribe(rig, rules=[template])
+async def uploaded_and_subscribed(rig, *templates):
+    await subscribe(rig, rules=list(templates))
     await rig.create("raw1")
     await rig.upload("f", "A", DATA, "raw1")
     await add_as(rig, 1, "raw1", "A", by_upload=True)
     await ruled(rig)
+
+
+async def unsubscribe(rig):
+    async def remove(tx):
+        await subscriptions.remove(tx, await subscriptions.take(tx, 1, "raw"))
+
+    await rig.db.run(remove)
+
+
+async def upgrade_with_only_the_uploads_rule(rig):
+    await sql(rig, "UPDATE rules SET by_upload = subscription IS NULL")
+    for (own,) in await sql(rig, "SELECT uuid FROM rules WHERE NOT by_upload"):
+        await rig.remove_rule(own)
+    await sql(rig, only([one.read_text() for one in MIGRATIONS if one.stem == "0400_uploads_that_stood_in"]))
 
 
 async def locks_after_delete_after(rig):
@@ -154,6 +169,7 @@ async def test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_th
     [
         (Template("one copy at A"), True),
         (Template("One copy at A."), True),
+        (Template("one copy at Á"), True),
         (Template(copies=1, rse_expression="A"), True),
         (Template("one copy at B"), False),
         (Template(copies=2, rse_expression="A|B"), False),
@@ -161,11 +177,74 @@ async def test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_th
 )
 async def test_the_upgrade_finds_the_rules_of_uploads_that_stood_in(rig, template, stood_in):
     await uploaded_and_subscribed(rig, template)
-    await sql(rig, "UPDATE rules SET by_upload = subscription IS NULL")
-    for (own,) in await sql(rig, "SELECT uuid FROM rules WHERE NOT by_upload"):
-        await rig.remove_rule(own)
-    await sql(rig, only([one.read_text() for one in MIGRATIONS if one.stem == "0400_uploads_that_stood_in"]))
+    await upgrade_with_only_the_uploads_rule(rig)
     assert await locks_after_delete_after(rig) == "A" * stood_in
+
+
+@pytest.mark.parametrize("how", ["spaced", "repointed", "shrunk", "pointed away", "namesake"])
+async def test_the_upgrade_marks_the_rule_of_an_upload_that_may_have_stood_in(rig, how):
+    a, b = Template("one copy at A"), Template("one copy at B")
+    first = {"spaced": [Template("one copy at A_")], "shrunk": [a, b], "pointed away": [a, b]}.get(how, [b])
+    await uploaded_and_subscribed(rig, *first)
+    if how == "namesake":
+        await unsubscribe(rig)
+        await subscribe(rig, rules=[a], retroactive=True)
+    elif how != "spaced":
+        await update(rig, rules=[b if how == "pointed away" else a], retroactive=True)
+    await ruled(rig)
+    await upgrade_with_only_the_uploads_rule(rig)
+    assert await locks_after_delete_after(rig) == "A"
+    await rig.remove_rule((await ruled(rig))["raw1"])
+    await settle(rig)
+    assert await locked_at(rig, "f") == ""
+
+
+async def test_the_upgrade_needs_no_history_to_leave_a_rule_at_a_store_that_is_not_named(rig):
+    await uploaded_and_subscribed(rig, Template("one copy at B"))
+    await sql(rig, "UPDATE subscriptions SET name = 'not in the history'")
+    await upgrade_with_only_the_uploads_rule(rig)
+    assert await locks_after_delete_after(rig) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade-misses-stand-in")
+async def test_the_upgrade_marks_a_rule_that_stood_in_for_a_removed_subscription(rig):
+    await uploaded_and_subscribed(rig, Template("one copy at A"))
+    await unsubscribe(rig)
+    await upgrade_with_only_the_uploads_rule(rig)
+    assert await locks_after_delete_after(rig) == "A"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade-cancels-delete-after")
+async def test_the_upgrade_leaves_the_rule_of_an_upload_that_never_stood_in(rig):
+    await uploaded_and_subscribed(rig, Template("one copy at B"))
+    await update(rig, rules=[Template("one copy at B"), Template("one copy on tape")])
+    await upgrade_with_only_the_uploads_rule(rig)
+    assert await locks_after_delete_after(rig) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="twin-holds-up-drain")
+async def test_a_drain_moves_an_uploads_rule_and_its_twin_from_an_empty_dataset(rig):
+    await subscribe(rig, rules=[Template("one copy at A for 30 days")])
+    await rig.create("raw1")
+    await add_as(rig, 1, "raw1", "A", by_upload=True)
+    await ruled(rig)
+    await settle(rig)
+    await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
+    for _ in range(3):
+        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await draining.advance(rig.db)
+        await settle(rig)
+    assert await sql(rig, "SELECT DISTINCT redirected FROM rules") == [(True,)]
+
+
+@pytest.mark.parametrize("arrived", [False, True])
+async def test_a_rule_that_was_stated_while_its_file_was_on_its_way_can_be_repeated(rig, arrived):
+    file, upload = await rig.start_upload("f", "A", DATA)
+    await rig.add_rule("f", "A")
+    if arrived:
+        await rig.arrive(file, upload, DATA)
+    [refusal] = await rig.db.run(lambda tx: rules.add(tx, [rig.request("f", "A")]))
+    assert refusal.details["same_request"]
 
 
 async def test_the_rule_of_an_upload_does_not_pass_for_the_repeat_of_a_stated_one(rig):

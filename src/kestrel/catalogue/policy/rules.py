@@ -171,7 +171,8 @@ async def add(
                 message = f"The account already has this rule on {request.did}: {twin.hex}."
                 repeated = digests.get(twin) == rule_ids.digest(request)
                 if twin in of_uploads and not request.by_upload:
-                    message, repeated = f"{message} {ENDS_AS_AN_UPLOADS}", False
+                    # One on a file may be the caller's own, stated while the bytes were on their way.
+                    message, repeated = f"{message} {ENDS_AS_AN_UPLOADS}", repeated and target.kind is DidKind.FILE
                 raise DuplicateRule(message, rule=twin.hex, same_request=repeated)
             if key[1:3] in put_off:
                 raise Lengthy("A rule before it has yet to be planned.")
