@@ -32,7 +32,7 @@ class SmallRucio(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Answering)
         self.cluster, self.folder, self.name = cluster, folder, f"u{secrets.token_hex(4)}"
         self.files, self.rules, self.attributes, self.stores = {}, [], [], ["A", "B"]
-        self.store_attributes, self.status = {}, "ACTIVE"
+        self.store_attributes, self.status, self.owns = {}, "ACTIVE", True
         self.open, self.monotonic, self.limit, self.failing = True, False, 10**6, None
         self.reading_at_b = "davs"  # Or "srm", which Rucio then prefers, or None if only its transfers may read.
 
@@ -89,9 +89,10 @@ class SmallRucio(ThreadingHTTPServer):
             case ["rses", store, "lfns2pfns"]:
                 return [{did: self.url(store, did.partition(":")[2]) for did in query["lfn"]}]
             case ["accounts"]:
-                return [{"account": self.name}]
-            case ["accounts", _]:
-                return [{"account_type": "USER", "email": None, "status": self.status}]
+                return [{"account": self.name}] if self.status == "ACTIVE" else []
+            case ["accounts", name]:
+                status = self.status if name == self.name else "ACTIVE"
+                return [{"account_type": "USER", "email": None, "status": status}]
             case ["accounts", _, "attr"]:
                 return [self.attributes]
             case ["accounts", _, "identities"]:
@@ -99,7 +100,7 @@ class SmallRucio(ThreadingHTTPServer):
             case ["accounts", _, "limits", "local"]:
                 return [dict.fromkeys("AB", self.limit)]
             case ["scopes", "owner"]:
-                return [[{"scope": self.name, "account": self.name}]]
+                return [[{"scope": self.name, "account": self.name}] if self.owns else []]
             case ["dids", _, "dids", "search"]:
                 return list(self.files) if query["type"] == ["file"] else ["run"]
             case ["dids", "bulkmeta"]:
@@ -355,12 +356,16 @@ def test_an_accounts_attribute_that_was_changed_here_is_reported(rucio):
     assert {one["key"]: one["value"] for one in client.get(path)} == {"a": "here", "c": "there", "d": True}
 
 
-def test_nothing_is_undone_after_an_import_that_kept_no_values(rucio):
-    rule, cluster = rucio.add_rule(locked=True), rucio.cluster
-    assert rucio.run() == {}
+def upgrade_from_no_values(cluster):
     cluster.sql("DELETE FROM imported_values RETURNING 1")
     [upgrade] = (one for one in MIGRATIONS if one.stem.endswith("unrecorded_import"))
     cluster.sql(upgrade.read_text().replace(";", " RETURNING 1"))
+
+
+def test_nothing_is_undone_after_an_import_that_kept_no_values(rucio):
+    rule, cluster = rucio.add_rule(locked=True), rucio.cluster
+    assert rucio.run() == {}
+    upgrade_from_no_values(cluster)
     cluster.client.put(f"/v1/rules/{rule['id']}", {"locked": False, "lifetime": "30d"})
     cluster.client.delete(f"/accounts/{rucio.name}/limits/global/B")
     changed = {f"rule {rule['id']}", f"limit of {rucio.name} on B"}
@@ -369,3 +374,69 @@ def test_nothing_is_undone_after_an_import_that_kept_no_values(rucio):
     assert rucio.run().keys() == changed
     assert ours(rucio, rule)["expires_at"] and not ours(rucio, rule)["locked"]
     assert [one["expression"] for one in cluster.client.get("/v1/quotas", account=rucio.name)] == ["A"]
+
+
+def limited_at(rucio):
+    return {one["expression"] for one in rucio.cluster.client.get("/v1/quotas", account=rucio.name)}
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_the_suspension_of_an_account_that_owns_nothing_is_seen(rucio, upgraded):
+    rucio.owns = False
+    assert rucio.run() == {}
+    if upgraded:
+        upgrade_from_no_values(rucio.cluster)
+    rucio.status = "SUSPENDED"
+    expected = ([f"status of {rucio.name}"], "ACTIVE") if upgraded else ([], "SUSPENDED")
+    for _ in range(2):
+        assert (list(rucio.run()), rucio.cluster.client.get(f"/accounts/{rucio.name}")["status"]) == expected
+
+
+def test_a_resumed_import_fills_the_account_that_it_added_after_the_upgrade(rucio, monkeypatch):
+    client, post = rucio.cluster.client, rucio.cluster.client.post
+
+    def stopping(path, *body, **query):
+        post(path, *body, **query)
+        if path == f"/accounts/{rucio.name}":
+            raise ServiceUnavailable("The import is killed here.")
+
+    client.post("/v1/import/pause", {"finished": False})
+    upgrade_from_no_values(rucio.cluster)
+    monkeypatch.setattr(client, "post", stopping)
+    with pytest.raises(ServiceUnavailable):
+        GridImport(rucio, client, Ledger(lambda *_: None)).run()
+    rucio.attributes = [{"key": "group", "value": "higgs"}]
+    assert [thing.split()[0] for thing in rucio.run()] == ["identity"]  # No repeat lets anybody in.
+    assert limited_at(rucio) == {"A", "B"}
+
+
+def test_a_limit_that_was_raised_across_the_upgrade_and_then_removed_stays_away(rucio):
+    assert rucio.run() == {}
+    upgrade_from_no_values(rucio.cluster)
+    rucio.cluster.cli("quota", "set", rucio.name, "B", "5GB")
+    assert rucio.run() == {}
+    rucio.cluster.client.delete(f"/accounts/{rucio.name}/limits/global/B")
+    assert (list(rucio.run()), limited_at(rucio)) == ([f"limit of {rucio.name} on B"], {"A"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="import-mark-cleared-too-soon")
+def test_nothing_is_undone_for_an_account_that_the_first_repeat_could_not_read(rucio):
+    rucio.run()
+    upgrade_from_no_values(rucio.cluster)
+    rucio.cluster.client.delete(f"/accounts/{rucio.name}/limits/global/B")
+    rucio.failing = f"/accounts/{rucio.name}/limits/local"
+    rucio.run()
+    rucio.failing = None
+    rucio.run()
+    assert limited_at(rucio) == {"A"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-importer-leaves-no-mark")
+def test_nothing_is_undone_after_an_old_clients_import(rucio):
+    rucio.run()
+    rucio.cluster.sql("DELETE FROM imported_values RETURNING 1")
+    for finished in (False, True):  # As 0.2 does, with no values in between.
+        rucio.cluster.client.post("/v1/import/pause", {"finished": finished})
+    rucio.cluster.client.delete(f"/accounts/{rucio.name}/limits/global/B")
+    rucio.run()
+    assert limited_at(rucio) == {"A"}

@@ -523,3 +523,18 @@ async def test_rucios_wait_ends_while_an_issuers_token_can_still_attach(start, t
     call.require_caller.side_effect = InterruptedError("It has begun to wait.")
     with pytest.raises(UnsupportedOperation if ends else InterruptedError):
         await rucio_uploads._await_safety(call, rig.store("A"), file)
+
+
+@pytest.mark.xfail(strict=True, raises=UnsupportedOperation, reason="short-settling-claim-fails")
+async def test_rucios_wait_goes_on_if_the_token_outlasts_the_settling(start):
+    rig = await start()
+    await rig.fill("set", "B", 1)
+    await rig.change("A", settling=timedelta(seconds=2))
+    file, replica = await rig.start_upload("f", "A", b"x", None)
+    file = only(await rig.db.run(lambda tx: uploads.note_written(tx, [(file.id, replica)])))
+    call = Mock(grid=rig.db.grid, read_at=time.monotonic(), caller=Mock(id=file.owner))
+    call.request = Mock(method="PUT", headers={b"x-rucio-auth-token": b"a.b.c"})
+    call.signed_in.expires_at = time.monotonic() + 19
+    call.require_caller.side_effect = InterruptedError("It has begun to wait.")
+    with pytest.raises(InterruptedError):
+        await rucio_uploads._await_safety(call, rig.store("A"), file)

@@ -11,9 +11,9 @@ from urllib.parse import urlsplit
 
 from kestrel.client.importing.ledger import Ledger
 from kestrel.client.importing.source import Rucio
-from kestrel.client.importing.taken import Taken
+from kestrel.client.importing.taken import UNRECORDED, Taken
 from kestrel.client.transport import Transport, route
-from kestrel.model.errors import Duplicate, UnsupportedOperation
+from kestrel.model.errors import AccountNotFound, Duplicate, UnsupportedOperation
 from kestrel.model.grid_file import Scalar, as_text
 from kestrel.model.urls import single_slashes
 
@@ -50,7 +50,16 @@ class GridImport:
                 if (ours := owners.get(scope["scope"], scope["account"])) != scope["account"]:
                     raise UnsupportedOperation(f"It is {scope['account']}'s in Rucio, and {ours}'s in Kestrel.")
                 self._ledger.count("scopes")
+        self._follow_unlisted_accounts()
         return scopes
+
+    def _follow_unlisted_accounts(self) -> None:
+        """An imported account that owns nothing is named nowhere in Rucio once it is suspended."""
+        for name in [one["account"] for one in self._kestrel.stream("GET", "/accounts") if one["status"] == "ACTIVE"]:
+            if name not in self._accounts and (f"status of {name}" in self.taken or self.taken.get(UNRECORDED)):
+                with self._ledger.trying(f"account {name}"), suppress(AccountNotFound):
+                    if self._rucio.get(route("accounts", name))["status"] != "ACTIVE":
+                        self._follow_status(name, "SUSPENDED", new=False)
 
     def has_store(self, name: str) -> bool:
         return name in self._roots
@@ -117,12 +126,12 @@ class GridImport:
     def _import_account(self, name: str) -> None:
         path = route("accounts", name)
         account = self._rucio.get(path)
-        new = False
+        new, recorded = False, self._is_recorded(name)
         with suppress(Duplicate):
             self._kestrel.post(path, {"type": account["account_type"], "email": account["email"]})
             new = True
         self._ledger.count("accounts")
-        self._follow_status(name, "ACTIVE" if account["status"] == "ACTIVE" else "SUSPENDED", new=new)
+        self._follow_status(name, "ACTIVE" if account["status"] == "ACTIVE" else "SUSPENDED", new=recorded)
         if account["status"] != "ACTIVE":  # Rucio tells nothing more of such an account.
             return
         stated = {one["key"]: _label(one["value"]) for one in self._kestrel.get(f"{path}/attr")}
@@ -130,7 +139,7 @@ class GridImport:
             key, value = attribute["key"], attribute["value"]
             take = partial(self._kestrel.post, path + route("attr", key), {"value": value})
             if key != "admin":
-                self._follow(f"attribute {key} of account {name}", _label(value), stated.get(key), take, new=new)
+                self._follow(f"attribute {key} of account {name}", _label(value), stated.get(key), take, new=recorded)
             elif new:
                 take()
             elif str(value).lower() in ("true", "1") and not self._kestrel.get(path)["admin"]:
@@ -150,13 +159,25 @@ class GridImport:
         ours = {one["expression"]: one["limit"] for one in self._kestrel.get("/v1/quotas", account=name)}
         for expression, size in limits.items():
             limit = ours.get(expression, -1)
+            thing = f"limit of {name} on {expression}"
+            theirs_in_words = "unlimited" if size == math.inf else f"{int(size)} bytes"
             if limit is not None and limit <= size:  # An operator may have raised it.
                 body = {"bytes": -1 if size == math.inf else int(size)}
                 take = partial(self._kestrel.post, path + route("limits", "global", expression), body)
-                theirs_in_words = "unlimited" if size == math.inf else f"{int(size)} bytes"
                 ours_in_words = None if limit < 0 else f"{limit} bytes"
-                self._follow(f"limit of {name} on {expression}", theirs_in_words, ours_in_words, take, new=new)
+                self._follow(thing, theirs_in_words, ours_in_words, take, new=recorded)
+            elif not recorded:
+                self.taken.presume(thing, theirs_in_words)
             self._ledger.count("limits")
+
+    def _is_recorded(self, name: str) -> bool:
+        """Whether the account is newer than an import that kept no values. That is noted before it is made."""
+        if self.taken.get(UNRECORDED):
+            try:
+                self._kestrel.get(route("accounts", name))
+            except AccountNotFound:
+                self.taken.note({f"account {name}": "added"})
+        return f"account {name}" in self.taken
 
     def _follow_status(self, name: str, theirs: str, *, new: bool) -> None:
         """Takes each of Rucio's suspensions once. It lifts none, since an operator may want it here too."""
