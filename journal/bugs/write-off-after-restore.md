@@ -20,5 +20,6 @@ The other ways to end a file are its owner's orders, which do not rest on its be
 **Test.** `tests/audit/test_write_offs_after_restore.py`, and `test_a_write_off_waits_for_dumps_and_for_a_store_that_the_backup_lacks` in `tests/launcher/test_restore_keeps.py`. All failed without the fix. The find's script passes.
 
 **Tried, or left.** Nothing that was tried failed. A clean `recover` does not lift the refusal, since it can pass a copy over: see [recover-skips-remade-replica](recover-skips-remade-replica.md).
+A later test found [late-dump-lifts-refusal](late-dump-lifts-refusal.md), [dump-of-bare-mount-lifts-refusal](dump-of-bare-mount-lifts-refusal.md), [empty-dump-way-out](empty-dump-way-out.md) and [restore-by-01-not-guarded](restore-by-01-not-guarded.md).
 From reading, these are left. A dump that is cut short, and not found to be, is believed. Without the replaced catalogue, or after a restore by 0.2, nothing names a newer store that is not added again.
 Once deletion is resumed, a dark file that a cluster does not find at its first probe is forgotten until the next dump.

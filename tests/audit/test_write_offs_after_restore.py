@@ -1,5 +1,6 @@
 """A restored catalogue does not know every copy, so a write-off waits until the stores have been looked through."""
 
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -10,6 +11,8 @@ from kestrel.daemons.auditor import judging
 from kestrel.daemons.auditor.judging import judge
 from kestrel.model.names import replica_path
 from tests.audit.test_write_offs import declare_bad, drain, refusal, rig  # noqa: F401
+
+BARE_SERVER = {"kind": "xrootd-cluster", "marker": None, "marked_at": ["a/m"], "unmarked": ["a/m"]}
 
 
 async def restored(audit, hours_ago):
@@ -96,3 +99,54 @@ async def test_a_dark_namesake_blocks_it_until_it_has_gone(rig, audit, data):  #
     await audit.judge("B")
     await audit.clean("B")
     assert not await refusal(rig)
+
+
+async def test_a_dump_that_is_judged_after_a_later_one_does_not_count(rig, audit, data):  # noqa: F811
+    await look_through(audit, "ATU")
+    stale = await audit.judge("B", b"", hours_ago=3, name="dumps/stale")
+    await audit.sql("UPDATE dumps SET note = $1 WHERE id = $2", f"{dumps.REPEATED} 1 again.", stale.id)
+    await copy_at(rig, "B", data)
+    assert (await audit.judge("B", hours_ago=4)).unlisted == 1
+    assert "no whole dump of B from" in await refusal(rig)
+    await audit.judge("B", hours_ago=2)
+    assert "the dark file" in await refusal(rig)
+
+
+@pytest.mark.parametrize("bare", [{"marker": ".kestrel-gone"}, BARE_SERVER], ids=["store", "server"])
+async def test_a_dump_that_arrives_while_a_marker_is_lacking_does_not_count(rig, audit, data, bare):  # noqa: F811
+    await look_through(audit, "ATU")
+    await audit.submit("B", b"", hours_ago=0.5, name="dumps/bare")
+    await judge(rig.context, replace(rig.store("B"), **bare))
+    taken = datetime.now(UTC) - timedelta(hours=3)
+    await audit.sql("UPDATE dumps SET earliest = $1, latest = $1 WHERE state = 'waiting'", taken)
+    await judge(rig.context, rig.store("B"))
+    assert await audit.sql("SELECT state FROM dumps WHERE name = 'dumps/bare'") == [("judged",)]
+    assert "no whole dump of B from" in await refusal(rig)
+    await audit.judge("B", b"", name="dumps/mounted")
+    assert not await refusal(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dump-of-bare-mount-lifts-refusal")
+async def test_a_dump_of_a_bare_mount_does_not_count_once_the_mount_is_back(rig, audit, data):  # noqa: F811
+    await rig.upload("g", "B")
+    await audit.age_replicas()
+    await copy_at(rig, "B", data)
+    await look_through(audit, "ATU")
+    await audit.judge("B", b"", name="dumps/bare")
+    assert await refusal(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="empty-dump-way-out")
+async def test_an_unlisted_copy_is_not_written_off_at_a_dead_store_that_answers(rig, audit, data):  # noqa: F811
+    await copy_at(rig, "B", data)
+    await look_through(audit, "ATU")
+    await drain(rig, "B", dead=True)
+    assert await refusal(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="restore-by-01-not-guarded")
+async def test_a_restore_that_left_only_its_setting_needs_dumps_too(rig, audit, data):  # noqa: F811
+    await copy_at(rig, "B", data)
+    await audit.sql("DELETE FROM restores")
+    await rig.set("deletion.restored_at", "2020-01-01T00:00:00Z")
+    assert await refusal(rig)

@@ -24,12 +24,14 @@ async def doubts(tx: Tx, lost: Collection[File]) -> dict[int, str]:
         return {}
     # The ledger's time may come from another cluster's clock, and the setting's from a later import.
     since = min(restores[-1].at, tx.grid[RESTORED_AT] or restores[-1].at)
-    unfit = [f"%{note}%" for note in (dumps.INCOMPLETE, dumps.REPEATED)]
+    unfit = [f"%{note}%" for note in (dumps.INCOMPLETE, dumps.REPEATED, dumps.UNMOUNTED)]
     if names := await tx.column(SQL.unsearched, since, unfit, f"{DUMPS_FOLDER}/"):
         doubt = (
             f"it may have moved after the backup, and no whole dump of {_some(names)} from after the restore at "
-            f"{since:%F %T} UTC has been judged (`kestrel audit collect` or `submit` one, and wait for audit.grace; "
-            "submit an empty one for a store that can give none, or drain a dead one with --dead)"
+            f"{since:%F %T} UTC has been judged (`kestrel audit collect` or `submit` one that is later than the "
+            "store's others, while it has its mount, and wait for audit.grace; for a store that can give none, "
+            "submit an empty one, wait until what that lacks has been probed, and then run `kestrel recover` "
+            "before any write-off; drain a dead one with --dead)"
         )
     elif names := await tx.column(SQL.lacked):
         doubt = (
