@@ -8,7 +8,7 @@
 
 **Fix.** In a restored catalogue, the auditor asks for the store's marker when it first compares a dump. If that is not shown, or a data server is known to have lost its own, the dump gets a note and allows no write-off. Its findings are treated as before.
 
-**Still open.** A dump that was made without the mount, and arrives once it is back, counts. So does one that arrives before a data server's loss has been noticed, and an empty one that an administrator submits.
+**Still open.** A dump that was made without the mount, and arrives once it is back, counts. So does an empty one that an administrator submits.
 
 **Cost.** One request for each dump in a restored catalogue, which can hold that dump up for 30 s. If the store was only silent or busy then, a write-off needs another dump.
 

@@ -30,6 +30,9 @@ These ran in namespaces on one machine of 32 cores, which other work kept at a l
 | 64307 | `80c9abf` | The same, without | 155 | 91,085 | 936 | **The run failed**: [one rule that fitted was refused](../bugs/small-rule-took-too-long.md). No other breach |
 | 64307 | `4870e87` | As before, with that fixed | 154 | 107,191 | 0 | No breach |
 | 64109 | `ba488ea` | As before, with the write-offs' wait fixed, at a load of up to 175 | 143 | 88,659 | 1,367 | **The run failed**: one breach of "the last good copy stays", for an upload that was never confirmed (below). No call was passed over |
+| 75101 | `928c639` | 240 s, K = 0.5 | 144 | 109,493 | 0 | No breach |
+| 75203 | `928c639` | The same, `--sick` | 131 | 107,413 | 0 | No breach |
+| 75307 | `3107566` | The same, without | 148 | 101,551 | 0 | No breach |
 
 That `finish` was of 1.7 MB, at a store that takes 2 MB a second for all its writers. A blackout took the first 20 s of its minute, and faults of the API's machines more.
 Eight tries timed out. We infer that they waited for the copy within the store, for longer than the 4 s that this client gives a try. The check is unchanged, and [Kestrel now answers such a repeat sooner](../bugs/slow-finish-never-answered.md).
@@ -54,7 +57,7 @@ Nothing had been verified or answered `pending`, and a try that a proxy had held
 The excuse above needed an answered `finish`. P4 speaks of verified copies, so the check was wrong. The excuse now also covers a `finish` that was given up while its store was corrupting,
 and no longer applies if a late try heard anything but `failed`. A second reader agreed that the check had been wrong, and made up three breaches that the new one passed.
 So the corruption must also precede the deletion, no repeated start may have been told `pending`, and the feed must show no earlier verification. Those three are among nine more planted cases.
-Judged again, the record has no breach. The run was not repeated, and the last narrowing had no reader.
+Judged again, the record has no breach. The run was not repeated, and a third reader saw that a `pending` start has an attempt of its own, so it is matched by file and store.
 
 Seed 31001 failed for two reasons.
 - The restore's moment fell in a downtime of DISK0, so 460 files that are only there were not listed afterwards. All had their bytes. The restore now keeps the present downtimes.

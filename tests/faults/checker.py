@@ -204,8 +204,9 @@ def _failed_on_wrong_reads(h):
         for call in answered
         if (id_ := call.about.get("of", call.id)) in path_of and call.answer[0]["state"] != "failed"
     }
-    pending = {call.answer[0].get("attempt") for call in started if call.answer[0].get("pending")}
-    told |= {one.answer[0].get("url") for one in started if one.answer[0].get("attempt") in pending}
+    for again in (call for call in started if call.answer[0].get("pending")):  # It has an attempt of its own.
+        before = [one for one in starts[again.about["file"], again.about["store"]] if one.sent < again.sent]
+        told |= {one.answer[0].get("url") for one in sorted(before, key=lambda one: one.sent)[-1:]}
     return {
         path: min(spell.began for spell in spells)
         for path, (first, *_) in finishes.items()

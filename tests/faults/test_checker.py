@@ -114,7 +114,7 @@ def garbled_after_its_deletion():
 
 
 def restarted_as_pending():
-    return call(-2.3, "upload", [{"error": None, "url": None, "attempt": "e", "pending": True}], **STORY[0].about)
+    return call(-2.3, "upload", [{"error": None, "url": None, "attempt": "g", "pending": True}], **STORY[0].about)
 
 
 def uploaded_in_the_feed(at):

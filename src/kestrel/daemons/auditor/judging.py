@@ -30,6 +30,7 @@ from kestrel.model.stores import Store
 from kestrel.model.tasks import Job, Urgency
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
+from kestrel.storage.redirectors import is_redirector
 from kestrel.verification.checks import fault_of
 
 T = TypeVar("T")
@@ -80,9 +81,14 @@ class Judgement:
 
     async def _shows_markers(self) -> bool:
         """After a restore, write-offs rest on dumps, and one of a store without its mount lacks what lies there."""
+        driver, store = self._context.driver, self._store
         with suppress(StorageError, TimeoutError):
-            async with asyncio.timeout(MARKER_TIMEOUT), self._context.driver.mounts.shown(self._store):
-                return not self._store.lost_markers
+            async with asyncio.timeout(MARKER_TIMEOUT), driver.mounts.shown(store):
+                if store.lost_markers:
+                    return False
+                if not (is_redirector(store) and store.marked_at):
+                    return True
+                return set(store.marked_at) <= set((await driver.server_markers.call_roll(store)).shown)
         return False
 
     async def _read_dump(self, file: Path) -> tuple[str, list[str]]:
