@@ -1,6 +1,6 @@
 # What became of the bugs that version 0.2 admitted or suspected?
 
-**Status: each has an outcome below.** The README's known issues have those that are open. "Limit" means that Kestrel cannot change it, or that it
+**Status: each has an outcome below.** docs/known-issues.md has those that are open. "Limit" means that Kestrel cannot change it, or that it
 is what the design chose, and that the manual says so. Those that are marked "not run" were judged from the code alone.
 The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 

@@ -1,7 +1,7 @@
-"""Holds the README's known issues to their expected failures, and runs those that are scripts (`make known`).
+"""Holds docs/known-issues.md to its expected failures, and runs those that are scripts (`make known`).
 
 A script exits with 1 while its bug shows, 0 when it does not, and 2 if its set-up failed. `--control` leaves the
-trigger out. Most take minutes. A fix removes its script and README line.
+trigger out. Most take minutes. A fix removes its script and its row.
 """
 
 import ast
@@ -13,21 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.released import RELEASES, released_source
-
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SCRIPTS = sorted(HERE.glob("*/*-*.py"))  # The others are their harnesses.
-
-
-@pytest.fixture(scope="module")
-def environment(tmp_path_factory):
-    """Today's `kestrel` is on the path, and RELEASED_KESTREL names that of the last release."""
-    programs, folder = Path(sys.executable).parent, tmp_path_factory.mktemp("release")
-    source = released_source(folder, RELEASES[-1])
-    (released := folder / "kestrel").write_text(f'#!/bin/sh\nPYTHONPATH="{source}" exec "{programs}/kestrel" "$@"\n')
-    released.chmod(0o755)
-    return os.environ | {"PATH": f"{programs}{os.pathsep}{os.environ['PATH']}", "RELEASED_KESTREL": str(released)}
 
 
 @pytest.mark.known
@@ -39,7 +27,8 @@ def environment(tmp_path_factory):
         for one in SCRIPTS
     ],
 )
-def test_the_bug_does_not_show(script, environment):
+def test_the_bug_does_not_show(script):
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
     done = subprocess.run([sys.executable, script], cwd=ROOT, env=environment)
     if done.returncode != 1:
         done.check_returncode()
@@ -47,10 +36,8 @@ def test_the_bug_does_not_show(script, environment):
 
 
 def known_issues():
-    """The slugs in the first column of the README's table."""
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    cells = re.findall(r"^\|(.*?)\|", section, re.MULTILINE)[2:]
-    return {slug.strip(" `") for cell in cells for slug in cell.split(",")}
+    """The slugs in the first column of its tables."""
+    return set(re.findall(r"^\| `(.*?)` \|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE))
 
 
 def expected_failures():
