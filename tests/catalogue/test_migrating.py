@@ -1,6 +1,8 @@
 """A migration beside the catalogue's other work."""
 
 import asyncio
+import os
+import sys
 from contextlib import closing
 
 import psycopg
@@ -10,6 +12,7 @@ from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher.backup import back_up
 from tests.support.cluster import wait_until
+from tests.support.released import released_source
 
 APPLIED = "SELECT FROM migrations WHERE name = '9000_later'"
 BACKENDS = "SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = ANY(%s)"
@@ -20,9 +23,7 @@ async def admin(database_url, tmp_path, monkeypatch):
     """A connection to a catalogue that lacks one migration, which takes a moment and changes two tables."""
     await migrate.migrate(database_url)
     later = tmp_path / "9000_later.sql"
-    later.write_text(
-        "-- additive\nALTER TABLE rules ADD later int; ALTER TABLE tasks ADD later int; SELECT pg_sleep(1)"
-    )
+    later.write_text("ALTER TABLE rules ADD later int; ALTER TABLE tasks ADD later int; SELECT pg_sleep(1)")
     monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, later])
     with psycopg.connect(database_url, autocommit=True) as connection:
         yield connection
@@ -70,3 +71,69 @@ async def test_a_migration_waits_for_a_backup_and_stops_neither_it_nor_other_wor
     assert await migrating == ["9000_later"]
     with closing(Database(database_url)) as db:
         assert await db.read(lambda tx: tx.value("SELECT count(later) FROM rules")) == 0
+
+
+def add_migrations(monkeypatch, folder, scripts):
+    for name, text in scripts.items():
+        (folder / name).write_text(text)
+    monkeypatch.setattr(migrate, "MIGRATIONS", [*migrate.MIGRATIONS, *(folder / name for name in scripts)])
+
+
+@pytest.mark.parametrize("divisor", [1, 0])
+async def test_a_step_in_python_runs_in_order_in_the_one_transaction(
+    admin, database_url, tmp_path, monkeypatch, divisor
+):
+    scripts = {
+        "9001_python.py": "async def upgrade(connection):\n"
+        "    await connection.execute('CREATE TABLE noted AS SELECT $1::jsonb AS it, count(later) FROM rules', [7])\n",
+        "9002_last.sql": f"ALTER TABLE noted RENAME TO renamed; SELECT 1 / {divisor}",
+    }
+    add_migrations(monkeypatch, tmp_path, scripts)
+    if divisor:
+        assert await migrate.migrate(database_url) == ["9000_later", "9001_python", "9002_last"]
+        assert admin.execute("SELECT it FROM renamed").fetchall() == [([7],)]
+    else:
+        with pytest.raises(Exception, match="division by zero"):
+            await migrate.migrate(database_url)
+        assert not admin.execute(APPLIED).rowcount
+        assert admin.execute("SELECT to_regclass('noted')").fetchone() == (None,)
+
+
+OLD_PROCESS = """
+import asyncio, sys
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.migrate import migrate
+
+async def main(url):
+    await migrate(url)
+    db = Database(url)
+    for _ in range(2):
+        await db.run(lambda tx: tx.execute("INSERT INTO written DEFAULT VALUES"))
+        print(flush=True)
+        await asyncio.to_thread(input)
+
+asyncio.run(main(sys.argv[1]))
+"""
+
+
+@pytest.mark.parametrize("release", ["0c053eb", "44018e1", "314d8600", None])
+async def test_a_transaction_that_waited_for_a_migration_does_not_go_on(release, database_url, tmp_path, monkeypatch):
+    environment = os.environ | ({"PYTHONPATH": str(released_source(tmp_path, release))} if release else {})
+    add_migrations(monkeypatch, tmp_path, {"9000_later.sql": "SET LOCAL lock_timeout = 0; LOCK gate"})
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), asyncio.subprocess.PIPE)
+    with psycopg.connect(database_url, autocommit=True) as admin, psycopg.connect(database_url) as gate:
+        admin.execute("CREATE TABLE written (); CREATE TABLE gate ()")
+        old = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", OLD_PROCESS, database_url, env=environment, **pipes
+        )
+        await old.stdout.readline()
+        gate.execute("LOCK gate")
+        migrating = asyncio.create_task(migrate.migrate(database_url))
+        await until_waiting(admin, "relation")
+        old.stdin.write(b"\n\n")
+        await asyncio.to_thread(wait_until, lambda: admin.execute(BACKENDS, [["relation"]]).rowcount == 2)
+        gate.commit()
+        await migrating
+        _, said = await old.communicate()
+        assert admin.execute("SELECT FROM written").rowcount == 1
+        assert b"from a later Kestrel" in said

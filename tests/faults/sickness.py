@@ -19,6 +19,7 @@ from kestrel.catalogue.db import migrate
 _FREEZE, _THAW = 0xC0045877, 0xC0045878  # FIFREEZE and FITHAW.
 _CRAWL_STEP = 0.75  # Seconds between the moments in which a crawling disk takes writes.
 _MARK = "SELECT pg_sleep(0.2)"
+_FORGET = "DELETE FROM migrations WHERE name LIKE '9999%'"  # So that the running processes still know the schema.
 _SPIN = "while True: pass"
 _WRITE = """
 import os, sys, tempfile
@@ -88,7 +89,7 @@ def overload(folder):
 @contextmanager
 def frozen_migration(url):
     with tempfile.TemporaryDirectory() as folder:
-        (script := Path(folder, f"9999_{time.time_ns()}.sql")).write_text(migrate.ADDITIVE + _MARK)
+        (script := Path(folder, f"9999_{time.time_ns()}.sql")).write_text(f"{_MARK}; {_FORGET}")
         with _running("-m", __name__, script, env=os.environ | {"KESTREL_DATABASE_URL": url}):
             yield
 

@@ -73,15 +73,7 @@ def migrate_as_the_next_release(cluster, monkeypatch, path, script):
     assert asyncio.run(migrate.migrate(cluster.database_url)) == [path.stem]
 
 
-def test_an_additive_migration_disturbs_no_process(cluster, traffic, monkeypatch, tmp_path):
-    before = pids(cluster)
-    script = "-- additive\nALTER TABLE file_states ADD note text; ALTER TABLE contents ADD note text;"
-    migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9000_notes.sql", script)
-    traffic.wait_for_more()
-    assert pids(cluster) == before
-
-
-def test_running_processes_refuse_any_other_migration(start_cluster, monkeypatch, tmp_path):
+def test_running_processes_refuse_a_later_migration(start_cluster, monkeypatch, tmp_path):
     cluster = start_cluster(grid=GRID)
     services = {row["pid"] for row in cluster.processes() if row["role"] not in ("catalogue", "store")}
     migrate_as_the_next_release(cluster, monkeypatch, tmp_path / "9001_breaking.sql", "CREATE TABLE other ()")

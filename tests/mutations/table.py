@@ -38,6 +38,12 @@ STEPPED_BACK = (
 )
 
 MUTATIONS = {
+    "migration-turns-away": Mutation(
+        "catalogue/db/migrate.py",
+        "ALTER TABLE grid_version ALTER version TYPE bigint USING",
+        "LOCK grid_version; UPDATE grid_version SET version =",
+        "catalogue/test_migrating.py::test_a_transaction_that_waited_for_a_migration_does_not_go_on",
+    ),
     # Ending a file.
     "giver-suspended": skipping(ENDING, "not giver.active", RIGHT),
     "giver-without-right": skipping(ENDING, "not giver.admin and giver.account not in owners", RIGHT),

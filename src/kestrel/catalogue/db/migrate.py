@@ -1,12 +1,15 @@
 """Forward-only migrations: the files in catalogue/migrations, applied in order of their names.
 
-A process refuses a catalogue with a migration that it does not know, unless that migration begins with the line
-`-- additive`, its author's promise that the previous release works unchanged on top of it.
+One is SQL, or Python with `async def upgrade(connection)`, to which jsonb comes decoded. All that are missing make one
+transaction. A process refuses a catalogue with a migration that it does not know.
 """
 
 import asyncio
+import json
+import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from importlib.util import module_from_spec, spec_from_file_location
 from pathlib import Path
 
 import asyncpg
@@ -14,13 +17,19 @@ import asyncpg
 from kestrel.catalogue.db.primary import connect_to_primary
 from kestrel.model.errors import KestrelError
 
-MIGRATIONS = sorted((Path(__file__).parents[1] / "migrations").glob("*.sql"))
-ADDITIVE = "-- additive\n"
+MIGRATIONS = sorted((Path(__file__).parents[1] / "migrations").glob("[0-9]*"))
 ATTEMPTS = 15
 OLDEST_SERVER = 17  # The first with transaction_timeout, which frees what a frozen process holds.
 LEAST_LOCK_SLOTS = 100_000
 _TAKE_TURNS = "SELECT pg_advisory_xact_lock(0, 0)"
 _SCHEMA_LOCK = "0, 1"
+# Earlier releases read `additive` in order to say that they are too old.
+_TABLE = "CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, additive boolean, applied_at timestamptz)"
+_FREEZE_LIMIT = "SET LOCAL idle_in_transaction_session_timeout = '60s'"
+# Every transaction of every release starts by reading this table, so none runs across the migration. One that waits
+# for it already has its snapshot, and would see the old version of a row that was only updated. A table that was
+# rewritten is empty to it, so its process looks at the schema again.
+_TURN_AWAY = "ALTER TABLE grid_version ALTER version TYPE bigint USING version + 1"
 
 
 class UnknownSchema(KestrelError):
@@ -32,22 +41,22 @@ async def migrate(url: str) -> list[str]:
     connection = await connect_to_primary(url)
     try:
         await _check_server(connection)
-        await connection.execute(
-            f"""{_TAKE_TURNS};
-            CREATE TABLE IF NOT EXISTS migrations (name text PRIMARY KEY, additive boolean, applied_at timestamptz)"""
-        )
+        await connection.execute(f"{_TAKE_TURNS}; {_TABLE}")
         for _ in range(ATTEMPTS):
             if not (missing := await _missing(connection)):
                 return []
             try:
-                await connection.execute(_as_one_message(missing))
+                await _apply(connection, missing, first=f"BEGIN; {_FREEZE_LIMIT}", last="COMMIT")
             except (asyncpg.LockNotAvailableError, asyncpg.DeadlockDetectedError):
-                await asyncio.sleep(2)
+                pause = 2
             except asyncpg.UniqueViolationError as error:
                 if error.as_dict().get("table_name") != "migrations":  # Otherwise another machine was quicker.
                     raise
+                pause = 0
             else:
                 return [migration.stem for migration in missing]
+            await connection.execute("ROLLBACK")
+            await asyncio.sleep(pause)
         raise KestrelError("A long transaction, such as a backup, keeps the migration waiting. Nothing was changed.")
     finally:
         connection.terminate()
@@ -56,7 +65,7 @@ async def migrate(url: str) -> list[str]:
 async def migrate_privately(connection: asyncpg.Connection) -> None:
     """Only this connection sees the new schema, in a transaction that it must never commit."""
     if missing := await _missing(connection):
-        await connection.execute(f"BEGIN; {_as_one_message(missing)}")
+        await _apply(connection, missing, first="BEGIN", last="SELECT")
 
 
 @asynccontextmanager
@@ -70,20 +79,35 @@ async def held_off(url: str) -> AsyncIterator[None]:
         connection.terminate()
 
 
-def _as_one_message(missing: list[Path]) -> str:
-    """The server runs it as one transaction, and commits with no word from us. So a frozen process holds no lock."""
-    scripts = {migration.stem: migration.read_text() for migration in missing}
-    rows = ", ".join(f"('{name}', {script.startswith(ADDITIVE)}, now())" for name, script in scripts.items())
-    steps = [
+async def _apply(connection: asyncpg.Connection, missing: list[Path], *, first: str, last: str) -> None:
+    """SQL goes in few messages. The server finishes each alone, so a frozen process holds no lock for it."""
+    await connection.set_type_codec("jsonb", schema="pg_catalog", encoder=json.dumps, decoder=json.loads)
+    rows = ", ".join(f"('{migration.stem}', false, now())" for migration in missing)
+    message = [
+        first,
         _TAKE_TURNS,
         f"INSERT INTO migrations VALUES {rows}",
         f"SET LOCAL lock_timeout = '2s'; SELECT pg_advisory_xact_lock({_SCHEMA_LOCK})",
     ]
     if len(missing) < len(MIGRATIONS):
-        # Every transaction starts by reading this table. So none runs across the migration, and the next one in
-        # each process finds a new version and looks at the schema again.
-        steps.append("LOCK grid_version; UPDATE grid_version SET version = version + 1")
-    return "\n;\n".join([*steps, *scripts.values()])
+        message.append(_TURN_AWAY)
+    for migration in missing:
+        if migration.suffix == ".sql":
+            message.append(migration.read_text())
+        else:
+            await connection.execute("\n;\n".join([*message, "SELECT"]))
+            await connection.reload_schema_state()
+            await _run_python(migration, connection)
+            message = []
+    await connection.execute("\n;\n".join([*message, last]))
+
+
+async def _run_python(migration: Path, connection: asyncpg.Connection) -> None:
+    spec = spec_from_file_location(f"kestrel.catalogue.migrations.{migration.stem}", migration)
+    assert spec and spec.loader
+    sys.modules[spec.name] = module = module_from_spec(spec)
+    spec.loader.exec_module(module)
+    await module.upgrade(connection)
 
 
 async def check_schema(connection: asyncpg.Connection) -> None:
@@ -92,9 +116,9 @@ async def check_schema(connection: asyncpg.Connection) -> None:
 
 
 async def _missing(connection: asyncpg.Connection) -> list[Path]:
-    applied = {row["name"]: row["additive"] for row in await connection.fetch("SELECT * FROM migrations")}
+    applied = {row["name"] for row in await connection.fetch("SELECT name FROM migrations")}
     known = {migration.stem for migration in MIGRATIONS}
-    if unknown := [name for name, additive in applied.items() if name not in known and not additive]:
+    if unknown := applied - known:
         raise UnknownSchema(f"The catalogue has the migration {min(unknown)}, from a later Kestrel. Upgrade this one.")
     return [migration for migration in MIGRATIONS if migration.stem not in applied]
 
