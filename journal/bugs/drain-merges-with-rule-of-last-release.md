@@ -6,10 +6,10 @@
 
 **Cause.** Such a rule has no [former locks](undo-guesses-former-locks.md), so nobody kept off its copy, and it did not know that it had lost one.
 
-**Fix.** The upgrade queues what lies beneath those erasures. Before the evaluator moves any rule off a store, it works out the record (`erasure/unrecorded.py`):
+**Fix.** The upgrade works out the record (migration 0481; in 0.3 the evaluator did, and every drain step asked whether it was done):
 the stores that a clause names, and else the unlocked copies, shared out so that as many as possible have a rule of their own.
 
-**Cost.** One pass over those files after the upgrade, during which rules wait to leave a store. A spare copy may be taken for a rule's, which errs towards more copies.
+**Cost.** One pass over those files in the upgrade. A spare copy may be taken for a rule's, which errs towards more copies.
 If a rule had a choice of disks and 0.2 has deleted its copy, nothing tells where that was, and it comes back like a new rule.
 
 **Test.** `tests/catalogue/test_copies_stay_apart.py`, `test_a_drain_keeps_apart_from_a_rule_that_the_last_release_ended`.

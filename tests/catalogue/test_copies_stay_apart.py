@@ -2,13 +2,11 @@
 
 import asyncio
 from functools import partial
-from importlib.resources import files
 from itertools import product
 
 import pytest
 
 from kestrel.catalogue.admin import draining
-from kestrel.catalogue.erasure import unrecorded
 from kestrel.catalogue.grid import store_removal
 from kestrel.catalogue.names import members
 from kestrel.catalogue.policy import limits, neighbours, parts, planning, revision, shortfalls
@@ -16,11 +14,12 @@ from kestrel.daemons import evaluator
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.rules import Clause, Grouping
 from tests.catalogue.test_undo_model import TAPES, World, as_of_the_last_release, drain
+from tests.support.old_data import migrate_again
 from tests.support.rig import eventually
 from tests.support.rule_steps import add_as, change_store, new_account, revising, settle, sql
 from tests.support.tapes import DATA, erase, rig_with_tapes, undo
 
-UPGRADE = files("kestrel.catalogue") / "migrations/0270_unrecorded_rules.sql"
+UPGRADE = "unrecorded_rules", "locks_of_old_erasures"
 
 
 @pytest.fixture
@@ -51,8 +50,7 @@ async def test_a_drain_keeps_apart_from_a_rule_that_the_last_release_ended(rig, 
     world.ids = [id_ for one in worlds for id_ in one.ids]
     await settle(rig)
     await as_of_the_last_release(rig)
-    await sql(rig, "DROP TABLE unrecorded")
-    await rig.db.run(lambda tx: tx.connection.execute(UPGRADE.read_text()))
+    await migrate_again(rig, *UPGRADE)
     await settle(rig)
     await drain(rig, world, "T")
     if leaver.endswith("removed") and where != "T":
@@ -66,40 +64,34 @@ async def test_a_drain_keeps_apart_from_a_rule_that_the_last_release_ended(rig, 
     assert await on_tapes(world) == [{"U", "SLOW"}] * 12
 
 
-@pytest.mark.parametrize("evaluator_is", ["late", "failing"])
-async def test_a_drain_at_the_upgrade_waits_until_the_ended_rules_copies_are_known(rig, monkeypatch, evaluator_is):
+@pytest.mark.parametrize("evaluator_is", ["done", "behind"])
+async def test_a_drain_that_runs_across_the_upgrade_knows_the_ended_rules_copies(rig, evaluator_is):
     world = await World(rig).fill(2)
     rule = await add_as(rig, await new_account(rig, "bob", {"*": None}), "set", "T")
     await rig.add_rule("set", "U")
     await world.copy()
-    if evaluator_is == "failing":
+    if evaluator_is == "behind":
         await rig.db.run(revising(rule, where="type=tape"))
     await erase(rig, "set")
     await change_store(rig, "SLOW", capacity=2 * len(DATA))  # So U is the better home, whatever the luck.
     await rig.db.run(lambda tx: draining.start(tx, "T", None, move_rules=True, dead=False))
     await rig.db.refresh_grid()
-    if evaluator_is == "late":
+    if evaluator_is == "done":
         await settle(rig)
     else:
         await rig.evaluate()
     await as_of_the_last_release(rig)
-    await sql(rig, "DROP TABLE unrecorded")
-    await rig.db.run(lambda tx: tx.connection.execute(UPGRADE.read_text()))
-    if evaluator_is == "failing":
-        with monkeypatch.context() as patch:
-            patch.setattr(unrecorded, "shared_out", None)
-            await settle(rig)
+    await migrate_again(rig, *UPGRADE)
     for _ in range(2):
         await sql(rig, "UPDATE drains SET pass_from = now()")
         await draining.advance(rig.db)
-    await sql(rig, "DELETE FROM set_aside")
     await drain(rig, world, "T")
     await undo(rig, "set")
     await world.copy()
     assert await on_tapes(world) == [{"U", "SLOW"}] * 2
 
 
-async def test_the_retry_of_a_stuck_rule_at_the_upgrade_waits_until_the_ended_rules_copies_are_known(rig):
+async def test_the_retry_of_a_stuck_rule_after_the_upgrade_knows_the_ended_rules_copies(rig):
     world = await World(rig).fill(2)
     rule = await add_as(rig, await new_account(rig, "bob", {"T": None}), "set", "T")
     await rig.add_rule("set", "U")
@@ -110,8 +102,7 @@ async def test_the_retry_of_a_stuck_rule_at_the_upgrade_waits_until_the_ended_ru
     await rig.db.refresh_grid()
     await settle(rig)
     await as_of_the_last_release(rig)
-    await sql(rig, "DROP TABLE unrecorded")
-    await rig.db.run(lambda tx: tx.connection.execute(UPGRADE.read_text()))
+    await migrate_again(rig, *UPGRADE)
     await rig.db.run(lambda tx: limits.set_limits(tx, {("bob", "*"): None}))
     await change_store(rig, "SLOW", capacity=2 * len(DATA))  # So U is the better home.
     outlooks = shortfalls.Outlooks({}, {})

@@ -46,7 +46,6 @@ WITHOUT_ITEMS = {
     "sweeper.sweep": "taking a path puts off its next turn",
     "stagings.sweep": "each request is ended by itself",
     "tape.end_needless": "each recall is ended by itself",
-    "old_keys.complete_old_keys": "the cluster's few keys",
     "markers.mark_new_stores": "stores, side by side",
     "markers.step": "stores, side by side",
     "overlaps.step": "stores",

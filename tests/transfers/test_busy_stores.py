@@ -1,7 +1,5 @@
 """A store that is busy, or whose tape is in trouble, slows Kestrel down and has nothing cancelled."""
 
-import asyncio
-
 import jwt
 import pytest
 
@@ -14,7 +12,7 @@ from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Tape
 from kestrel.storage.tokens import SigningKey, jwks
-from kestrel.verification.old_keys import complete_old_keys
+from tests.support.old_data import migrate_again
 from tests.support.standins import speaking
 from tests.transfers.test_recalls import archive
 from tests.transfers.test_tape_rescue import lose_to_deletion, until_available
@@ -188,15 +186,12 @@ async def test_a_rescue_from_tape_makes_one_request_and_ends_it(start, calls):
     assert stagings == endings == [True]
 
 
-async def test_a_key_from_an_old_release_gets_an_rsa_part_when_a_store_needs_it(start):
+async def test_a_key_from_an_old_release_gets_an_rsa_part_in_the_upgrade(start):
     rig = await start(S=speaking("storm", keys_life=0))
     [key] = rig.db.grid.keys
     old = key.private_pem.removesuffix(SigningKey(key.id, key.private_pem).rsa_pem)
     await rig.db.run(lambda tx: tx.execute("UPDATE signing_keys SET private_pem = $1", old))
-    await rig.db.refresh_grid()
-    with pytest.raises(StorageError, match="401"):
-        await rig.context.driver.stat(rig.store("S"), "file")
-    await asyncio.gather(complete_old_keys(rig.context), complete_old_keys(rig.context))
+    await migrate_again(rig, "rsa_for_old_keys", "rsa_for_old_keys")  # The second time it has one.
     await rig.db.refresh_grid()
     [key] = rig.db.grid.keys
     assert key.private_pem.startswith(old) and key.private_pem.count("BEGIN") == 2

@@ -9,7 +9,6 @@ from typing import cast
 from kestrel.catalogue.copies.skipping import Skipper
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import unrecorded
 from kestrel.catalogue.policy import (
     buffers,
     crowding,
@@ -69,7 +68,6 @@ async def _follow(db: Database, share: Share) -> None:
 
 REPLACING = Step("Placing a stuck rule again", "rule", _replace, limit=None)
 FOLLOWING = Step(drift.STEP, "rule", _follow, limit=None)
-RECORDING = steps.in_transaction("Finding the copies of an erased rule", "did", unrecorded.record)
 ANNOUNCE = steps.in_transaction(
     "Announcing a rule's state", "rule", lambda tx, share: progress.announce(tx, STIRRED_AT_ONCE, share)
 )
@@ -95,16 +93,12 @@ async def replace_all(db: Database, rules: Iterable[int], avoid: Mapping[int, Co
 
 async def retry_hopeful(db: Database, earlier: shortfalls.Outlooks) -> shortfalls.Outlooks:
     """Returns the outlooks to pass next time."""
-    if await db.peek(unrecorded.any_left):  # A rule that is leaving a store would not see all the copies to keep from.
-        return earlier
     hopeful, latest = await db.read(partial(shortfalls.hopeful, earlier=earlier))
     await replace_all(db, hopeful)
     return latest
 
 
 async def follow_stores(db: Database) -> bool:
-    if await db.peek(unrecorded.any_left):  # Also what is set aside must be done first.
-        return bool(await steps.attempt(db, RECORDING))
     pages = await db.read(drift.next_pages)
     for page in pages:
         await steps.each(db, FOLLOWING, [(rule, page.store) for rule in page.rules], at_once=REPLACED_AT_ONCE)
@@ -169,7 +163,7 @@ async def main(context: Context) -> None:
         await asyncio.sleep(RECOUNT_REST * (time.monotonic() - began))
 
     await together(
-        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, RECORDING, ANNOUNCE, *MATCHING),
+        retry_set_aside(context, bulk_work, REPLACING, FOLLOWING, ANNOUNCE, *MATCHING),
         poll(small, every=1, woken_by=listen(pending.QUEUE)),
         poll(bulk, every=1, woken_by=listen(pending.QUEUE)),
         poll(partial(steps.attempt, db, ANNOUNCE), every=1, woken_by=listen(progress.QUEUE), patience=ANNOUNCING),

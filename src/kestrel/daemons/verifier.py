@@ -25,7 +25,6 @@ from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_readi
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
-from kestrel.verification.old_keys import complete_old_keys
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
 from kestrel.verification.scratch import Scratches
@@ -302,7 +301,6 @@ async def main(context: Context) -> None:
         Worker(context, Job.PROBE, verifier.probe, room=100).run(),
         Worker(context, Job.RESCUE, verifier.rescue, room=100).run(),
         context.repeat(partial(mark_new_stores, context), every=1),
-        context.repeat(partial(complete_old_keys, context), every=2),
         context.repeat(verifier.recalls.end_needless, every=1),
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(RollCall(context).step, every=1),

@@ -41,7 +41,7 @@ _CLOCK_SKEW = 300  # A store whose clock is this many seconds behind still accep
 @dataclass(frozen=True, slots=True)
 class SigningKey:
     id: str
-    private_pem: str = field(repr=False)  # An elliptic-curve key, then an RSA key. One from an old release lacks that.
+    private_pem: str = field(repr=False)  # An elliptic-curve key, then an RSA key.
 
     @property
     def rsa_pem(self) -> str:
@@ -53,11 +53,8 @@ class SigningKey:
 
 
 def new_signing_key() -> SigningKey:
-    return SigningKey(secrets.token_hex(8), _pem(ec.generate_private_key(ec.SECP256R1())) + new_rsa_pem())
-
-
-def new_rsa_pem() -> str:
-    return _pem(rsa.generate_private_key(65537, 2048))
+    pems = _pem(ec.generate_private_key(ec.SECP256R1())), _pem(rsa.generate_private_key(65537, 2048))
+    return SigningKey(secrets.token_hex(8), "".join(pems))
 
 
 def _pem(key: ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey) -> str:
@@ -70,9 +67,8 @@ def jwks(keys: Iterable[SigningKey]) -> dict[str, Any]:
     published = []
     for key in keys:
         published.append(ECAlgorithm.to_jwk(_load(key).public_key(), as_dict=True) | {"kid": key.id, "alg": "ES256"})
-        if key.rsa_pem:
-            numbers = RSAAlgorithm.to_jwk(_load_rsa(key).public_key(), as_dict=True)
-            published.append({"kty": "RSA", "n": numbers["n"], "e": numbers["e"], "kid": key.rsa_id, "alg": "RS256"})
+        numbers = RSAAlgorithm.to_jwk(_load_rsa(key).public_key(), as_dict=True)
+        published.append({"kty": "RSA", "n": numbers["n"], "e": numbers["e"], "kid": key.rsa_id, "alg": "RS256"})
     return {"keys": [one | {"use": "sig"} for one in published]}
 
 
@@ -114,7 +110,7 @@ class Signer:
             "jti": secrets.token_hex(8),
             "scope": " ".join(f"storage.{right}:/{scope}" for scope in scopes for right in rights),
         }
-        if habits.needs_rsa and self.key.rsa_pem:
+        if habits.needs_rsa:
             return jwt.encode(claims, self._rsa, "RS256", {"kid": self.key.rsa_id})
         return es256.sign(self._header, msgspec.json.encode(claims), self._private)
 

@@ -16,7 +16,7 @@ from kestrel.catalogue.copies import by_store, files
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import orders, unrecorded
+from kestrel.catalogue.erasure import orders
 from kestrel.catalogue.grid import rule_sources, rule_stores, stores
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
@@ -134,7 +134,7 @@ def _drain(row: asyncpg.Record) -> Drain:
 
 
 async def _step(tx: Tx, store: int, share: Share) -> Step | None:
-    if await unrecorded.any_left(tx) or not (row := await tx.row(SQL.take, store)):
+    if not (row := await tx.row(SQL.take, store)):
         return None
     drain = _drain(row)
     empty = not (await stores.contents(tx, [store]))[store][0]

@@ -10,7 +10,6 @@ _OUR_TOKENS = timedelta(days=1)  # Longer than any token that the daemons sign f
 _ADD = "INSERT INTO signing_keys VALUES ($1, $2, now() + $3::interval)"
 _RETIRE = """DELETE FROM signing_keys WHERE signs_from <
     (SELECT max(signs_from) FROM signing_keys WHERE signs_from <= now() - $1::interval) RETURNING id"""
-_EXTEND = "UPDATE signing_keys SET private_pem = private_pem || $3 WHERE id = $1 AND private_pem = $2"
 _WITHDRAW = "DELETE FROM signing_keys WHERE id <> $1 RETURNING id"
 
 
@@ -26,11 +25,6 @@ async def replace_all(tx: Tx, key_id: str, private_pem: str) -> list[str]:
     """For a key that has leaked. Every token in use stops working as soon as its store looks up our keys again."""
     await _add(tx, key_id, private_pem, timedelta())
     return await tx.column(_WITHDRAW, key_id)
-
-
-async def extend(tx: Tx, key_id: str, private_pem: str, more: str) -> None:
-    """Adds to the key, unless another process has done so first."""
-    await tx.execute(_EXTEND, key_id, private_pem, more)
 
 
 async def _add(tx: Tx, key_id: str, private_pem: str, notice: timedelta) -> None:
