@@ -1,5 +1,6 @@
 import os
 import shutil
+import sys
 from contextlib import ExitStack
 
 import hypothesis
@@ -7,6 +8,10 @@ import pytest
 
 from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
+
+# Tests start thousands of processes, and without bytecode each would compile Kestrel anew.
+os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+sys.dont_write_bytecode = False
 
 # The properties say nothing of speed, and a busy machine stalls any example now and then.
 hypothesis.settings.register_profile(
@@ -50,7 +55,7 @@ def pytest_collection_modifyitems(items):
 @pytest.fixture(scope="session")
 def postgres_server(tmp_path_factory):
     folder = tmp_path_factory.mktemp("postgres")
-    with running_server(folder) as server:
+    with running_server(folder, durable=False) as server:
         yield server
     shutil.rmtree(server.data)
 

@@ -8,11 +8,12 @@ from kestrel.launcher.errors import LaunchError
 from tests.support.database import running_server
 
 
-async def test_the_server_is_durable_and_sorts_bytewise(database_url):
-    connection = await asyncpg.connect(database_url)
-    assert await connection.fetchval("SHOW fsync") == "on"
-    assert await connection.fetchval("SELECT 'Z' < 'a' AND length('é') = 1")
-    await connection.close()
+async def test_the_server_is_durable_and_sorts_bytewise(tmp_path):
+    with running_server(tmp_path) as server:
+        connection = await asyncpg.connect(server.url())
+        assert await connection.fetchval("SHOW fsync") == "on"
+        assert await connection.fetchval("SELECT 'Z' < 'a' AND length('é') = 1")
+        await connection.close()
 
 
 async def test_a_wrong_password_is_refused(database_url):

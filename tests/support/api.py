@@ -15,10 +15,10 @@ import requests
 
 from kestrel.catalogue.admin.bootstrap import bootstrap
 from kestrel.catalogue.db.database import Database
-from kestrel.catalogue.db.migrate import migrate
 from kestrel.launcher.certificates import Authority
 from kestrel.launcher.ports import free_ports
 from kestrel.storage.tokens import new_signing_key
+from tests.support.database import migrate_quickly
 from tests.support.standins import wait_for_port
 
 ROOT_PASSWORD = "root's secret"
@@ -61,7 +61,7 @@ class Http:
 
 
 async def _found(database_url):
-    await migrate(database_url)
+    await migrate_quickly(database_url)
     db = Database(database_url)
     await db.run(lambda tx: bootstrap(tx, ROOT_PASSWORD, *astuple(new_signing_key())))
     db.close()

@@ -6,11 +6,27 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 import psycopg
 
+from kestrel.catalogue.db import migrate
 from kestrel.launcher import postgres
 from kestrel.launcher.ports import free_ports
+
+_UNUSED = """
+    SELECT NOT EXISTS (
+        SELECT FROM pg_class WHERE relnamespace = 'public'::regnamespace
+        UNION ALL SELECT FROM pg_db_role_setting
+        UNION ALL SELECT FROM pg_stat_activity
+        WHERE datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid()
+    )
+"""
+_TIMES = """
+    SELECT c.oid::regclass::text, quote_ident(attname) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+    WHERE relnamespace = 'public'::regnamespace AND relkind = 'r' AND atttypid = 'timestamptz'::regtype
+"""
+_templates = {}
 
 
 async def _wait_for(server):
@@ -19,10 +35,12 @@ async def _wait_for(server):
 
 
 @contextmanager
-def running_server(folder):
+def running_server(folder, *, durable=True):
+    """One that is not durable survives its own crashes, but not the machine's."""
     server = postgres.Server(folder / "data", free_ports(1)[0], secrets.token_hex(16))
     with (folder / "postgres.log").open("w") as log:
-        process = subprocess.Popen(server.prepare(postgres.Sizing()), stdout=log, stderr=log)
+        command = server.prepare(postgres.Sizing()) + ([] if durable else ["-c", "fsync=off"])
+        process = subprocess.Popen(command, stdout=log, stderr=log)
     try:
         with ThreadPoolExecutor(1) as thread:  # A test may have an event loop in this thread.
             thread.submit(asyncio.run, _wait_for(server)).result()
@@ -42,3 +60,37 @@ def fresh_database(server):
             yield server.url(name)
         finally:
             admin.execute(f"DROP DATABASE {name} WITH (FORCE)")
+
+
+async def migrate_quickly(url):
+    """Like `migrate`, but an unused database of `fresh_database` is replaced by a copy of one migrated earlier."""
+    name = urlsplit(url).path.removeprefix("/")
+    async with postgres.connected(url) as connection:
+        unused = name.startswith("test_") and await connection.fetchval(_UNUSED)
+    if not unused:
+        await migrate.migrate(url)
+        return
+    async with postgres.connected(postgres.with_database(url, postgres.ADMIN)) as admin:
+        if (key := (urlsplit(url).netloc, *migrate.MIGRATIONS)) not in _templates:
+            await migrate.migrate(url)
+            template, renewal = f"migrated_{secrets.token_hex(6)}", await _renewal(url)
+            await admin.execute(f"CREATE DATABASE {template} TEMPLATE {name}")
+            _templates[key] = template, renewal
+            return
+        template, renewal = _templates[key]
+        await admin.execute(f"DROP DATABASE {name} WITH (FORCE)")
+        await admin.execute(f"CREATE DATABASE {name} TEMPLATE {template}")
+    async with postgres.connected(url) as connection:
+        await connection.execute(renewal)
+
+
+async def _renewal(url):
+    """Statements that move on every time in this database by its age, so that a copy seems just migrated."""
+    async with postgres.connected(url) as connection:
+        age = f"(now() - '{await connection.fetchval('SELECT now()::text')}')"
+        statements = [
+            f"UPDATE {table} SET {column} = {column} + {age}"
+            for table, column in await connection.fetch(_TIMES)
+            if await connection.fetchval(f"SELECT count({column}) FROM {table}")
+        ]
+    return ";".join(["SET session_replication_role = replica", *statements])  # So no trigger fires.

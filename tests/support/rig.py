@@ -1,20 +1,20 @@
 """A catalogue and stand-in stores, with the daemons' code in the test's own process, so that a test can step it."""
 
 import asyncio
+import ssl
 import time
 import zlib
 from contextlib import asynccontextmanager
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 from msgspec import structs
 
 from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files
-from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.lifecycle import collections, lost_files, uploads
 from kestrel.catalogue.names import dids
@@ -31,6 +31,7 @@ from kestrel.runner.process import attend
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.remains import as_listed, remains_of
 from kestrel.verification.uploads import UploadChecker
+from tests.support.database import migrate_quickly
 from tests.support.standins import Issuer, Standins
 
 DAEMONS = [evaluator, mover, verifier, expirer, reaper, auditor]
@@ -39,8 +40,13 @@ STORES = {"A": {}, "B": {}, "C": {}}
 
 @asynccontextmanager
 async def running_rig(database_url, folder, stores=STORES):
-    await migrate(database_url)
-    with Issuer(folder) as issuer, Standins(folder, issuer, stores) as sites:
+    await migrate_quickly(database_url)
+    with (
+        # No public authority signs for a rig's stores, and each daemon would take 25 ms to load them all.
+        patch.object(ssl.SSLContext, "set_default_verify_paths", lambda _: None),
+        Issuer(folder) as issuer,
+        Standins(folder, issuer, stores) as sites,
+    ):
         rig = Rig(NodeConfig(database_url, ca_file=str(issuer.identity.ca_file)), sites)
         try:
             await rig.db.run(partial(_populate, issuer, sites))

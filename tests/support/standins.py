@@ -5,7 +5,6 @@ import json
 import socket
 import ssl
 import subprocess
-import sys
 import threading
 import time
 from dataclasses import dataclass
@@ -23,13 +22,8 @@ from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import StandinSpec, StoreSpec
 from kestrel.storage.driver import Driver
 from kestrel.storage.tokens import Signer, jwks, new_signing_key
+from tests.support.warm import fork_standin
 
-_SERVE = """
-import sys, msgspec
-from kestrel.standin.server import serve
-from kestrel.standin.spec import StandinSpec
-serve(msgspec.json.decode(sys.stdin.read(), type=StandinSpec))
-"""
 GO = pytest.param("go", marks=pytest.mark.slow)  # The daily mix's stand-in, which needs a compiler.
 store_ids = itertools.count(1)
 
@@ -85,7 +79,7 @@ class Issuer:
         self.rotate()
 
     def __enter__(self):
-        threading.Thread(target=self._server.serve_forever, args=[0.05], daemon=True).start()
+        threading.Thread(target=self._server.serve_forever, args=[0.01], daemon=True).start()
         return self
 
     def __exit__(self, *_):
@@ -104,7 +98,7 @@ class Standins:
     """Stores, given as {name: options of StoreSpec, and its kind}, served by `processes` that share the ports."""
 
     def __init__(self, folder, issuer, stores, processes=1, language="python"):
-        self._command = [program("store"), "/dev/stdin"] if language == "go" else [sys.executable, "-c", _SERVE]
+        self._launch = _launch_in_go if language == "go" else fork_standin
         specs = [
             StoreSpec(
                 name=name,
@@ -152,10 +146,7 @@ class Standins:
 
     def start(self):
         for _ in range(self.spec.stores[0].processes):
-            process = subprocess.Popen(self._command, stdin=subprocess.PIPE)
-            self.processes.append(process)
-            with process.stdin:
-                process.stdin.write(msgspec.json.encode(self.spec))
+            self.processes.append(self._launch(self.spec))
         wait_for_port(self.spec.stores[-1].port, self.processes[0])
 
     def kill(self):
@@ -163,6 +154,13 @@ class Standins:
             process = self.processes.pop()
             process.kill()
             process.wait()
+
+
+def _launch_in_go(spec):
+    process = subprocess.Popen([program("store"), "/dev/stdin"], stdin=subprocess.PIPE)
+    with process.stdin:
+        process.stdin.write(msgspec.json.encode(spec))
+    return process
 
 
 def wait_for_port(port, process):
