@@ -1,4 +1,4 @@
-# When the last rule ends, the last copy is left in a cache (open)
+# When the last rule ends, the last copy is left in a cache
 
 **Found by** an independent test of the core, by a model.
 
@@ -7,13 +7,14 @@ could then evict none of them, and a new rule for it stayed stuck. No file is lo
 
 **Cause.** `sparing.spare` leaves out cached replicas but counts them as available, so the one copy outside a cache is the spare one.
 
-**Why it is open.** Keeping that copy in `spare` is one line, and by reading it is not enough. None of this was built:
+**Fix.** `sparing.staying` alone says which copies may be the one that stays: those outside the caches, else those that a cache keeps, else those that it has given up.
+The reaper, the payers, the drain and `replica release` ask it, and `counting.sql` and `check.sql` sort in the same way. Among equals any one may still go, so a closed store holds nothing up.
 
-- An eviction only clears `cached_at`. Both copies are then spare, and the tape's may still go first. `spare` does not know which stores are caches, so `dooming` needs a preference too.
-- A drain of the store that keeps the copy would wait for ever for its deletion. It must carry it away, also when its destination is that cache.
-- The held copy is chosen in `payers.unlocked`, `counting.sql` and `check.sql`. All must name the copy that stays, and a migration must move the counters.
-- `replica release` and the check that every spare replica is queued must know of it.
+It needs no knowledge of the stores, since every unlocked copy at a cache now has a `cached_at`. One that was evicted, purged, released or never locked has `EVICTED` there.
+Marking only evictions was not enough: after `--purge` both copies were spare, and the tape's could go first. The upgrade marks old ones, and moves the held bytes.
 
-Refusing in `dooming` alone leaves either a task that is tried for ever, or none, and then nothing queues the copy again when a rule elsewhere makes it spare.
+A drain's own rule would have been met by the cached copy, so it leaves the caches out of its destination unless there is nothing else.
 
-**Test.** `test_the_last_copy_outside_a_cache_stays` in `tests/unit/test_dooming.py`, expected to fail.
+**Left as it is.** If a file's only rule is at a cache, its other copies go, as that rule asks. The copy there is then its last.
+
+**Test.** `tests/transfers/test_last_copy_and_caches.py`, and `test_the_last_copy_outside_a_cache_stays` in `tests/unit/test_dooming.py`.

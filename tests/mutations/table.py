@@ -137,6 +137,12 @@ MUTATIONS = {
     ),
     "kept-by-monotonic": skipping(ENDING, "parent.monotonic", KEEPS),
     "kept-by-other-account": skipping(ENDING, "order.account not in parent.owners", KEEPS),
+    "last-copy-outside-caches": Mutation(
+        "decisions/sparing.py",
+        " and r is not kept]",
+        "]",
+        "transfers/test_last_copy_and_caches.py::test_the_cache_gives_its_copy_up_and_the_other_stays",
+    ),
     "sound-bytes-written-off": skipping(
         ENDING,
         "subject.remains is Remains.SOUND",
@@ -167,7 +173,7 @@ MUTATIONS = {
         "catalogue/test_last_look.py::test_the_only_source_that_an_unfinished_copy_may_use_stays",
     ),
     "locked-replica": Mutation(
-        "decisions/sparing.py", "replica.store not in locked and ", "", f"{OF_DOOMING}rules_keep_what_they_are_owed"
+        "decisions/sparing.py", "r.store not in locked and ", "", f"{OF_DOOMING}rules_keep_what_they_are_owed"
     ),
     "owed-to-stuck-rules": skipping(
         "decisions/sparing.py",

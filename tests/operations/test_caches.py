@@ -18,7 +18,7 @@ def test_a_full_cache_makes_room_for_an_upload_and_refuses_what_cannot_fit(site,
     site.cli("store", "set", "CACHE", "--capacity", "4kB")
     old = upload("HOME", 4)
     site.client.remove_rule(satisfied(site, old))
-    site.wait_until(lambda: len(site.sql("SELECT FROM replica_notes WHERE cached_at IS NOT NULL")) == 4)
+    site.wait_until(lambda: len(site.sql("SELECT FROM replica_notes WHERE cached_at > 'epoch'")) == 4)
 
     def refusals(count, size):
         files = [{"did": f"demo:{size}-{n}", "bytes": size, "adler32": "00000001"} for n in range(count)]

@@ -231,7 +231,7 @@ async def test_last_copies_are_no_room(start, monkeypatch):
     async with rig.running(evaluator, mover):
         await cache(rig, "old", "A", 2)
         await keep(rig, "sole", "B")
-    assert await rig.value("SELECT count(cached_at) FROM replica_notes") == 4
+    assert await rig.value("SELECT count(*) FILTER (WHERE cached_at > 'epoch') FROM replica_notes") == 4
     assert not await make_room(rig, 201)
     assert await rig.value(EVICTED) == 0
     assert (
@@ -253,7 +253,7 @@ async def test_a_cache_that_was_once_full_of_locked_files_is_not_called_full_aga
         for rule in (first, pin):
             await rig.remove_rule(rule)
         await rig.until("SELECT NOT EXISTS (SELECT FROM tasks WHERE job = 'copy')")
-        await rig.until("SELECT count(cached_at) = 2 FROM replica_notes")
+        await rig.until("SELECT count(*) FILTER (WHERE cached_at > 'epoch') = 2 FROM replica_notes")
         await rig.add_rule("second", "B")
         await rig.until(EVICTED)
         await asyncio.sleep(1)
@@ -335,7 +335,7 @@ async def test_a_stuck_copy_that_is_larger_than_the_disk_lets_the_cache_fill_aga
         await rig.until_state(await rig.add_rule("huge", "B"), "STUCK")
         await rig.until_state(rule := await rig.add_rule("small", "B"))
         await rig.remove_rule(rule)
-        await rig.until(f"SELECT count(cached_at) = 2 OR ({EVICTED}) > 0 FROM replica_notes")
+        await rig.until(f"SELECT count(*) FILTER (WHERE cached_at > 'epoch') = 2 OR ({EVICTED}) > 0 FROM replica_notes")
         await rig.until(f"SELECT ({tries}) > $1 OR ({EVICTED}) > 0", await rig.value(tries) + 2)
     assert await rig.value(EVICTED) == 0
 

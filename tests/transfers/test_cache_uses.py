@@ -17,7 +17,7 @@ CLUSTER = {
         quotas = { "*" = "1TB" }
     """
 }
-CACHED = "SELECT count(*) AS files, max(cached_at) AS latest FROM replicas WHERE cached_at IS NOT NULL"
+CACHED = "SELECT count(*) AS files, max(cached_at) AS latest FROM replicas WHERE cached_at > 'epoch'"
 
 
 def test_a_cache_keeps_what_was_looked_up_or_copied_from_it(cluster, tmp_path):

@@ -69,7 +69,7 @@ async def test_a_cache_evicts_nothing_while_deletion_is_paused(start):
     async with rig.running(evaluator, mover):
         await rig.until_state(rule := await rig.add_rule("old", "B"))
         await rig.remove_rule(rule)
-        await rig.until("SELECT count(*) FROM replicas WHERE cached_at IS NOT NULL")
+        await rig.until("SELECT count(*) FROM replicas WHERE cached_at > 'epoch'")
     for paused, evicted in (("true", 0), ("false", 1)):
         await rig.set("deletion.paused", paused)
         await rig.db.run(lambda tx: space.make_room(tx, rig.store("B").id, [100]))

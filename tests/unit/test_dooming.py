@@ -93,7 +93,6 @@ def test_a_copy_that_something_keeps_stays(store, replica, wants):
     assert file.holders == (1, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="last-copy-left-in-cache")
 def test_the_last_copy_outside_a_cache_stays():
     file = file_at([1, 2])
     file.change(file.replicas[0], cached_at=NOW)

@@ -10,9 +10,9 @@ from datetime import datetime
 from msgspec import Struct
 
 from kestrel.decisions.payers import spare_among, unlocked
-from kestrel.decisions.sparing import spare
+from kestrel.decisions.sparing import spare, transience
 from kestrel.model.counts import Charge, Counter, CounterKey, LockStatus, Occupancy
-from kestrel.model.files import DISCARDED, DidState, File, ReplicaState
+from kestrel.model.files import DISCARDED, EVICTED, DidState, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.tasks import Job
 
@@ -32,7 +32,7 @@ class Need(Struct, frozen=True, gc=False):
 
 def pattern(before: File, file: File) -> Hashable:
     """All that `tallies` and `needs` depend on. Files that change together mostly share it, and are judged once."""
-    old = [(r.store, r.state, r.keep_until, not r.cached_at, not (r.read_at or r.verified_at)) for r in before.replicas]
+    old = [(r.store, r.state, r.keep_until, transience(r), not (r.read_at or r.verified_at)) for r in before.replicas]
     new = None
     if file.replicas is not before.replicas:
         place = {r.incarnation: n for n, r in enumerate(before.replicas)}
@@ -42,7 +42,7 @@ def pattern(before: File, file: File) -> Hashable:
                     r.store,
                     r.state,
                     r.keep_until,
-                    not r.cached_at,
+                    transience(r),
                     not (r.read_at or r.verified_at),
                     place.get(r.incarnation),
                 )
@@ -138,7 +138,7 @@ def guards(file: File, store: int) -> bool:
 def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) -> None:
     """Completes a change: drops the locks that have been replaced, and marks what has gained or lost its locks.
 
-    A cache does not keep what the rules in `purging` release.
+    A cache keeps what a rule releases, unless that is in `purging`. Any other unlocked copy there counts as evicted.
     """
     if leaving := [lock for lock in file.locks if lock.leaving]:
         present = {replica.store for replica in file.available}
@@ -154,3 +154,5 @@ def tidy(before: File, file: File, grid: Grid, purging: Collection[int] = ()) ->
             lock.store == replica.store and lock.rule not in purging for lock in before.locks
         ):
             file.change(replica, cached_at=file.seen_at)
+        elif grid.stores[replica.store].cache and not replica.cached_at:
+            file.change(replica, cached_at=EVICTED)

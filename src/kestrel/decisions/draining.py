@@ -5,7 +5,7 @@ from datetime import datetime
 from enum import StrEnum
 from typing import NamedTuple
 
-from kestrel.decisions.sparing import awaits_replacement, spare
+from kestrel.decisions.sparing import awaits_replacement, spare, staying
 from kestrel.model.errors import InsufficientTargetRSEs
 from kestrel.model.files import DISCARDED, File, Lock, Replica, ReplicaState
 from kestrel.model.grid import Grid
@@ -153,13 +153,22 @@ def elsewhere(destination: str, taken: Collection[int], grid: Grid) -> str:
     return f"({destination})\\({'|'.join(names)})"
 
 
+def outside_caches(destination: str, grid: Grid) -> str:
+    """Where last copies go. A cache could never evict them, so it gets them only if there is nothing else."""
+    open_to = [
+        one for id_ in grid.index.matching(destination) if (one := grid.stores[id_]).takes_rules and not one.draining
+    ]
+    caches = sorted(store.name for store in open_to if store.cache)
+    return f"({destination})\\({'|'.join(caches)})" if 0 < len(caches) < len(open_to) else destination
+
+
 def is_at(file: File, store: int) -> bool:
     return any(replica.store == store for replica in file.replicas)
 
 
 def kept_unlocked(file: File, store: int) -> list[Replica]:
     """What a cache keeps there, or is still given time to gain a lock. Without that mark it is the reaper's."""
-    return [replica for replica in file.at(store, ReplicaState.AVAILABLE) if replica.cached_at or replica.keep_until]
+    return [replica for replica in file.at(store, ReplicaState.AVAILABLE) if replica.cached or replica.keep_until]
 
 
 def forgettable(file: File, store: int) -> list[Replica]:
@@ -182,7 +191,7 @@ def remainder(file: File, store: int, grid: Grid, moves: Collection[int]) -> Rem
     if here := [lock.rule for lock in file.locks if lock.store == store]:
         short = {lock.rule for lock in file.locks if lock.store < 0}
         return Remainder(Cause.RULE, min(short.intersection(here) or here))
-    if all(grid.stores[holder].draining for holder in file.holders):
+    if all(grid.stores[replica.store].draining for replica in staying(file) or file.available):
         copying = [lock.rule for lock in file.locks if lock.store > 0 and lock.rule not in moves]
         return Remainder(Cause.RULE, min(copying)) if copying else Remainder(Cause.LAST_COPY)
     unmet = [lock.rule for lock in file.locks if lock.store not in file.holders and lock.rule not in moves]

@@ -10,6 +10,7 @@ from collections.abc import Collection, Mapping, Set
 from typing import NamedTuple
 
 from kestrel.decisions.budget import Budget
+from kestrel.decisions.sparing import staying
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.files import DISCARDED, File, ReplicaState
 from kestrel.model.names import Did
@@ -27,9 +28,7 @@ class Unlocked(NamedTuple):
 def unlocked(file: File) -> Unlocked:
     locked = {lock.store for lock in file.locks if lock.store > 0}
     fresh = {replica.store for replica in file.replicas if replica.keep_until and replica.state not in DISCARDED}
-    held = None
-    if not locked and (available := file.available):
-        held = min([(replica.keep_until is None, replica.store) for replica in available])[1]
+    held = choice[0].store if not locked and (choice := staying(file)) else None
     return Unlocked(held, fresh - locked - {held})
 
 

@@ -37,7 +37,30 @@ def spare(file: File) -> list[Replica]:
     none_met = locked and locked.isdisjoint([replica.store for replica in available])
     if none_met or len(available) <= _owed_to_stuck_rules(file):
         return discarded
-    return discarded + [replica for replica in available if replica.store not in locked and not replica.cached_at]
+    kept = None if locked else irreplaceable(file)
+    return discarded + [r for r in available if r.store not in locked and not r.cached and r is not kept]
+
+
+def transience(replica: Replica) -> int:
+    """0 outside a cache, 1 if a cache keeps it, and 2 if the cache has given it up."""
+    return 0 if replica.cached_at is None else 1 if replica.cached else 2
+
+
+def staying(file: File) -> list[Replica]:
+    """If no rule wants a copy at any store: those of which one will stay. The first is paid for meanwhile.
+
+    They are outside the caches if any is, since a cache can never evict a last copy.
+    `counting.sql` and `check.sql` choose in the same way.
+    """
+    if any(lock.store > 0 for lock in file.locks) or not (available := file.available):
+        return []
+    least = min(map(transience, available))
+    return sorted([r for r in available if transience(r) == least], key=lambda r: (r.keep_until is None, r.store))
+
+
+def irreplaceable(file: File) -> Replica | None:
+    """The copy that stays, if no other could stay in its place."""
+    return choice[0] if len(choice := staying(file)) == 1 else None
 
 
 def awaits_replacement(file: File, replica: Replica) -> bool:

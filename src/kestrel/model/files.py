@@ -1,6 +1,6 @@
 """A file with everything that changes under its hold: replicas, locks and membership."""
 
-from datetime import datetime
+from datetime import UTC, datetime
 from enum import StrEnum
 
 from msgspec import Struct, structs
@@ -33,6 +33,7 @@ class ReplicaState(StrEnum):
 
 DISCARDED = frozenset({ReplicaState.BAD, ReplicaState.LEFTOVER, ReplicaState.DELETING})
 LIVE = frozenset({DidState.PROVISIONAL, DidState.REGISTERED})
+EVICTED = datetime(1970, 1, 1, tzinfo=UTC)  # A `cached_at`: the cache has given it up. In SQL it is 'epoch'.
 
 
 class Replica(Struct, frozen=True, array_like=True, gc=False):
@@ -42,8 +43,13 @@ class Replica(Struct, frozen=True, array_like=True, gc=False):
     verified_at: datetime | None = None  # When it became available, or was read in a tape's buffer after settling.
     read_at: datetime | None = None  # When its bytes were last written or really read.
     keep_until: datetime | None = None  # Not deleted before this. For an open upload, when its time runs out.
-    cached_at: datetime | None = None  # Set while a cache keeps it without a lock: its last use.
+    cached_at: datetime | None = None  # Set while it is in a cache without a lock: its last use, or `EVICTED`.
     path: str | None = None  # Unless it is `replica_path`: one that was adopted, or in a dataset's folder on tape.
+
+    @property
+    def cached(self) -> bool:
+        """A cache keeps it until its room is needed."""
+        return self.cached_at is not None and self.cached_at != EVICTED
 
     @property
     def signed(self) -> bool:

@@ -9,7 +9,7 @@ SELECT id FROM cuts WHERE id IS NOT NULL AND n > 0 ORDER BY n
 -- name: among
 -- Stands before `recount` in place of `in_range`, for the files whose ids are in $1.
 WITH files AS NOT MATERIALIZED (SELECT * FROM dids WHERE id = ANY($1::bigint[])),
-replicas AS (SELECT file, store, state, verified_at, read_at, keep_until FROM replicas WHERE file = ANY($1)),
+replicas AS (SELECT file, store, state, verified_at, read_at, keep_until, cached_at FROM replicas WHERE file = ANY($1)),
 locks AS (SELECT * FROM locks WHERE file = ANY($1)),
 contents AS NOT MATERIALIZED (SELECT * FROM contents WHERE file = ANY($1))
 
@@ -36,7 +36,7 @@ direct AS (
 -- name: recount
 -- What the files add to any counter.
 WITH placed AS MATERIALIZED (
-    SELECT file, store, r.state, keep_until, bytes, coalesce(read_at, verified_at) IS NULL AS unwritten
+    SELECT file, store, r.state, keep_until, cached_at, bytes, coalesce(read_at, verified_at) IS NULL AS unwritten
     FROM replicas r JOIN files f ON f.id = r.file),
 present AS NOT MATERIALIZED (SELECT file, store, bytes FROM placed WHERE state = 'available'),
 summary AS MATERIALIZED (
@@ -50,7 +50,7 @@ locked AS (
 held AS MATERIALIZED (
     SELECT DISTINCT ON (file) file, store FROM placed p
     WHERE state = 'available' AND NOT EXISTS (SELECT FROM locks l WHERE l.file = p.file AND l.store > 0)
-    ORDER BY file, keep_until IS NULL, store),
+    ORDER BY file, cached_at = 'epoch' NULLS FIRST, keep_until IS NULL, store),
 fresh AS (
     SELECT file, store FROM placed p WHERE keep_until IS NOT NULL AND state NOT IN ('bad', 'leftover', 'deleting')
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (p.file, p.store))
@@ -181,13 +181,18 @@ EXCEPT SELECT file, store, job::text FROM queued
 WITH unmet AS MATERIALIZED (
     SELECT DISTINCT file FROM locks l WHERE NOT EXISTS (
         SELECT FROM replicas r WHERE (r.file, r.store) = (l.file, l.store) AND r.state = 'available')),
+irreplaceable AS MATERIALIZED (
+    SELECT file, min(store) AS store FROM replicas r WHERE state = 'available' AND cached_at IS NULL
+        AND NOT EXISTS (SELECT FROM locks l WHERE l.file = r.file)
+    GROUP BY file HAVING count(*) = 1),
 unwanted AS (
     SELECT file, store, incarnation FROM replicas WHERE state IN ('leftover', 'deleting')
     UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad'
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
     UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'bad'
         AND EXISTS (SELECT FROM replicas n WHERE (n.file, n.store) = (r.file, r.store) AND n.state = 'available')
-    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND cached_at IS NULL
+    UNION ALL SELECT file, store, incarnation FROM replicas r WHERE state = 'available' AND coalesce(cached_at = 'epoch', true)
+        AND NOT EXISTS (SELECT FROM irreplaceable i WHERE (i.file, i.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM locks l WHERE (l.file, l.store) = (r.file, r.store))
         AND NOT EXISTS (SELECT FROM unmet u WHERE u.file = r.file))
 SELECT file, store FROM unwanted r JOIN files f ON f.id = r.file WHERE f.state IN ('erased', 'abandoned')

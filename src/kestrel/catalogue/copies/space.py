@@ -13,7 +13,7 @@ from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.decisions.dooming import AS_SOURCE, SETTLING
 from kestrel.decisions.sparing import spare, waiting_rules
 from kestrel.model.events import Event
-from kestrel.model.files import File, Replica, ReplicaState
+from kestrel.model.files import EVICTED, File, Replica, ReplicaState
 from kestrel.model.settings import DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
@@ -140,9 +140,9 @@ async def _evict(tx: Tx, store: int, short: int, closed: set[int]) -> bool:
     async with files.hold(tx, put_back.union(chosen)) as held:
         for file in held.values():
             for replica in file.at(store, ReplicaState.AVAILABLE):
-                if replica.cached_at and file.id in put_back:
+                if replica.cached and file.id in put_back:
                     file.change(replica, cached_at=file.seen_at)
-                elif replica.cached_at and file.change(replica, cached_at=None) in spare(file):
+                elif replica.cached and file.change(replica, cached_at=EVICTED) in spare(file):
                     tx.events.append(Event("replica.evicted", file.id, store=store))
     return bool(chosen or put_back)
 
@@ -169,7 +169,7 @@ def stale_use(file: File, replica: Replica) -> bool:
 
 
 def _unused_for(time: timedelta, file: File, replica: Replica) -> bool:
-    return replica.cached_at is not None and file.seen_at - replica.cached_at > time
+    return replica.cached_at is not None and replica.cached and file.seen_at - replica.cached_at > time
 
 
 async def note_uses(tx: Tx, ids: Collection[int]) -> None:

@@ -43,7 +43,7 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE new),
 WITH cached AS NOT MATERIALIZED (
     SELECT (SELECT bytes FROM dids WHERE id = file) AS bytes
     FROM (SELECT file, row_number() OVER (ROWS UNBOUNDED PRECEDING) AS place FROM replica_notes
-          WHERE store = $1 AND cached_at IS NOT NULL) n
+          WHERE store = $1 AND cached_at > 'epoch') n
     WHERE place > $4 OR EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
         WHERE f.file = n.file AND r.state = 'available' AND r.store <> $1 AND r.store <> ALL($3::int[]) OFFSET 0))
 SELECT coalesce(
@@ -52,7 +52,7 @@ SELECT coalesce(
     (SELECT sum(bytes) FROM cached), 0)::bigint;
 
 -- name: least_used
-SELECT file FROM replica_notes WHERE store = $1 AND cached_at IS NOT NULL ORDER BY cached_at LIMIT $2;
+SELECT file FROM replica_notes WHERE store = $1 AND cached_at > 'epoch' ORDER BY cached_at LIMIT $2;
 
 -- name: cached_at
 SELECT file FROM replica_notes WHERE store = ANY($1::int[]) AND cached_at IS NOT NULL AND in_share(ARRAY[file], $3, $4)

@@ -13,6 +13,7 @@ from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.decisions.reporting import Allowance, Look
+from kestrel.decisions.sparing import irreplaceable
 from kestrel.model.errors import (
     AccessDenied,
     DataIdentifierNotFound,
@@ -157,5 +158,9 @@ async def release(tx: Tx, reports: list[Report]) -> None:
                 raise ReplicaIsLocked(f"A rule keeps {file.did} at {store.name}. Remove the rule instead.")
             if len(file.available) == 1:
                 raise ReplicaIsLocked(f"{store.name} has the last copy of {file.did}. Only erasing removes that.")
+            if replica is irreplaceable(file) and not replica.cached_at:
+                raise ReplicaIsLocked(
+                    f"{store.name} has the last copy of {file.did} outside a cache. Give it a rule elsewhere."
+                )
             file.change(replica, keep_until=None, cached_at=None)
             tx.events.append(Event("replica.released", file.id, store=store.id))

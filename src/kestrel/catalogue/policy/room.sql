@@ -19,9 +19,9 @@ WHERE did IS NOT NULL GROUP BY 1, 2;
 
 -- name: evictable
 -- Last copies are not.
-SELECT s.store, coalesce((SELECT count(*) FROM replica_notes WHERE store = s.store AND cached_at IS NOT NULL) * (
+SELECT s.store, coalesce((SELECT count(*) FROM replica_notes WHERE store = s.store AND cached_at > 'epoch') * (
     SELECT avg(CASE WHEN EXISTS (SELECT FROM file_states f, unpacked_replicas(f.replicas) r
         WHERE f.file = sample.file AND r.state = 'available' AND r.store <> s.store OFFSET 0)
         THEN (SELECT bytes FROM dids WHERE id = file) ELSE 0 END)
-    FROM (SELECT file FROM replica_notes WHERE store = s.store AND cached_at IS NOT NULL LIMIT $2) sample), 0)::bigint
+    FROM (SELECT file FROM replica_notes WHERE store = s.store AND cached_at > 'epoch' LIMIT $2) sample), 0)::bigint
 FROM unnest($1::int[]) s (store);
