@@ -28,10 +28,11 @@ def serve(source):
 
 
 async def drive(issuer, key, pem, ca_file, sites):
+    from kestrel.storage.selftest import check_store
+
     from kestrel.model.stores import Store
     from kestrel.storage.driver import Driver
     from kestrel.storage.errors import StorageError
-    from kestrel.storage.selftest import check_store
     from kestrel.storage.tokens import Signer, SigningKey
 
     signer = Signer(issuer, SigningKey(key, pem))

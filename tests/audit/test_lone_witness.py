@@ -29,7 +29,7 @@ async def doubts(rig):
 
 @pytest.fixture
 def calls(rig, monkeypatch):
-    http, sent = rig.context.driver.session.http, []
+    http, sent = rig.context.driver.webdav.session.http, []
     send = http.send
 
     async def noted(method, *arguments):

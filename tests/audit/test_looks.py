@@ -15,8 +15,8 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.net.client import Http
 from kestrel.standin.faults import set_fault
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
+from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification.looks import Looks
 from tests.audit.test_trust import spoil_cached_checksum
 from tests.support.rig import eventually
@@ -125,7 +125,7 @@ async def test_a_door_that_has_lost_its_mount_deletes_nothing(rig, doubts, two_d
 async def test_no_checksum_is_asked_for_while_an_upload_is_short(rig, doubts, monkeypatch):
     file, replica = await rig.start_upload("f", "A", DATA)
     rig.sites["A"].plant(file.path(replica), DATA[:3])
-    monkeypatch.delattr(Driver, "stat")
+    monkeypatch.delattr(WebDav, "stat")
     with pytest.raises(Later, match="not finished"):
         await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
 

@@ -71,7 +71,7 @@ async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, m
         await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
     await rig.add_rule("f", "B")
     await rig.evaluate()
-    asked, call = [], rig.context.driver.session.call
+    asked, call = [], rig.context.driver.webdav.session.call
 
     async def unmounted_at_first(store, method, *arguments, **options):
         asked.append(store.name)
@@ -79,7 +79,7 @@ async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, m
         set_fault(rig.sites["A"].state, "unmounted" if away else "ok")
         return await call(store, method, *arguments, **options)
 
-    monkeypatch.setattr(rig.context.driver.session, "call", unmounted_at_first)
+    monkeypatch.setattr(rig.context.driver.webdav.session, "call", unmounted_at_first)
     await reap(rig, "A")
     assert "A" in asked and only_copy.exists()
 

@@ -22,9 +22,10 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, OffMarker, StorageError
-from kestrel.storage.tape import Locality, Tape
+from kestrel.storage.tape import Locality
+from kestrel.storage.webdav.driver import WebDav
+from kestrel.storage.webdav.tape import TapeApi
 from kestrel.verification.remains import as_listed, remains_of
 from tests.support.rig import did, eventually, running_rig
 from tests.support.trust import Doubts
@@ -245,7 +246,7 @@ async def test_a_dcache_that_says_tape_is_believed_only_of_a_file_that_is_online
     async def localities(_, store, paths):
         return dict.fromkeys(paths, answer)
 
-    monkeypatch.setattr(Tape, "localities", localities)
+    monkeypatch.setattr(TapeApi, "localities", localities)
     verifier = Verifier(rig.context)
     for answer in (Locality.TAPE, Locality.DISK, Locality.TAPE, Locality.DISK_AND_TAPE):
         assert bool((await step(rig, verifier.confirm_on_tape, "T")).available) == (answer is Locality.DISK_AND_TAPE)
@@ -280,7 +281,7 @@ async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online
             await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
         return "A" not in rig.on_disk("f")
 
-    monkeypatch.setattr(Tape, "localities", localities)
+    monkeypatch.setattr(TapeApi, "localities", localities)
     await doubts.state_kind("T", "dcache")
     await rig.set("upload.keep", "0s")
     await rig.upload("f", "A", b"physics")
@@ -342,7 +343,7 @@ async def test_a_file_on_a_server_without_its_marker_is_never_written_off(rig, a
         await drain(rig, "A", dead=True)
     await rig.set("verify.patience", "0s")
     unmarked = OffMarker("It lacks its marker.", store=rig.store("A").id, kind=Failure.OTHER)
-    monkeypatch.setattr(Driver, "require_own_mount", AsyncMock(side_effect=unmarked))
+    monkeypatch.setattr(WebDav, "require_own_mount", AsyncMock(side_effect=unmarked))
     assert "a store still shows it" in (await refusal(rig) or "")
 
 
@@ -367,7 +368,7 @@ async def test_nothing_is_written_off_at_a_failing_server_until_the_store_is_acc
     await audit.sql("UPDATE stores SET marked_at = '{a/m}', unmarked = '{a/m}'")
     await rig.db.refresh_grid()
     failure = StorageError("It answered 500.", store=rig.store("A").id, kind=Failure.OTHER)
-    monkeypatch.setattr(Driver, "stat", AsyncMock(side_effect=failure))
+    monkeypatch.setattr(WebDav, "stat", AsyncMock(side_effect=failure))
     assert "may not be lost" in (await refusal(rig) or "")
     await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, rig.store("A")))
     await rig.db.refresh_grid()

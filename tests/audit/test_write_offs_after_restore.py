@@ -10,7 +10,7 @@ from kestrel.catalogue.grid import ledger
 from kestrel.daemons.auditor import judging
 from kestrel.daemons.auditor.judging import judge
 from kestrel.model.names import replica_path
-from kestrel.storage.server_markers import Roll
+from kestrel.storage.markers import Roll
 from tests.audit.test_write_offs import declare_bad, drain, refusal, rig  # noqa: F401
 
 BARE_SERVER = {"kind": "xrootd-cluster", "marker": None, "marked_at": ["a/m"], "unmarked": ["a/m"]}
@@ -132,7 +132,7 @@ async def test_a_dump_counts_only_if_every_data_server_answers(rig, audit, data,
     async def call_roll(_):
         return Roll("m", answering, [])
 
-    monkeypatch.setattr(rig.context.driver.server_markers, "call_roll", call_roll)
+    monkeypatch.setattr(rig.context.driver, "call_roll", call_roll)
     await look_through(audit, "ATU")
     await audit.submit("B", b"", hours_ago=3, name="dumps/some")
     await judge(rig.context, replace(rig.store("B"), **BARE_SERVER | {"marked_at": ["a/m", "b/m"], "unmarked": []}))

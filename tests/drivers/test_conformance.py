@@ -16,9 +16,9 @@ from kestrel.decisions.store_habits import habits_of
 from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.selftest import check_store
 from kestrel.storage.tokens import url_of
-from kestrel.storage.uploading import UploadFolders
+from kestrel.storage.webdav.selftest import check_store
+from kestrel.storage.webdav.uploading import UploadFolders
 from tests.support.standins import GO, Standins, speaking
 from tests.support.xrootd import running_xrootd
 

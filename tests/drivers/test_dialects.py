@@ -13,10 +13,10 @@ import pytest
 
 from kestrel.standin.faults import set_fault
 from kestrel.storage.driver import UNSUMMED, Facts
-from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.selftest import check_store
+from kestrel.storage.errors import CanOverwrite, Failure, StorageError
 from kestrel.storage.tokens import url_of
-from kestrel.storage.uploading import CanOverwrite, UploadFolders
+from kestrel.storage.webdav.selftest import check_store
+from kestrel.storage.webdav.uploading import UploadFolders
 from tests.support.rig import eventually
 from tests.support.standins import Issuer, Standins, speaking
 
@@ -125,7 +125,7 @@ async def test_a_copy_waits_in_the_queue_for_longer_than_it_may_stall(issuer, si
 
 
 async def test_a_copy_that_outwaits_its_token_is_put_off_as_busy(issuer, sites, path, monkeypatch):
-    monkeypatch.setattr("kestrel.storage.third_party.LONGEST_QUEUE", 0)
+    monkeypatch.setattr("kestrel.storage.webdav.third_party.LONGEST_QUEUE", 0)
     site, driver = sites["dcache"], issuer.driver(stall=6)
     set_fault(site.state, "queued")
     with pytest.raises(StorageError) as raised:
@@ -136,7 +136,7 @@ async def test_a_copy_that_outwaits_its_token_is_put_off_as_busy(issuer, sites, 
 
 
 async def test_a_copy_whose_source_hangs_does_not_outwait_its_token(issuer, sites, path, monkeypatch):
-    monkeypatch.setattr("kestrel.storage.third_party.LONGEST_QUEUE", 0)
+    monkeypatch.setattr("kestrel.storage.webdav.third_party.LONGEST_QUEUE", 0)
     source, driver = sites["plain"], issuer.driver(stall=6)
     set_fault(source.state, "hang")
     with pytest.raises(StorageError, match="while its token lasted"):

@@ -13,9 +13,9 @@ import pytest
 from kestrel.standin.dialects import Dialect
 from kestrel.standin.faults import set_fault, unanswered
 from kestrel.standin.log import read_log
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.selftest import check_store
+from kestrel.storage.webdav.driver import WebDav
+from kestrel.storage.webdav.selftest import check_store
 from tests.support.standins import Standins
 
 DATA = os.urandom(200_000)
@@ -211,7 +211,7 @@ async def test_a_checksum_that_never_comes_costs_one_request(impatient, sites, p
 
 
 async def test_an_untrusted_certificate_is_refused(issuer, sites, path):
-    driver = Driver(lambda: issuer.signer, None)
+    driver = WebDav(lambda: issuer.signer, None)
     with pytest.raises(StorageError, match="certificate"):
         await driver.stat(sites["a"].store, path)
     await driver.close()

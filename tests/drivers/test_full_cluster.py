@@ -5,9 +5,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.server_markers import new_marker
+from kestrel.storage.markers import new_marker
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.xrootd import running_xrootd_cluster
 
 pytestmark = pytest.mark.slow
@@ -46,7 +46,7 @@ async def test_one_full_server_is_passed_over_and_only_the_last_makes_the_store_
             full.add(pull.root)
             raise StorageError("No space left on device", store=store.id, kind=Failure.FULL)
 
-    monkeypatch.setattr(Driver, "_pull", pull)
+    monkeypatch.setattr(WebDav, "_pull", pull)
     with running_xrootd_cluster(tmp_path, issuer.url, issuer.identity, lookup=1) as servers:
         store = servers[0].site.store
         assert await failure_of_copy(driver, store) is not Failure.FULL
@@ -60,14 +60,14 @@ async def test_one_full_server_is_passed_over_and_only_the_last_makes_the_store_
 
 @pytest.mark.parametrize("who_says", ["the server", "the redirector"])
 async def test_a_server_without_the_marker_is_no_room(issuer, driver, tmp_path, monkeypatch, who_says):
-    monkeypatch.setattr("kestrel.storage.driver._MOST_TRIES", 2)
+    monkeypatch.setattr("kestrel.storage.webdav.driver._MOST_TRIES", 2)
     with running_xrootd_cluster(tmp_path, issuer.url, issuer.identity, lookup=1) as (marked, _):
         store = replace(marked.site.store, marker=new_marker())
         (marked.site.root / store.marker).mkdir()
-        store = replace(store, marked_at=(await driver.server_markers.call_roll(store)).shown)
+        store = replace(store, marked_at=(await driver.call_roll(store)).shown)
         if who_says == "the server":
             refusal = StorageError("No space left on device", store=store.id, kind=Failure.FULL)
-            monkeypatch.setattr(Driver, "_pull", AsyncMock(side_effect=refusal))
+            monkeypatch.setattr(WebDav, "_pull", AsyncMock(side_effect=refusal))
             assert await failure_of_copy(driver, store) is Failure.FULL
             return
         marked.stop()

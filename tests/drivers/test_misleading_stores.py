@@ -38,7 +38,7 @@ async def test_a_sample_gives_the_stores_facts_only_if_it_serves_a_byte(sites, d
 
 async def test_a_404_for_a_token_that_the_store_thinks_expired_is_no_deletion(sites, driver, monkeypatch):
     file = sites["eos"].plant("kept", DATA)
-    monkeypatch.setattr("kestrel.storage.session.clock.seconds", lambda: time.time() - 120)
+    monkeypatch.setattr("kestrel.storage.webdav.session.clock.seconds", lambda: time.time() - 120)
     with pytest.raises(StorageError, match="answers its deletion with 404"):
         await driver.delete(sites["eos"].store, "kept", time.time() - 60)
     assert file.exists()

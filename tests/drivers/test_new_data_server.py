@@ -11,7 +11,7 @@ from kestrel.launcher import unprivileged
 from kestrel.launcher.certificates import Authority
 from kestrel.model.names import replica_path
 from kestrel.storage.errors import OffMarker, StorageError
-from kestrel.storage.server_markers import new_marker
+from kestrel.storage.markers import new_marker
 from tests.support.cluster import wait_until
 from tests.support.xrootd import running_xrootd_cluster
 
@@ -40,7 +40,7 @@ def marked(sites, marker):
 
 
 async def mark_first(driver, store):
-    return await driver.server_markers.mark_first(store, await driver.server_markers.servers(store))
+    return await driver.mark_first(store, await driver.servers(store))
 
 
 async def with_one_unmarked(driver, sites):
@@ -48,7 +48,7 @@ async def with_one_unmarked(driver, sites):
     roll = await mark_first(driver, sites[0].store)
     (sites[0].root / roll.marker).rmdir()
     store = replace(sites[0].store, marker=roll.marker)
-    return replace(store, marked_at=(await driver.server_markers.call_roll(store)).shown)
+    return replace(store, marked_at=(await driver.call_roll(store)).shown)
 
 
 @pytest.mark.parametrize("sign", ["it lacks the root folder", "the others have files"])
@@ -126,7 +126,7 @@ async def test_a_marked_server_is_asked_though_the_redirector_no_longer_names_it
     for site in sites[1:]:
         shutil.rmtree(site.root)
     monkeypatch.setattr(driver.server_markers, "servers", AsyncMock(return_value=set()))
-    roll = await driver.server_markers.call_roll(store)
+    roll = await driver.call_roll(store)
     assert (len(roll.shown), len(roll.lacking)) == (1, 2)
 
 
@@ -135,7 +135,7 @@ async def test_a_server_that_answers_with_an_error_for_its_marker_lacks_it(drive
     store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown)
     (marker := sites[0].root / roll.marker).rmdir()
     marker.symlink_to(marker.name)  # It cannot be looked up, as on a failing disk.
-    roll = await driver.server_markers.call_roll(store)
+    roll = await driver.call_roll(store)
     assert (len(roll.shown), len(replace(store, unmarked=roll.lacking).lost_markers)) == (2, 1)
 
 
@@ -144,7 +144,7 @@ async def test_a_server_that_alone_denies_access_to_its_marker_lacks_it(driver, 
     store = replace(sites[0].store, marker=roll.marker, marked_at=roll.shown)
     sites[0].root.chmod(0)  # As sites guard a bare mount point.
     try:
-        roll = await driver.server_markers.call_roll(store)
+        roll = await driver.call_roll(store)
     finally:
         sites[0].root.chmod(0o755)
     assert (len(roll.shown), len(replace(store, unmarked=roll.lacking).lost_markers)) == (2, 1)

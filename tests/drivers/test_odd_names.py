@@ -6,8 +6,8 @@ from urllib.parse import quote
 import pytest
 
 from kestrel.net.client import Http
-from kestrel.storage.driver import _nodes_by_path
-from kestrel.storage.session import Answer
+from kestrel.storage.webdav.driver import _nodes_by_path
+from kestrel.storage.webdav.session import Answer
 
 
 @pytest.mark.parametrize("escaping", [False, True])

@@ -5,8 +5,8 @@ import jwt
 
 from kestrel.model.stores import Store
 from kestrel.storage.busy import Busy
-from kestrel.storage.session import Session
 from kestrel.storage.tokens import Signer, new_signing_key
+from kestrel.storage.webdav.session import Session
 
 SOURCE, NEAR, FAR = (Store(n, name, f"https://{name}.example/") for n, name in enumerate(["source", "near", "far"]))
 

@@ -8,8 +8,9 @@ import pytest
 from kestrel.standin.dialects import Dialect
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.selftest import check_store
-from kestrel.storage.tape import Locality, Recall, Tape
+from kestrel.storage.tape import Locality, Recall
+from kestrel.storage.webdav.selftest import check_store
+from kestrel.storage.webdav.tape import TapeApi
 from tests.support.standins import Standins
 
 STORES = {
@@ -32,7 +33,7 @@ def standins(tmp_path_factory, issuer):
 
 @pytest.fixture
 def tape(driver):
-    return Tape(driver)
+    return TapeApi(driver.session)
 
 
 def archived(site, path, data=b"8 bytes!"):

@@ -1,4 +1,4 @@
-"""Kestrel writes its own compact tokens, so a general JWT library checks them."""
+"""What Kestrel's tokens say."""
 
 import time
 
@@ -6,7 +6,6 @@ import jwt
 import pytest
 
 from kestrel.model.stores import Store
-from kestrel.storage import es256
 from kestrel.storage.tokens import Signer, jwks, new_signing_key
 
 STORE = Store(1, "LYON_DISK", "https://lyon.example/data/")
@@ -39,24 +38,6 @@ def test_every_token_verifies_and_never_outlives_its_time():
 )
 def test_scopes(operation, paths, scope):
     assert claims(operation, paths, time.time() + 60)["scope"] == scope
-
-
-def test_only_the_keys_own_signature_passes():
-    genuine = jwt.encode({"a": 1}, jwt.PyJWK(jwt.algorithms.ECAlgorithm.to_jwk(SIGNER._private, True)), "ES256")
-    assert es256.verified_claims(genuine, PUBLIC.key) == b'{"a":1}'
-    header, body, signature = genuine.split(".")
-    other_body = SIGNER.token(STORE, "delete", [""], 0).split(".")[1]
-    stranger = Signer(SIGNER.issuer, new_signing_key()).token(STORE, "read", [""], 0)
-    for wrong in (
-        "",
-        "..",
-        f"{header}.{body}.",
-        f"{header}.{other_body}.{signature}",
-        stranger,
-        "\u00e9.\u00e9.\u00e9",
-    ):
-        with pytest.raises(ValueError):
-            es256.verified_claims(wrong, PUBLIC.key)
 
 
 def test_the_private_key_is_neither_published_nor_printed():

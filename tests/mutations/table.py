@@ -557,7 +557,7 @@ MUTATIONS = {
         "catalogue/test_endings_and_stores.py::test_an_unverified_upload_outlasts_a_data_server_that_is_away",
     ),
     "marker-before-check": Mutation(
-        "storage/mounts.py",
+        "storage/webdav/mounts.py",
         "if not store.marker:",
         "if True:",
         "audit/test_looks.py::test_a_bare_mount_point_confirms_no_upload",
@@ -664,18 +664,18 @@ MUTATIONS = {
         "transfers/test_space_reports.py::test_a_report_that_is_dated_ahead_is_taken_once_and_shown",
     ),
     "write-once-proof": Mutation(
-        "storage/uploading.py",
+        "storage/webdav/uploading.py",
         "await prove_write_once(self._driver, store, path)",
         "pass",
         "drivers/test_dialects.py::test_an_eos_where_writers_can_overwrite_fails_and_is_readied_for_no_upload",
     ),
     "late-copy": skipping(
-        "storage/third_party.py",
+        "storage/webdav/third_party.py",
         "clock.seconds() > self.not_after",
         "transfers/test_loose_paths.py::test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its_path",
     ),
     "late-relay": skipping(
-        "storage/driver.py",
+        "storage/webdav/driver.py",
         "clock.seconds() > not_after",
         "transfers/test_loose_paths.py::test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_its_path",
     ),
@@ -698,12 +698,12 @@ MUTATIONS = {
         "drivers/test_dialects.py::test_a_redirect_without_tls_is_followed_without_the_token_and_only_for_such_kinds",
     ),
     "file-on-unmarked-server": skipping(
-        "storage/server_markers.py",
+        "storage/webdav/server_markers.py",
         "incarnation_of(path)",
         "drivers/test_new_data_server.py::test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked",
     ),
     "marker-after-first-write": Mutation(
-        "storage/server_markers.py",
+        "storage/webdav/server_markers.py",
         "if not store.marker:",
         "if True:",
         "drivers/test_new_data_server.py::test_a_cluster_of_the_last_release_gets_no_more_markers",
@@ -715,7 +715,7 @@ MUTATIONS = {
         "audit/test_write_offs.py::test_nothing_is_written_off_while_a_server_has_lost_its_marker",
     ),
     "write-to-unmarked-server": Mutation(
-        "storage/driver.py",
+        "storage/webdav/driver.py",
         "await self.server_markers.require(store, root)",
         "pass",
         "drivers/test_new_data_server.py::test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen",

@@ -20,8 +20,8 @@ from kestrel.launcher.ports import free_ports
 from kestrel.model.stores import Store
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.spec import StandinSpec, StoreSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.tokens import Signer, jwks, new_signing_key
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.warm import fork_standin
 
 GO = pytest.param("go", marks=pytest.mark.slow)  # The daily mix's stand-in, which needs a compiler.
@@ -91,7 +91,7 @@ class Issuer:
         self.signer = Signer(self.url, self.keys[-1])
 
     def driver(self, **limits):
-        return Driver(lambda: self.signer, str(self.identity.ca_file), **limits)
+        return WebDav(lambda: self.signer, str(self.identity.ca_file), **limits)
 
 
 class Standins:

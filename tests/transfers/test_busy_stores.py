@@ -8,10 +8,10 @@ from kestrel.daemons.mover import copier, recalls
 from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.busy import Busy
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import StorageError
-from kestrel.storage.tape import Tape
 from kestrel.storage.tokens import SigningKey, jwks
+from kestrel.storage.webdav.driver import WebDav
+from kestrel.storage.webdav.tape import TapeApi
 from tests.support.old_data import migrate_again
 from tests.support.standins import speaking
 from tests.transfers.test_recalls import archive
@@ -69,7 +69,7 @@ async def test_a_busy_source_is_neither_sick_nor_suspected(start):
 
 
 async def test_a_good_copy_is_kept_while_its_check_is_refused(start, calls, monkeypatch):
-    rig, checks, copy = await start(), calls(copier, "fault_of"), Driver.copy
+    rig, checks, copy = await start(), calls(copier, "fault_of"), WebDav.copy
 
     async def then_busy(driver, *arguments):
         await copy(driver, *arguments)
@@ -77,7 +77,7 @@ async def test_a_good_copy_is_kept_while_its_check_is_refused(start, calls, monk
         rig.fault("B", "busy")
 
     await rig.fill("set", "A", 1)
-    monkeypatch.setattr(Driver, "copy", then_busy)
+    monkeypatch.setattr(WebDav, "copy", then_busy)
     async with rig.running():
         rule = await rig.add_rule("set", "B")
         await rig.until_true(lambda: checks.count(False) >= 3)
@@ -92,7 +92,12 @@ async def test_failed_polls_cancel_no_recall(start, calls, monkeypatch, blindnes
     """Beyond `blindness` the files' tries fail, so that the rule tells of it. The request stands even then."""
     monkeypatch.setattr(recalls, "LONGEST_BLINDNESS", blindness)
     rig = await start(T={"tape": TapeSpec(mount_delay=0.05)})
-    stagings, polls, endings, stage = calls(Tape, "stage"), calls(Tape, "poll"), calls(Tape, "forget"), Tape.stage
+    stagings, polls, endings, stage = (
+        calls(TapeApi, "stage"),
+        calls(TapeApi, "poll"),
+        calls(TapeApi, "forget"),
+        TapeApi.stage,
+    )
 
     async def then_down(*arguments):
         request = await stage(*arguments)
@@ -100,7 +105,7 @@ async def test_failed_polls_cancel_no_recall(start, calls, monkeypatch, blindnes
             rig.fault("T", "tape-api-down")
         return request
 
-    monkeypatch.setattr(Tape, "stage", then_down)
+    monkeypatch.setattr(TapeApi, "stage", then_down)
     async with rig.running():
         await archive(rig, "set", 5)
         rule = await rig.add_rule("set", "B")
@@ -115,7 +120,7 @@ async def test_failed_polls_cancel_no_recall(start, calls, monkeypatch, blindnes
 @pytest.mark.parametrize("away", ["T", "B"])
 async def test_a_short_outage_of_either_end_cancels_no_recall(start, calls, monkeypatch, away):
     rig = await start(T={"tape": TapeSpec(mount_delay=0.05)})
-    stagings, endings, poll = calls(Tape, "stage"), calls(Tape, "forget"), Tape.poll
+    stagings, endings, poll = calls(TapeApi, "stage"), calls(TapeApi, "forget"), TapeApi.poll
     looks, still_wanted = [], recalls._Request._still_wanted
 
     async def none_yet(*arguments):
@@ -126,7 +131,7 @@ async def test_a_short_outage_of_either_end_cancels_no_recall(start, calls, monk
         looks.append(request.flow.route.obstacle)
         return await still_wanted(request)
 
-    monkeypatch.setattr(Tape, "poll", none_yet)
+    monkeypatch.setattr(TapeApi, "poll", none_yet)
     monkeypatch.setattr(recalls._Request, "_still_wanted", noted)
     monkeypatch.setattr(recalls, "LONGEST_POLL", 0.2)
     async with rig.running():
@@ -137,7 +142,7 @@ async def test_a_short_outage_of_either_end_cancels_no_recall(start, calls, monk
         await rig.until_true(lambda: rig.context.breakers.doubt(rig.store(away).id) or any(looks))
         rig.fault(away, "ok")
         assert endings == []
-        monkeypatch.setattr(Tape, "poll", poll)
+        monkeypatch.setattr(TapeApi, "poll", poll)
         await rig.until_state(rule)
     assert stagings == [True]
 
@@ -179,7 +184,7 @@ async def physics():
 async def test_a_rescue_from_tape_makes_one_request_and_ends_it(start, calls):
     rig = await start(T={"tape": TapeSpec(mount_delay=3)})
     await lose_to_deletion(rig)
-    stagings, endings = calls(Tape, "stage"), calls(Tape, "forget")
+    stagings, endings = calls(TapeApi, "stage"), calls(TapeApi, "forget")
     async with rig.running(verifier):
         await until_available(rig)
         await rig.until_true(lambda: endings)

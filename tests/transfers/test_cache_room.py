@@ -16,8 +16,8 @@ from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Obstructed
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.busy import Busy
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rule_steps import sql
 from tests.transfers.test_recalls import archive, stagings  # noqa: F401
 from tests.transfers.test_space import cache
@@ -362,7 +362,7 @@ async def test_a_copy_that_a_redirector_keeps_turning_away_has_room_made_once(st
     async with rig.running():
         await cache(rig, "old", "A", 4)
     copy = AsyncMock(side_effect=NoServerWithRoom("B is full.", store=rig.store("B").id, kind=Failure.FULL))
-    monkeypatch.setattr(Driver, "copy", copy)
+    monkeypatch.setattr(WebDav, "copy", copy)
     monkeypatch.setattr("kestrel.daemons.mover.room.STUCK_AFTER", 1)
     async with rig.running():
         await rig.add_rule("wanted", "B")

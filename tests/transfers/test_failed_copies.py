@@ -12,8 +12,8 @@ from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import transitions
 from kestrel.model.files import ReplicaState
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import eventually
 from tests.support.rule_steps import sql
 from tests.support.standins import speaking
@@ -21,7 +21,7 @@ from tests.support.standins import speaking
 
 def failing_after(rig, monkeypatch, written):
     """Each copy from A leaves these bytes, and fails. Returns the paths that were tried."""
-    copy, tried = Driver.copy, []
+    copy, tried = WebDav.copy, []
 
     async def cut_short(driver, source, source_path, destination, path, *rest):
         if source.name != "A":
@@ -31,7 +31,7 @@ def failing_after(rig, monkeypatch, written):
             rig.sites[destination.name].plant(path, written)
         raise StorageError("status code 500", store=source.id, kind=Failure.OTHER)
 
-    monkeypatch.setattr(Driver, "copy", cut_short)
+    monkeypatch.setattr(WebDav, "copy", cut_short)
     return tried
 
 
@@ -121,7 +121,7 @@ async def test_a_copy_rests_once_five_movers_have_ended_with_it(start, monkeypat
     rule = await rig.add_rule("f", "B")
     await rig.evaluate()
     with monkeypatch.context() as patch:
-        patch.setattr(Driver, "copy", deadly)
+        patch.setattr(WebDav, "copy", deadly)
         patch.setattr(transitions, "FREE_TRIES", 100)  # No reaper runs.
         for lives in range(1, 7):
             async with rig.running(mover):

@@ -11,20 +11,20 @@ from kestrel.decisions import transitions
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.runner import worker
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import eventually
 
 
 def replace_first_copy(monkeypatch, instead):
     """`instead` is given the real copy, as a function with no arguments, and the destination's path."""
-    copy = Driver.copy
+    copy = WebDav.copy
 
     async def first(driver, source, source_path, destination, path, *rest):
-        monkeypatch.setattr(Driver, "copy", copy)
+        monkeypatch.setattr(WebDav, "copy", copy)
         await instead(lambda: copy(driver, source, source_path, destination, path, *rest), path)
 
-    monkeypatch.setattr(Driver, "copy", first)
+    monkeypatch.setattr(WebDav, "copy", first)
 
 
 async def test_failure_3_a_late_clean_up_does_not_hit_the_retry(start, monkeypatch):
@@ -46,15 +46,15 @@ async def test_failure_3_a_late_clean_up_does_not_hit_the_retry(start, monkeypat
 async def test_failure_6_a_reaper_that_outlives_its_claim_hits_no_newer_copy(start, monkeypatch):
     rig = await start()
     await rig.upload("f", "A")
-    delete, entered, go_on = Driver.delete, asyncio.Event(), asyncio.Event()
+    delete, entered, go_on = WebDav.delete, asyncio.Event(), asyncio.Event()
 
     async def slow(*arguments):
-        monkeypatch.setattr(Driver, "delete", delete)
+        monkeypatch.setattr(WebDav, "delete", delete)
         entered.set()
         await go_on.wait()
         await delete(*arguments)
 
-    monkeypatch.setattr(Driver, "delete", slow)
+    monkeypatch.setattr(WebDav, "delete", slow)
     async with rig.running(evaluator, mover, reaper):
         await rig.place("f", "A")
         rule = await rig.add_rule("f", "B")
@@ -92,7 +92,7 @@ async def test_failure_7_success_without_data_makes_nothing_available(start, mon
     await rig.upload("f", "A")
     async with rig.running():
         with monkeypatch.context() as patch:
-            patch.setattr(Driver, "copy", pretend)
+            patch.setattr(WebDav, "copy", pretend)
             rule = await rig.add_rule("f", "B")
             await rig.until_state(rule, "STUCK")
             assert (await rig.file("f")).holders == (rig.store("A").id,)
@@ -111,7 +111,7 @@ async def test_failure_8_a_replica_keeps_its_row_until_its_delete_works(start, m
         rule = await rig.add_rule("f", "B")
         await rig.until_state(rule)
         with monkeypatch.context() as patch:
-            patch.setattr(Driver, "delete", refuse)
+            patch.setattr(WebDav, "delete", refuse)
             await rig.remove_rule(rule)
             await rig.until("SELECT count(*) FROM tasks WHERE job = 'reap' AND attempts > 1")
             assert await rig.value("SELECT count(*) FROM replicas WHERE state = 'deleting'") == 1

@@ -13,7 +13,7 @@ from kestrel.daemons.mover import strays
 from kestrel.decisions import transitions
 from kestrel.model.files import Replica, ReplicaState
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import did, eventually
 
 
@@ -23,7 +23,7 @@ async def test_a_copy_that_lands_after_its_path_was_cleaned_up_leaves_nothing_da
     rig = await start(B=medium)
     await rig.create("run")  # At tape, the path is in this dataset's folder.
     await rig.upload("f", "A", dataset="run")
-    copy, paused, woken = Driver.copy, asyncio.Event(), asyncio.Event()
+    copy, paused, woken = WebDav.copy, asyncio.Event(), asyncio.Event()
 
     async def first_is_late(*arguments):
         if not paused.is_set():
@@ -34,7 +34,7 @@ async def test_a_copy_that_lands_after_its_path_was_cleaned_up_leaves_nothing_da
     async def forgotten():
         return all(one.incarnation != attempt.incarnation for one in (await rig.file("f")).replicas)
 
-    monkeypatch.setattr(Driver, "copy", first_is_late)
+    monkeypatch.setattr(WebDav, "copy", first_is_late)
     async with rig.running():
         await rig.place("f", "A")
         rule = await rig.add_rule("f", "B")

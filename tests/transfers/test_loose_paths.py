@@ -15,10 +15,10 @@ from kestrel.decisions import transitions
 from kestrel.decisions.upload_copies import LEASE
 from kestrel.model.files import ReplicaState
 from kestrel.net.clock import clock
-from kestrel.storage import driver, third_party
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.session import TOKEN_LIFE
+from kestrel.storage.webdav import driver, third_party
+from kestrel.storage.webdav.driver import WebDav
+from kestrel.storage.webdav.session import TOKEN_LIFE
 from kestrel.verification import scratch
 from kestrel.verification.scratch import Scratches
 from kestrel.verification.sweeper import sweep
@@ -37,7 +37,7 @@ async def test_a_copy_that_its_store_makes_long_after_it_was_given_up_is_deleted
     monkeypatch.setattr(transitions, "STRAGGLING", timedelta(0))
     rig = await start()
     await rig.upload("f", "A")
-    copy, held = Driver.copy, []
+    copy, held = WebDav.copy, []
 
     async def first_is_held_up(self, source, source_path, store, path, *rest):
         if held:
@@ -45,7 +45,7 @@ async def test_a_copy_that_its_store_makes_long_after_it_was_given_up_is_deleted
         held.append(path)
         raise StorageError("no answer", store=None, kind=Failure.TIMEOUT)
 
-    monkeypatch.setattr(Driver, "copy", first_is_held_up)
+    monkeypatch.setattr(WebDav, "copy", first_is_held_up)
     async with rig.running():
         await rig.place("f", "A", "B")
         await rig.until("SELECT count(*) = 2 FROM replicas")
@@ -147,7 +147,7 @@ async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its
     await rig.upload("f", "A")
     await rig.add_rule("f", "B")
     await rig.evaluate()
-    copy, done = Driver.copy, asyncio.Event()
+    copy, done = WebDav.copy, asyncio.Event()
 
     async def paused(*arguments):
         await rig.db.run(give_up)
@@ -166,7 +166,7 @@ async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its
             loose_paths.watch_copy(tx, file, attempt)
             file.forget(attempt)
 
-    monkeypatch.setattr(Driver, "copy", paused)
+    monkeypatch.setattr(WebDav, "copy", paused)
     async with rig.running(mover):
         await rig.until_true(done.is_set)
     await sweep_now(rig)

@@ -46,7 +46,7 @@ class Wire:
 async def behind(wire, rig, daemon):
     context = Context(daemon.__name__.rpartition(".")[2], rig.config)
     for driver in (context.driver, context.pinger):
-        wire.carry(driver.session.http)
+        wire.carry(driver.webdav.session.http)
     running = asyncio.create_task(attend(context, daemon.main))
     try:
         yield context.worker

@@ -7,7 +7,7 @@ import pytest
 from kestrel.daemons import evaluator, mover
 from kestrel.daemons.mover import outcomes
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.tape import Tape
+from kestrel.storage.webdav.tape import TapeApi
 from tests.support.standins import speaking
 from tests.transfers.test_one_machines_view import Wire, behind
 from tests.transfers.test_recalls import archive, stagings  # noqa: F401
@@ -55,21 +55,21 @@ async def test_tape_stands_in_for_a_disk_that_fails_too_few_files_to_be_sick(sta
 async def test_a_recall_outlasts_the_breaker_of_the_disk_for_which_it_stands_in(start, stagings, monkeypatch):  # noqa: F811
     rig = await start(P=speaking("dcache"), T={"tape": TapeSpec()})
     await rig.fill("set", "P", 15)
-    poll = Tape.poll
+    poll = TapeApi.poll
 
     async def none_yet(*_):
         return {}
 
     async with rig.running():
         await rig.place("set", "P", "T")
-        monkeypatch.setattr(Tape, "poll", none_yet)
+        monkeypatch.setattr(TapeApi, "poll", none_yet)
         rig.fault("P", "dead-disks")
         rule = await rig.add_rule("set", "B")
         await rig.until_true(lambda: stagings)
         monkeypatch.setattr(outcomes, "UNTRIED_FOR", 0.5)
         await rig.until("SELECT count(*) FROM events WHERE kind = 'store.recovered'")
         await asyncio.sleep(2)
-        monkeypatch.setattr(Tape, "poll", poll)
+        monkeypatch.setattr(TapeApi, "poll", poll)
         await rig.until_state(rule)
     assert len(stagings) == 1
 

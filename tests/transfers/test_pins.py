@@ -10,9 +10,9 @@ from kestrel.daemons import mover, verifier
 from kestrel.daemons.mover import recalls
 from kestrel.decisions.scheduling import stalls
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.tape import Tape
+from kestrel.storage.webdav.driver import WebDav
+from kestrel.storage.webdav.tape import TapeApi
 from tests.support.standins import speaking
 from tests.transfers.test_recalls import archive, stagings  # noqa: F401
 from tests.transfers.test_tape_rescue import lose_to_deletion, until_available
@@ -28,13 +28,13 @@ def quick_sweeps(monkeypatch):
 
 @pytest.fixture
 def holds(monkeypatch):
-    stage, asked = Tape.stage, []
+    stage, asked = TapeApi.stage, []
 
     async def noted(tape, store, paths, hold):
         asked.append(hold)
         return await stage(tape, store, paths, hold)
 
-    monkeypatch.setattr(Tape, "stage", noted)
+    monkeypatch.setattr(TapeApi, "stage", noted)
     return asked
 
 
@@ -111,7 +111,7 @@ async def test_a_destination_that_is_down_keeps_neither_the_buffer_nor_the_turn_
 async def test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly(start, monkeypatch):
     assert recalls.FIRST_HOLD <= 300
     monkeypatch.setattr(recalls, "FIRST_HOLD", 2)
-    rig, stage, lost = await start(T=SMALL_BUFFER), Tape.stage, []
+    rig, stage, lost = await start(T=SMALL_BUFFER), TapeApi.stage, []
 
     async def losing_the_first(*arguments):
         request = await stage(*arguments)
@@ -120,7 +120,7 @@ async def test_a_request_whose_answer_was_lost_holds_the_buffer_only_briefly(sta
             raise StorageError("the connection broke", store=rig.store("T").id, kind=Failure.UNREACHABLE)
         return request
 
-    monkeypatch.setattr(Tape, "stage", losing_the_first)
+    monkeypatch.setattr(TapeApi, "stage", losing_the_first)
     async with rig.running():
         await archive(rig, "set", 8)
         await rig.place("set", "B")
@@ -176,7 +176,7 @@ async def test_a_destination_that_spoils_its_copies_leaves_its_accounts_other_re
 
 async def test_a_destination_whose_queue_is_always_long_is_waited_for_in_the_end(start, holds, monkeypatch):
     monkeypatch.setattr(stalls, "PATIENCE", 1)
-    rig, copy = await start(T={"tape": TapeSpec(mount_delay=0.01)}), Driver.copy
+    rig, copy = await start(T={"tape": TapeSpec(mount_delay=0.01)}), WebDav.copy
 
     async def queued(*arguments):
         await asyncio.sleep(3)
@@ -184,7 +184,7 @@ async def test_a_destination_whose_queue_is_always_long_is_waited_for_in_the_end
 
     async with rig.running():
         await archive(rig, "set", 20)
-        monkeypatch.setattr(Driver, "copy", queued)
+        monkeypatch.setattr(WebDav, "copy", queued)
         await rig.place("set", "B")
     assert len(holds) <= 5
 
@@ -194,7 +194,7 @@ async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recal
     monkeypatch.setattr(stalls, "PATIENCE", 1)
     monkeypatch.setattr(stalls, "SHORTEST_PAUSE", 0.2)
     quick = {"tape": TapeSpec(mount_delay=0.01)}
-    rig, copy = await start(T=quick, U=quick), Driver.copy
+    rig, copy = await start(T=quick, U=quick), WebDav.copy
 
     async def hanging(driver, source, path, *others):
         if "bad-" in path:
@@ -206,7 +206,7 @@ async def test_files_that_their_tape_store_cannot_serve_leave_others_their_recal
         await archive(rig, "bad", 30)
         await rig.fill("good", tape, 2)
         await rig.place("good", tape)
-        monkeypatch.setattr(Driver, "copy", hanging)
+        monkeypatch.setattr(WebDav, "copy", hanging)
         await rig.add_rule("bad", "B", priority=5)
         await rig.until_true(lambda: 1 in map(len, stagings[1:]))  # The first trial.
         await rig.place("good", "B")
@@ -216,7 +216,7 @@ async def test_a_long_copy_from_a_disk_does_not_hide_that_no_recalled_file_gets_
     monkeypatch.setattr(stalls, "PATIENCE", 1)
     monkeypatch.setattr("kestrel.decisions.scheduling.links.LASTING", 0)
     rig = await start(T={"tape": TapeSpec(buffer=300, mount_delay=0.01)})
-    copy, moving = Driver.copy, asyncio.Event()
+    copy, moving = WebDav.copy, asyncio.Event()
 
     async def only_the_long_one_moves(driver, source, source_path, destination, path, progress, *rest):
         if destination.name != "B":
@@ -231,7 +231,7 @@ async def test_a_long_copy_from_a_disk_does_not_hide_that_no_recalled_file_gets_
     async with rig.running():
         await archive(rig, "large", 10)
         await archive(rig, "small", 2)
-        monkeypatch.setattr(Driver, "copy", only_the_long_one_moves)
+        monkeypatch.setattr(WebDav, "copy", only_the_long_one_moves)
         await rig.add_rule("long", "B")
         await moving.wait()
         await rig.add_rule("large", "B")

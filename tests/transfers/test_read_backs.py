@@ -8,7 +8,8 @@ import pytest
 from kestrel.daemons import verifier
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.tape import Locality, Tape
+from kestrel.storage.tape import Locality
+from kestrel.storage.webdav.tape import TapeApi
 from kestrel.verification import tape
 from kestrel.verification.tape import Localities, SingleRecalls
 from kestrel.verification.upload_copies import UploadCopies
@@ -19,13 +20,13 @@ DATA = b"x" * 100
 
 @pytest.fixture
 def holds(monkeypatch):
-    stage, asked = Tape.stage, []
+    stage, asked = TapeApi.stage, []
 
     async def noted(api, store, paths, hold):
         asked.append(hold)
         return await stage(api, store, paths, hold)
 
-    monkeypatch.setattr(Tape, "stage", noted)
+    monkeypatch.setattr(TapeApi, "stage", noted)
     return asked
 
 
@@ -73,13 +74,13 @@ async def test_a_store_has_only_so_many_open(start, holds, monkeypatch):
 
 async def test_a_verifier_that_is_stopped_leaves_at_most_one_short_pin_unrecorded(start, holds, monkeypatch):
     rig, uploads = await unread_on_tape(start, 4)
-    stage, recalls = Tape.stage, SingleRecalls(rig.context)
+    stage, recalls = TapeApi.stage, SingleRecalls(rig.context)
 
     async def unanswered(*arguments):
         await stage(*arguments)
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(Tape, "stage", unanswered)
+    monkeypatch.setattr(TapeApi, "stage", unanswered)
     asking = [asyncio.create_task(ask(recalls, upload)) for upload in uploads]
     await asyncio.wait(asking, timeout=1)
     for task in asking:

@@ -3,19 +3,20 @@ import asyncio
 import pytest
 
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.tape import Locality, Tape
+from kestrel.storage.tape import Locality
+from kestrel.storage.webdav.tape import TapeApi
 from tests.support.rule_steps import add_as, new_account
 
 
 @pytest.fixture
 def stagings(monkeypatch):
-    stage, requests = Tape.stage, []
+    stage, requests = TapeApi.stage, []
 
     async def noted(tape, store, paths, *rest):
         requests.append(paths)
         return await stage(tape, store, paths, *rest)
 
-    monkeypatch.setattr(Tape, "stage", noted)
+    monkeypatch.setattr(TapeApi, "stage", noted)
     return requests
 
 

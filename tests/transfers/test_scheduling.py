@@ -3,7 +3,7 @@ from collections import Counter
 
 from kestrel.catalogue.erasure import restore
 from kestrel.daemons import evaluator, mover
-from kestrel.storage.driver import Driver
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rule_steps import add_as, new_account, sql
 
 OPEN = "SELECT count(*) FROM replicas WHERE state = 'copying'"
@@ -74,7 +74,7 @@ async def test_caps_hold_across_movers(start, monkeypatch):
     await rig.fill("set", "A", 60)
     await rig.change("A", max_outbound=6)
     await rig.change("B", max_inbound=1)
-    in_flight, most, copy = [], Counter(), Driver.copy
+    in_flight, most, copy = [], Counter(), WebDav.copy
 
     async def counted(driver, source, source_path, destination, *rest):
         in_flight.append(destination.name)
@@ -84,7 +84,7 @@ async def test_caps_hold_across_movers(start, monkeypatch):
         finally:
             in_flight.remove(destination.name)
 
-    monkeypatch.setattr(Driver, "copy", counted)
+    monkeypatch.setattr(WebDav, "copy", counted)
     async with rig.running(evaluator, mover, mover, mover):
         await rig.until("SELECT count(DISTINCT mover) = 3 FROM leases")
         await asyncio.sleep(1)  # Until each has counted the others.

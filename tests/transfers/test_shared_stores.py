@@ -11,7 +11,7 @@ from kestrel.daemons.mover import store_leases
 from kestrel.daemons.mover.reviews import Reviews
 from kestrel.decisions import balancing
 from kestrel.model.transfers import Lease, Portion
-from kestrel.storage.driver import Driver
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.scheduling import scheduler_at
 
 HELPERS = "SELECT cardinality(helpers) = $1 FROM leases JOIN stores ON id = store WHERE name = 'B'"
@@ -31,7 +31,7 @@ async def test_a_busy_store_gains_a_helper_within_its_cap_and_loses_it_when_quie
     rig = await start(B={"delay": 0.05})
     await rig.fill("set", "A", 400)
     await rig.change("B", max_inbound=4)
-    in_flight, most, drivers, copy = [], [], set(), Driver.copy
+    in_flight, most, drivers, copy = [], [], set(), WebDav.copy
 
     async def counted(driver, *rest):
         in_flight.append(driver)
@@ -42,7 +42,7 @@ async def test_a_busy_store_gains_a_helper_within_its_cap_and_loses_it_when_quie
         finally:
             in_flight.remove(driver)
 
-    monkeypatch.setattr(Driver, "copy", counted)
+    monkeypatch.setattr(WebDav, "copy", counted)
     async with rig.running(evaluator, mover, mover):
         await rig.until("SELECT count(DISTINCT mover) = 2 FROM leases")
         rules = [await rig.add_rule("set", where) for where in ("B", "B|B")]
@@ -61,7 +61,7 @@ async def test_a_copy_that_hangs_does_not_keep_a_busy_store_from_gaining_a_helpe
     rig = await start(B={"delay": 0.05})
     await rig.fill("set", "A", 400)
     await rig.change("B", max_inbound=4)
-    copy, first, may_go_on = Driver.copy, [], asyncio.Event()
+    copy, first, may_go_on = WebDav.copy, [], asyncio.Event()
 
     async def first_hangs(*arguments):
         if not first:
@@ -69,7 +69,7 @@ async def test_a_copy_that_hangs_does_not_keep_a_busy_store_from_gaining_a_helpe
             await may_go_on.wait()
         await copy(*arguments)
 
-    monkeypatch.setattr(Driver, "copy", first_hangs)
+    monkeypatch.setattr(WebDav, "copy", first_hangs)
     async with rig.running(evaluator, mover, mover):
         await rig.until("SELECT count(DISTINCT mover) = 2 FROM leases")
         rule = await rig.add_rule("set", "B")

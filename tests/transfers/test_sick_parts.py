@@ -7,8 +7,8 @@ import pytest
 
 from kestrel.daemons import mover
 from kestrel.model.settings import READ_DIRECTLY
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from tests.support import standins
 from tests.support.rig import eventually
 from tests.transfers.test_one_machines_view import LEASED, TRIPPED, behind
@@ -48,7 +48,7 @@ async def begin_at_the_collapsed_store(rig, end, size):
 @pytest.mark.parametrize("end", ["source", "destination"])
 async def test_a_rule_leaves_a_store_that_answers_and_moves_no_bytes(start, collapse_to, monkeypatch, end):
     collapse_to(0.001)
-    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "stall", 1)
+    monkeypatch.setitem(WebDav.__init__.__kwdefaults__, "stall", 1)
     rig = await start()
     async with rig.running():
         await rig.until_state(await begin_at_the_collapsed_store(rig, end, 1_000_000))
@@ -57,7 +57,7 @@ async def test_a_rule_leaves_a_store_that_answers_and_moves_no_bytes(start, coll
 
 async def test_a_destination_is_not_blamed_for_a_source_that_moves_no_bytes(start, collapse_to, monkeypatch):
     collapse_to(0.001)
-    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "stall", 0.5)
+    monkeypatch.setitem(WebDav.__init__.__kwdefaults__, "stall", 0.5)
     rig = await start()
     await rig.fill("set", "A", 1, 1_000_000)
     await rig.set(READ_DIRECTLY.key, "1kB")
@@ -115,8 +115,8 @@ async def test_a_rule_is_not_moved_for_a_source_that_fails_in_the_middle_of_a_fi
     await rig.set(READ_DIRECTLY.key, "10B")
     await rig.set("transfer.relocate_after", "1s")
     copy = AsyncMock(side_effect=StorageError("failure: Connection reset by peer", store=None, kind=Failure.OTHER))
-    monkeypatch.setattr(Driver, "copy", copy)
-    monkeypatch.setattr(Driver, "get", first_half)
+    monkeypatch.setattr(WebDav, "copy", copy)
+    monkeypatch.setattr(WebDav, "get", first_half)
     await rig.add_rule("set", "B|C")
     async with rig.running():
         while copy.await_count < 12:

@@ -11,7 +11,7 @@ from kestrel.runner.breakers import FIRST_TIMEOUT, FRESH_FOR, PING_TIMEOUT, SAVE
 from kestrel.runner.context import Context
 from kestrel.standin.dialects import DIALECTS
 from kestrel.standin.faults import unanswered
-from kestrel.storage.driver import Driver
+from kestrel.storage.webdav.driver import WebDav
 from tests.support import standins
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
@@ -72,10 +72,10 @@ async def test_a_dead_source_is_told_from_its_destination_and_another_is_used(st
 
 async def test_a_copy_that_stalls_halfway_is_made_again_from_another_source(start, monkeypatch):
     """Its source still answers pings, so only the lack of progress can end it."""
-    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "stall", 3)
+    monkeypatch.setitem(WebDav.__init__.__kwdefaults__, "stall", 3)
     rig = await start(C={"rate": 100_000})
     await rig.fill("set", "A", 1, size=300_000)
-    copy, sources = Driver.copy, []
+    copy, sources = WebDav.copy, []
 
     async def stalling_at_first(driver, source, source_path, destination, path, progress, *rest):
         def stall(done):
@@ -94,8 +94,8 @@ async def test_a_copy_that_stalls_halfway_is_made_again_from_another_source(star
 
     async with rig.running():
         await rig.place("set", "A", "B")
-        monkeypatch.setattr(Driver, "copy", stalling_at_first)
-        monkeypatch.setattr(Driver, "has_folder", answering)
+        monkeypatch.setattr(WebDav, "copy", stalling_at_first)
+        monkeypatch.setattr(WebDav, "has_folder", answering)
         await rig.place("set", "C")
         await rig.until_true(lambda: len(rig.files_at("C")) == 1)
     assert sorted(sources) == ["A", "B"]
@@ -252,8 +252,8 @@ async def test_a_store_that_stays_slow_is_used_again_in_the_end(start, short_spe
 
 
 async def test_a_long_copy_on_a_slow_link_outlasts_every_timeout_and_trips_nothing(start, short_spells, monkeypatch):
-    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "stall", 3)
-    monkeypatch.setitem(Driver.__init__.__kwdefaults__, "timeout", 3)
+    monkeypatch.setitem(WebDav.__init__.__kwdefaults__, "stall", 3)
+    monkeypatch.setitem(WebDav.__init__.__kwdefaults__, "timeout", 3)
     rig = await start(B={"rate": 10e6}, C={"rate": 20_000})
     await rig.fill("quick", "A", 30, size=1_000_000)
     await rig.fill("long", "C", 1, size=200_000)

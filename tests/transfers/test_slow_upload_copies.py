@@ -13,7 +13,7 @@ from kestrel.decisions import upload_copies
 from kestrel.model.errors import FileConsistencyMismatch
 from kestrel.model.files import DidState, ReplicaState
 from kestrel.model.tasks import Later
-from kestrel.storage.driver import Driver
+from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification import upload_copies as copying
 from tests.transfers.test_upload_copies import answered_pending, kinds, written
 from tests.transfers.test_upload_troubles import unclaimed
@@ -78,14 +78,14 @@ async def test_a_file_is_not_called_lost_while_a_later_upload_of_it_is_being_cop
 async def test_an_erased_files_upload_is_neither_copied_nor_announced(start, monkeypatch, when):
     rig = await start()
     file, replica, _ = await written(rig)
-    copy, copies = Driver.copy, []
+    copy, copies = WebDav.copy, []
 
     async def erasing(*arguments, **options):
         copies.append(await copy(*arguments, **options))
         await make_erased(rig, file)
         return copies[-1]
 
-    monkeypatch.setattr(Driver, "copy", erasing)
+    monkeypatch.setattr(WebDav, "copy", erasing)
     if when == "before":
         file = await make_erased(rig, file)
     with pytest.raises(FileConsistencyMismatch):

@@ -5,7 +5,7 @@ import pytest
 
 from kestrel.catalogue.copies import space
 from kestrel.daemons import evaluator, mover, reaper
-from kestrel.storage.driver import Driver
+from kestrel.storage.webdav.driver import WebDav
 
 
 async def test_failure_19_copies_wait_for_room_and_bytes_in_flight_count(start):
@@ -38,13 +38,13 @@ async def test_failure_5_a_cache_evicts_the_least_used_and_no_more_than_it_must(
     used = await rig.fill("used", "A", 10)
     await rig.fill("stale", "A", 30)
     await rig.fill("new", "A", 15)
-    delete = Driver.delete
+    delete = WebDav.delete
 
     async def slowly(*arguments):
         await asyncio.sleep(2)
         return await delete(*arguments)
 
-    monkeypatch.setattr(Driver, "delete", slowly)
+    monkeypatch.setattr(WebDav, "delete", slowly)
     monkeypatch.setattr(space, "USE_PRECISION", timedelta(0))
     async with rig.running(evaluator, mover, reaper, reaper, reaper):
         for name in ("used", "stale"):

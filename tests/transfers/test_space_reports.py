@@ -18,8 +18,8 @@ from kestrel.catalogue.policy import planning
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import FreeSpace, Store, StoreKind
 from kestrel.net.clock import clock
-from kestrel.storage import space
 from kestrel.storage.errors import StorageError
+from kestrel.storage.webdav import space
 from kestrel.verification.adoption import adopt
 from kestrel.verification.space import SpaceWatch
 from tests.support.rig import did
@@ -194,7 +194,7 @@ async def test_a_report_that_trickles_in_holds_up_no_other_for_long(start):
     for name, content in (("B", report(share(1000))), ("C", report(share(1, about=" " * 5_000_000)))):
         await configure(rig, name, space_report=rig.store(name).url + REPORT)
         rig.sites[name].plant(REPORT, content)
-    rig.context.driver.session.timeout = 2
+    rig.context.driver.webdav.session.timeout = 2
     async with asyncio.timeout(60):
         assert await free_after_reading(rig) == 1000
     assert "had not all arrived" in rig.store("C").report_problem

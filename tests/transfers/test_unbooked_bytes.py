@@ -8,8 +8,8 @@ import pytest
 from kestrel.catalogue.lifecycle import early_paths
 from kestrel.daemons import reaper
 from kestrel.model.errors import UnsupportedOperation
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from tests.support.rig import did, eventually
 from tests.transfers.test_loose_paths import sweep_now
 from tests.transfers.test_upload_copies import DATA, answered_pending, written
@@ -43,7 +43,7 @@ async def test_what_is_written_early_does_not_stay_if_it_is_beyond_the_quota(sta
 @pytest.mark.xfail(strict=True, raises=StorageError, reason="batch-upload-jams-nearly-full-store")
 async def test_a_pending_upload_ends_although_its_store_has_no_room_for_its_copy(start, monkeypatch):
     rig = await start()
-    monkeypatch.setattr(Driver, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
+    monkeypatch.setattr(WebDav, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
     file, replica, _ = await written(rig)
     await rig.checker.claimed(*await answered_pending(rig, file, replica), None)
 

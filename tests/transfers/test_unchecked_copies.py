@@ -11,22 +11,22 @@ from kestrel.decisions import transitions
 from kestrel.decisions.scheduling import scheduler
 from kestrel.model.files import ReplicaState
 from kestrel.runner import worker
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 
 SICK = "SELECT sickness FROM stores WHERE name = $1"
 AT_B = "SELECT array_agg(r.state::text) FROM replicas r JOIN stores s ON s.id = r.store WHERE s.name = 'B'"
 
 
 def before_first_check(monkeypatch, action):
-    stat = Driver.stat
+    stat = WebDav.stat
 
     async def first(driver, store, path, *rest):
-        monkeypatch.setattr(Driver, "stat", stat)
+        monkeypatch.setattr(WebDav, "stat", stat)
         await action(path)
         return await stat(driver, store, path, *rest)
 
-    monkeypatch.setattr(Driver, "stat", first)
+    monkeypatch.setattr(WebDav, "stat", first)
 
 
 @pytest.mark.parametrize(("landed", "copies"), [(b"physics", 1), (b"psychic", 2)])
@@ -93,14 +93,14 @@ async def test_a_copy_that_can_never_be_checked_is_made_again(start, monkeypatch
     rig = await start()
     monkeypatch.setattr(worker, "LONGEST_BACKOFF", 0.1)
     await rig.upload("f", "A")
-    stat = Driver.stat
+    stat = WebDav.stat
 
     async def never_the_first(driver, store, path, *rest):
         if path == rig.events("B")[0].path:
             raise StorageError("no answer", store=store.id, kind=Failure.TIMEOUT)
         return await stat(driver, store, path, *rest)
 
-    monkeypatch.setattr(Driver, "stat", never_the_first)
+    monkeypatch.setattr(WebDav, "stat", never_the_first)
     async with rig.running(evaluator, mover):
         await rig.place("f", "B")
     assert len(rig.events("B")) == 2

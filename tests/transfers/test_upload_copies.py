@@ -20,8 +20,8 @@ from kestrel.model.errors import FileConsistencyMismatch, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification.scratch import Scratches
 from tests.support.rig import did, eventually, only
 
@@ -130,7 +130,7 @@ async def test_other_bytes_with_the_same_adler32_are_never_listed(start, size):
 
 async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, monkeypatch):
     rig = await start()
-    monkeypatch.setattr(Driver, "copy", refuse)
+    monkeypatch.setattr(WebDav, "copy", refuse)
     file, replica, own = await written(rig)
     with pytest.raises(StorageError):
         await rig.checker.claimed(file, replica, None)
@@ -142,7 +142,7 @@ async def test_a_store_that_cannot_pull_from_itself_still_takes_uploads(start, m
 async def test_a_second_copy_is_relayed_without_counting_on_the_failed_try(start, monkeypatch):
     rig = await start()
     await rig.upload("f", "B", DATA)
-    monkeypatch.setattr(Driver, "copy", refuse)
+    monkeypatch.setattr(WebDav, "copy", refuse)
     file, replica, _ = await written(rig)
     after = await rig.checker.claimed(file, replica, None)
     [copy] = after.verified(replica.store)
@@ -173,7 +173,7 @@ async def test_a_garbled_read_does_not_end_a_pending_upload(start):
         yield bytes(len(DATA))
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(FileConsistencyMismatch):
-        patch.setattr(Driver, "get", garbled)
+        patch.setattr(WebDav, "get", garbled)
         await rig.checker.claimed(file, replica, None)
     assert (await rig.file("f")).lost
     async with rig.running(verifier):
@@ -183,7 +183,7 @@ async def test_a_garbled_read_does_not_end_a_pending_upload(start):
 @pytest.mark.parametrize("whole", [True, False])
 async def test_a_pending_upload_that_is_missing_is_lost_if_it_was_once_whole(start, monkeypatch, whole):
     rig = await start()
-    monkeypatch.setattr(Driver, "copy", refuse)
+    monkeypatch.setattr(WebDav, "copy", refuse)
     file, replica, own = await written(rig)
     if whole:
         with pytest.raises(StorageError):

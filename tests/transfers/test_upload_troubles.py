@@ -22,9 +22,9 @@ from kestrel.model.errors import FileConsistencyMismatch, ServiceUnavailable, Un
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import STUCK_AFTER, Later
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
+from kestrel.storage.webdav.driver import WebDav
 from kestrel.verification import scratch
 from kestrel.verification import upload_copies as copying
 from kestrel.verification.md5s import Md5s
@@ -101,7 +101,7 @@ async def test_a_pending_upload_that_a_power_cut_takes_is_a_lost_file(start, mon
     file, replica, own = await written(rig)
     if left is None:
         monkeypatch.setattr(Md5s, "fault", refuse)
-    monkeypatch.setattr(Driver, "copy", refuse)
+    monkeypatch.setattr(WebDav, "copy", refuse)
     with pytest.raises(StorageError):
         await rig.checker.claimed(file, replica, None)
     await answered_pending(rig, file, replica)
@@ -167,8 +167,8 @@ async def test_an_upload_that_its_store_can_never_copy_ends_and_keeps_its_bytes(
     file, replica, own = await written(rig)
     await answered_pending(rig, file, replica)
     with monkeypatch.context() as patch:
-        patch.setattr(Driver, "copy", refuse)
-        patch.setattr(Driver, "put", refuse)
+        patch.setattr(WebDav, "copy", refuse)
+        patch.setattr(WebDav, "put", refuse)
         with pytest.raises(StorageError):
             await unclaimed(rig, file, attempts=STUCK_AFTER)
         await rig.set("verify.patience", "1s")
@@ -182,7 +182,7 @@ async def test_an_upload_that_its_store_can_never_copy_ends_and_keeps_its_bytes(
 @pytest.mark.parametrize("pending", [False, True])
 async def test_an_upload_with_no_room_for_its_copy_fails_and_goes_unless_it_is_pending(start, monkeypatch, pending):
     rig = await start()
-    monkeypatch.setattr(Driver, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
+    monkeypatch.setattr(WebDav, "copy", AsyncMock(side_effect=StorageError("No space", store=1, kind=Failure.FULL)))
     file, replica, own = await written(rig)
     if pending:
         with pytest.raises(StorageError):

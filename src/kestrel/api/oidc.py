@@ -9,6 +9,7 @@ from kestrel.catalogue.people import access
 from kestrel.model.accounts import oidc_identity
 from kestrel.model.errors import CannotAuthenticate, ServiceUnavailable
 from kestrel.model.settings import OIDC_AUDIENCE, OIDC_ISSUER, OIDC_SCOPE
+from kestrel.net.client import Http
 from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.storage.issuer_keys import IssuerKeys, IssuerUnreachable
@@ -23,7 +24,7 @@ ANY_AUDIENCE = "https://wlcg.cern.ch/jwt/v1/any"  # People hand such tokens to s
 class Issuer:
     def __init__(self, context: Context) -> None:
         self._db = context.db
-        self._http = context.driver.session.http
+        self._http = Http(context.config.ca_file)
         self._withdrawals = 0
         self._keys = IssuerKeys("", self._http, self._note_withdrawal)
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from datetime import timedelta
 from typing import NamedTuple
 
-from kestrel.model.stores import Store, StoreKind
+from kestrel.model.stores import Seal, Store, StoreKind
 
 
 class Habits(NamedTuple):
@@ -30,11 +30,17 @@ class Habits(NamedTuple):
     queues_copies: bool = False
     # A request to its tape API looks up each file, so it is slow to answer and must not be polled often.
     slow_tape_api: bool = True
+    # A writer loses its hold on a file that is renamed. At EOS it keeps a permit for the file's id.
+    move_shuts_out: bool = True
+    # A rename needs `storage.modify`. Such a store heeds `Overwrite: F`, which XRootD does not.
+    moves_by_modifying: bool = False
 
 
 _HABITS: dict[StoreKind | None, Habits] = defaultdict(
     Habits,
     {
+        None: Habits(move_shuts_out=False),
+        StoreKind.OTHER: Habits(move_shuts_out=False),
         StoreKind.STANDIN: Habits(slow_tape_api=False),
         StoreKind.XROOTD_CLUSTER: Habits(redirects_uploads=True, needs_short_tokens=True),
         StoreKind.DCACHE: Habits(keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True),
@@ -45,12 +51,15 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
             redirects_uploads=True,
             needs_short_tokens=True,
             plain_data_servers=True,
+            move_shuts_out=False,
+            moves_by_modifying=True,
         ),
         StoreKind.STORM: Habits(
             needs_rsa=True,
             token_parameter="access_token=",
             keeps_keys=timedelta(hours=1),
             sums_when_written=True,
+            moves_by_modifying=True,
             queues_copies=True,
         ),
     },
@@ -59,3 +68,18 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
 
 def habits_of(store: Store) -> Habits:
     return _HABITS[store.kind]
+
+
+def is_redirector(store: Store) -> bool:
+    return store.kind is StoreKind.XROOTD_CLUSTER
+
+
+def seal_of(store: Store) -> Seal:
+    """How an upload is put out of its writer's reach there. No store moves before it has passed the test for that."""
+    wanted = store.seal or (Seal.MOVE if habits_of(store).move_shuts_out and not store.tape else Seal.COPY)
+    return wanted if store.moves_safely else Seal.COPY
+
+
+def needs_preparing(store: Store) -> bool:
+    habits = habits_of(store)
+    return habits.needs_upload_folder or habits.writes_by_modifying

@@ -161,7 +161,7 @@ class _Recovery:
 
     async def _name(self, store: Store, path: str) -> tuple[Did, int, int, str] | None:
         try:
-            async with self._context.driver.mounts.shown(store):
+            async with self._context.driver.mounted(store):
                 facts = await self._context.driver.facts_of_stranger(store, path)
         except StorageError as error:
             self.result.failed[f"{path} at {store.name}"] = str(error)

@@ -19,6 +19,13 @@ class StoreKind(StrEnum):
     OTHER = "other"
 
 
+class Seal(StrEnum):
+    """How an upload gets to a path for which its client has no token."""
+
+    MOVE = "move"
+    COPY = "copy"
+
+
 NO_REPORT = "none"  # As a store's `space_report`.
 
 
@@ -76,6 +83,9 @@ class Store:
     kind: StoreKind | None = None  # None if it was never stated.
     token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
     failed_test: str | None = None  # What its last `kestrel store test` found wrong.
+    seal: Seal | None = None  # The operator's choice. See `decisions.store_habits.seal_of`.
+    moves_safely: bool = False  # It has passed the test of sealing by a move.
+    fresh_sums: bool = False  # It reads the file for each checksum that it gives.
 
     def __post_init__(self) -> None:
         """The catalogue gives plain lists and text."""
@@ -84,6 +94,7 @@ class Store:
         object.__setattr__(self, "unmarked", tuple(self.unmarked))
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
+        object.__setattr__(self, "seal", self.seal and Seal(self.seal))
 
     @property
     def site(self) -> str:

@@ -19,11 +19,11 @@ from kestrel.catalogue.queues import health, workers
 from kestrel.catalogue.queues.health import Direction
 from kestrel.decisions.breakers import LONGEST_PROBATION, probation
 from kestrel.decisions.sightings import Sighting
+from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
 from kestrel.runner.batcher import Batcher
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.redirectors import is_redirector
 
 if TYPE_CHECKING:
     from kestrel.runner.context import Context

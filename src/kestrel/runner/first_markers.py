@@ -8,8 +8,8 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.grid import stores
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
+from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.server_markers import ServerMarkers
 
 
 class FirstMarkers:
@@ -18,26 +18,26 @@ class FirstMarkers:
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._failures: dict[int, StorageError] = {}
 
-    async def __call__(self, markers: ServerMarkers, store: Store) -> Store:
+    async def __call__(self, driver: Driver, store: Store) -> Store:
         """The store, with servers on record if it is open for writing. Those who wait for a try share its failure."""
         earlier = self._failures.get(store.id)
         async with self._turns[store.id]:
             if (failure := self._failures.get(store.id)) and failure is not earlier:
                 raise StorageError(str(failure), store=store.id, kind=failure.kind)
             try:
-                return await self._mark(markers, store)
+                return await self._mark(driver, store)
             except ServiceUnavailable as error:
                 self._failures[store.id] = StorageError(error.message, store=store.id, kind=Failure.BUSY)
             except StorageError as error:
                 self._failures[store.id] = error
             raise self._failures[store.id]
 
-    async def _mark(self, markers: ServerMarkers, store: Store) -> Store:
+    async def _mark(self, driver: Driver, store: Store) -> Store:
         if self._is_due(store):
-            roots = await markers.servers(store := self._latest(store))
+            roots = await driver.servers(store := self._latest(store))
             await self._db.refresh_grid()  # That took seconds, and another process may have come first.
             if self._is_due(store):
-                roll = await markers.mark_first(store, roots)
+                roll = await driver.mark_first(store, roots)
                 await self._db.run(partial(stores.note_servers, store=store, **roll._asdict()))
                 await self._db.refresh_grid()
         if self._is_due(store):

@@ -8,7 +8,6 @@ import jwt
 import msgspec
 
 from kestrel.net.client import Http
-from kestrel.storage import es256
 from kestrel.storage.issuer_keys import IssuerKeys
 
 _REMEMBERED = 20_000
@@ -42,10 +41,6 @@ class Grant(NamedTuple):
             raise Denied(f"the token lacks storage.{rights[0]} for this path")
 
 
-class _Header(msgspec.Struct):
-    kid: str
-
-
 class _Claims(msgspec.Struct):
     iss: str
     sub: str
@@ -77,11 +72,8 @@ class Access:
         if not token:
             raise BadToken("no token")
         try:
-            key = await self._keys.key(msgspec.json.decode(es256.unverified_header(token), type=_Header).kid)
-            if key.key_type == "RSA" or self._rsa_only:
-                signed = jwt.api_jws.decode(token, key, ["RS256"])
-            else:
-                signed = es256.verified_claims(token, key.key)
+            key = await self._keys.key(jwt.get_unverified_header(token).get("kid"))
+            signed = jwt.api_jws.decode(token, key, ["RS256"] if self._rsa_only else ["ES256", "RS256"])
             claims = msgspec.json.decode(signed, type=_Claims)
         except (jwt.PyJWTError, ValueError, msgspec.DecodeError) as error:
             raise BadToken(f"the token is invalid: {error}") from None

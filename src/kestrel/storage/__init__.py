@@ -1,1 +1,1 @@
-"""How Kestrel talks to stores: WebDAV, third-party copy, tape and tokens."""
+"""How Kestrel talks to stores: the driver's interface, the drivers, and tokens."""

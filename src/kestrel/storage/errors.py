@@ -31,6 +31,14 @@ class OffMarker(StorageError):
     """The file was found, but not beside the marker. That is no sign of a loss, however long it lasts."""
 
 
+class StillOpen(StorageError):
+    """The file is being written. Its kind is BUSY, since that is no fault of the store."""
+
+
+class CanOverwrite(StorageError):
+    """An uploader's token can do more there than make its own file."""
+
+
 class NoServerWithRoom(StorageError):
     """A redirector's word that its cluster is full. It hears of room that is made there only minutes later."""
 

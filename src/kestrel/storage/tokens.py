@@ -9,7 +9,6 @@ from typing import Any, Literal
 from urllib.parse import quote, urlsplit
 
 import jwt
-import msgspec
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from jwt.algorithms import ECAlgorithm, RSAAlgorithm
@@ -17,7 +16,6 @@ from jwt.algorithms import ECAlgorithm, RSAAlgorithm
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
-from kestrel.storage import es256
 
 Operation = Literal["read", "create", "delete", "stage"]
 
@@ -83,8 +81,7 @@ class Signer:
     def __init__(self, issuer: str, key: SigningKey) -> None:
         self.issuer = issuer
         self.key = key
-        self._private = _load(key)
-        self._header = msgspec.json.encode({"alg": "ES256", "typ": "JWT", "kid": key.id})
+        self._private = jwt.PyJWK(ECAlgorithm.to_jwk(_load(key), as_dict=True), "ES256")
 
     @cached_property
     def _rsa(self) -> jwt.PyJWK:
@@ -112,7 +109,7 @@ class Signer:
         }
         if habits.needs_rsa:
             return jwt.encode(claims, self._rsa, "RS256", {"kid": self.key.rsa_id})
-        return es256.sign(self._header, msgspec.json.encode(claims), self._private)
+        return jwt.encode(claims, self._private, "ES256", {"kid": self.key.id})
 
     def signed_url(self, store: Store, operation: Operation, path: str, expires: float) -> str:
         """For a client, so it opens that path alone, even at a store that then refuses it."""

@@ -96,7 +96,7 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
         return InvalidObject(f"{path[:300]!r} is not a plain path under the root of {store.name}, outside dumps/.")
     ask = context.driver.stat if store.tape or trust_in(store).asks_its_disks else context.driver.sample
     try:
-        async with context.driver.mounts.shown(store):
+        async with context.driver.mounted(store):
             facts = await ask(store, path, upload.bytes)
         if facts:
             await context.driver.require_own_mount(store, path)

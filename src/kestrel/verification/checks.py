@@ -13,7 +13,7 @@ MISSING = "the store does not have it"
 async def fault_of(context: Context, file: File, replica: Replica, *, read: bool = False) -> str | None:
     """What is wrong with the replica, or None. Stores cache checksums, so only `read` finds rot."""
     driver, store, path = context.driver, context.db.grid.stores[replica.store], file.path(replica)
-    async with driver.mounts.shown(store):
+    async with driver.mounted(store):
         facts = await (driver.read_facts(store, path) if read else driver.stat(store, path, file.bytes))
     if not (fault := fault_in(file, facts)):
         await driver.require_own_mount(store, path)
@@ -23,7 +23,7 @@ async def fault_of(context: Context, file: File, replica: Replica, *, read: bool
 async def facts_of(context: Context, file: File, replica: Replica, *, from_disk: bool) -> Facts | None:
     """The store's word. With `from_disk` it must also serve a byte, which a name database alone cannot do."""
     ask = context.driver.sample if from_disk else context.driver.stat
-    async with context.driver.mounts.shown(store := context.db.grid.stores[replica.store]):
+    async with context.driver.mounted(store := context.db.grid.stores[replica.store]):
         facts = await ask(store, file.path(replica), file.bytes)
     if facts:
         await context.driver.require_own_mount(store, file.path(replica))

@@ -7,13 +7,13 @@ from collections.abc import Iterable
 from functools import partial
 
 from kestrel.catalogue.grid import stores
+from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.files import DISCARDED, File, Replica
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.storage.redirectors import is_redirector
-from kestrel.storage.server_markers import new_marker
+from kestrel.storage.markers import new_marker
 from kestrel.verification.overlaps import ends_with, one_copy
 
 log = logging.getLogger(__name__)
@@ -55,11 +55,11 @@ class RollCall:
         context, rest = self._context, ROLL_EVERY
         try:
             if store.marked_at:
-                roll = await context.driver.server_markers.call_roll(store)
+                roll = await context.driver.call_roll(store)
                 if not set(roll.shown) <= set(store.marked_at) or tuple(roll.lacking) != store.unmarked:
                     await context.db.run(partial(stores.note_servers, store=store, **roll._asdict()))
             else:
-                await context.first_markers(context.driver.server_markers, store)
+                await context.first_markers(context.driver, store)
         except StorageError as error:
             log.info("%s does not show its marker on its data servers: %s", store.name, error)
             rest = ROLL_EVERY if store.marked_at else FIRST_RETRY

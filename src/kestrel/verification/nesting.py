@@ -4,9 +4,9 @@ import re
 from collections import deque
 
 from kestrel.catalogue.people import scopes
+from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.redirectors import is_redirector
 from kestrel.verification.overlaps import Survey
 
 # What one search of a store may cost, in listings. A site's own tree can have millions of folders.

@@ -9,7 +9,6 @@ from kestrel.catalogue.grid.space_reports import Reading
 from kestrel.model.settings import SPACE_EVERY
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
-from kestrel.storage import space
 from kestrel.storage.errors import StorageError
 
 
@@ -23,7 +22,7 @@ class SpaceWatch:
 
     async def step(self) -> None:
         grid, began = self._context.db.grid, time.monotonic()
-        reporting = [store for store in grid.stores.values() if store.url and space.has_report(store)]
+        reporting = [store for store in grid.stores.values() if store.url and self._context.driver.reports_space(store)]
         sources: set[object] = {(store.id, store.report_source) for store in reporting}
         if reporting and (not sources <= self._asked or began - self._asked_at >= grid[SPACE_EVERY].total_seconds()):
             readings = await asyncio.gather(*map(self._read, reporting))
@@ -35,6 +34,6 @@ class SpaceWatch:
 
     async def _read(self, store: Store) -> Reading:
         try:
-            return Reading(store, await space.free_space(self._context.driver.session, store))
+            return Reading(store, await self._context.driver.free_space(store))
         except StorageError as error:
             return Reading(store, None, str(error))

@@ -30,7 +30,7 @@ async def sweep(context: Context) -> bool:
 
 
 async def _look(driver: Driver, store: Store, path: str) -> Node | None:
-    async with driver.mounts.shown(store):
+    async with driver.mounted(store):
         return await driver.describe(store, path)
 
 

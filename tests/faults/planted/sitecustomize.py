@@ -87,7 +87,7 @@ def silent_status():
 
 def no_marker():
     """A store's word is taken although it does not show its marker."""
-    from kestrel.storage import mounts
+    from kestrel.storage.webdav import mounts
 
     mounts.Mounts.shown = lambda *_: nullcontext()
 

@@ -79,7 +79,7 @@ class Cleaner:
 
     async def _look_again(self, file: DarkFile) -> Sighting:
         """The mount may have come back only just now."""
-        async with self._driver.mounts.shown(self._store):
+        async with self._driver.mounted(self._store):
             return await self._look_at(file)
 
     async def _twins(self, sightings: list[Sighting]) -> dict[str, set[str]]:
@@ -93,7 +93,7 @@ class Cleaner:
         return sighting._replace(apart_from=frozenset(apart))
 
     async def _sum(self, sighting: Sighting) -> Sighting:
-        async with self._driver.mounts.shown(self._store):
+        async with self._driver.mounted(self._store):
             facts = await self._driver.stat(self._store, sighting.file.path, sighting.bytes or 0)
         return sighting._replace(bytes=facts.bytes, adler32=facts.adler32) if facts else Sighting(sighting.file)
 

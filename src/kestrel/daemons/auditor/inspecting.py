@@ -76,7 +76,7 @@ async def _prefix_of(context: Context, store: Store, dump: Dump, lines: list[str
 async def _is_file(context: Context, store: Store, path: str) -> bool:
     """A store that is otherwise well refuses a path only if it can have no such file."""
     try:
-        async with context.driver.mounts.shown(store):
+        async with context.driver.mounted(store):
             node = await context.driver.describe(store, path)
     except StorageError as error:
         if error.kind not in (Failure.OTHER, Failure.DENIED):

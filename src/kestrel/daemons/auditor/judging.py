@@ -23,6 +23,7 @@ from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.daemons.auditor.refusing import refusing_if_unfit
 from kestrel.daemons.auditor.scratch import scratch_folder
+from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.audit import Dump, DumpState, is_data_path
 from kestrel.model.errors import InvalidObject, NotFound
 from kestrel.model.files import ReplicaState
@@ -30,7 +31,6 @@ from kestrel.model.stores import Store
 from kestrel.model.tasks import Job, Urgency
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.storage.redirectors import is_redirector
 from kestrel.verification.checks import fault_of
 
 T = TypeVar("T")
@@ -83,12 +83,12 @@ class Judgement:
         """After a restore, write-offs rest on dumps, and one of a store without its mount lacks what lies there."""
         driver, store = self._context.driver, self._store
         with suppress(StorageError, TimeoutError):
-            async with asyncio.timeout(MARKER_TIMEOUT), driver.mounts.shown(store):
+            async with asyncio.timeout(MARKER_TIMEOUT), driver.mounted(store):
                 if store.lost_markers:
                     return False
                 if not (is_redirector(store) and store.marked_at):
                     return True
-                return set(store.marked_at) <= set((await driver.server_markers.call_roll(store)).shown)
+                return set(store.marked_at) <= set((await driver.call_roll(store)).shown)
         return False
 
     async def _read_dump(self, file: Path) -> tuple[str, list[str]]:

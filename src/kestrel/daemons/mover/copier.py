@@ -23,9 +23,8 @@ from kestrel.net.clock import clock
 from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
+from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
-from kestrel.storage.session import SharedToken
-from kestrel.storage.third_party import token_ahead
 from kestrel.verification.checks import MISSING, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
@@ -109,7 +108,7 @@ class Copier:
         has_slot = self._scheduler.prepared(copy, file.bytes, file.holders, time.monotonic())
         lane, stores = copy.lane, self._context.db.grid.stores
         source = file.at(lane.source, ReplicaState.AVAILABLE)[0]
-        token = token_ahead(self._context.driver.session, stores[lane.source], file.path(source), stores[lane.store])
+        token = self._context.driver.permit_ahead(stores[lane.source], file.path(source), stores[lane.store])
         if has_slot:
             await asyncio.sleep(0)  # So that the others of its batch can join its token.
         else:
@@ -171,7 +170,7 @@ class Copier:
         if mishap.side is None or store is None or store.down:  # One that we stopped may still be written.
             return Ending.FAILED
         try:
-            async with asyncio.timeout(LOOK_FOR), self._context.driver.mounts.shown(store):
+            async with asyncio.timeout(LOOK_FOR), self._context.driver.mounted(store):
                 node = await self._context.driver.describe(store, file.path(replica))
         except (StorageError, TimeoutError):
             return Ending.FAILED
@@ -183,7 +182,7 @@ class Copier:
         self._outcomes.failed(copy.lane, copy.file, mishap)
 
     async def _pull(
-        self, copy: Copy, file: File, source: Replica, replica: Replica, token: SharedToken | None
+        self, copy: Copy, file: File, source: Replica, replica: Replica, token: Permit | None
     ) -> Mishap | None:
         """Only our own check decides: a copy that is reported as failed may have landed, and the reverse."""
         stores = self._context.db.grid.stores

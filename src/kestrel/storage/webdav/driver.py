@@ -4,54 +4,43 @@ import re
 import secrets
 import zlib
 from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable
-from contextlib import suppress
-from dataclasses import replace
+from contextlib import AbstractAsyncContextManager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
 from math import inf
-from typing import NamedTuple
+from typing import Literal
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.store_habits import habits_of, is_redirector
 from kestrel.decisions.store_kinds import trust_in
-from kestrel.model.stores import Store, StoreKind
+from kestrel.model.stores import FreeSpace, Seal, Store
 from kestrel.net.clock import clock
 from kestrel.storage.busy import PATIENCE, Busy
+from kestrel.storage.driver import UNSUMMED, Check, Checked, Driver, Entry, Facts, Node, Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, StorageError, failure_of
-from kestrel.storage.mounts import Mounts
-from kestrel.storage.redirectors import Redirectors, is_redirector
-from kestrel.storage.server_markers import ServerMarkers
-from kestrel.storage.session import Answer, Session, SharedToken, refusal
-from kestrel.storage.third_party import Pull
+from kestrel.storage.markers import Roll
 from kestrel.storage.tokens import Signer, url_of
+from kestrel.storage.webdav import sealing, space
+from kestrel.storage.webdav.mounts import Mounts
+from kestrel.storage.webdav.redirectors import Redirectors, at_server
+from kestrel.storage.webdav.selftest import check_store
+from kestrel.storage.webdav.server_markers import ServerMarkers
+from kestrel.storage.webdav.session import Answer, Session, refusal
+from kestrel.storage.webdav.tape import TapeApi
+from kestrel.storage.webdav.third_party import Pull, token_ahead
+from kestrel.storage.webdav.uploading import UploadFolders
 
 _ADLER32 = re.compile(r"\badler32=([0-9a-f]{1,8})\b", re.IGNORECASE)
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")  # XRootD lists the raw bytes of a name.
 _NO_PARENT = (400, 404, 409)
-UNSUMMED = -1  # In place of the checksum of a file that has the wrong size, and whose write has not ended well.
 _MOST_TRIES = 8  # At finding a data server that shows its marker, if the redirector has named no other.
 _SUMMING_RATE = 20e6  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
 
 
-class Facts(NamedTuple):
-    bytes: int
-    adler32: int
-
-
-class Entry(NamedTuple):
-    name: str
-    bytes: int | None  # None for a folder.
-
-
-class Node(NamedTuple):
-    bytes: int | None  # None for a folder.
-    modified: datetime | None
-
-
-class Driver:
-    """Paths are relative to the store's URL. Every failure is a StorageError.
+class WebDav:
+    """A `storage.driver.Driver`.
 
     A short request fails after `timeout` seconds, and a copy or download after `stall` seconds without progress.
     One that a store refuses as too many is repeated for `busy` seconds.
@@ -66,7 +55,7 @@ class Driver:
         timeout: float = 10,
         stall: float = 30,
         busy: float = PATIENCE,
-        first_markers: Callable[[ServerMarkers, Store], Awaitable[Store]] | None = None,
+        first_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
     ) -> None:
         self.session = Session(signer, ca_file, timeout, Busy(busy))
         self._stall = stall
@@ -74,6 +63,8 @@ class Driver:
         self.server_markers = ServerMarkers(self.session, self._redirectors, self._names_at)
         self._first_markers = first_markers
         self.mounts = Mounts(self.session, self.require_mount)
+        self._tape = TapeApi(self.session)
+        self._upload_folders = UploadFolders(self)
 
     async def close(self) -> None:
         self._redirectors.close()
@@ -81,7 +72,6 @@ class Driver:
         await self.session.http.close()
 
     async def stat(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
-        """What the store says of a file, perhaps from its cache. A large `expected_bytes` gives it longer to answer."""
         url = url_of(store, path)
         headers = {"Authorization": self.session.store_wide(store, "read"), "Want-Digest": "adler32"}
         answer = await self.session.call(store, "HEAD", url, headers, patience=(expected_bytes or 0) / _SUMMING_RATE)
@@ -126,7 +116,6 @@ class Driver:
         return facts
 
     async def read_facts(self, store: Store, path: str) -> Facts | None:
-        """What the bytes themselves say."""
         size, adler32 = 0, 1
         try:
             async for chunk in self.get(store, path):
@@ -137,6 +126,9 @@ class Driver:
             raise
         return Facts(size, adler32)
 
+    def permit_ahead(self, source: Store, path: str, destination: Store) -> Permit | None:
+        return token_ahead(self.session, source, path, destination)
+
     async def copy(
         self,
         source: Store,
@@ -144,7 +136,7 @@ class Driver:
         destination: Store,
         path: str,
         progress: Callable[[int], None] | None = None,
-        token: SharedToken | None = None,
+        token: Permit | None = None,
         not_after: float | None = None,
     ) -> None:
         """Never overwrites. Success is only a hint, and a failed or cancelled copy may leave a partial file."""
@@ -164,7 +156,7 @@ class Driver:
     async def _server_for_new_file(self, store: Store) -> str:
         """The store's root at a data server that has just shown its marker. A redirector names the others too."""
         if self._first_markers and not store.marked_at:
-            store = await self._first_markers(self.server_markers, store)
+            store = await self._first_markers(self, store)
         tries = _MOST_TRIES
         while True:
             root = await self._redirectors.server_for_new_file(store)
@@ -204,10 +196,6 @@ class Driver:
             raise pull.refused(refused)
 
     async def delete(self, store: Store, path: str, expires: float) -> bool:
-        """Whether the file is surely gone. False if it was not found at a store where that proves nothing.
-
-        No request is sent after `expires`. The store refuses one that arrives later, or after its kind's overrun.
-        """
         if not path or any(part in ("", ".", "..") for part in path.split("/")):
             raise StorageError(
                 f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
@@ -240,7 +228,6 @@ class Driver:
         return answer.status not in (404, 405, 501)
 
     async def empty_folder(self, store: Store, path: str, expires: float) -> None:
-        """Deletes all that is beneath it."""
         folders = [path]
         for folder in folders:
             for entry in await self.list_folder(store, folder) or ():
@@ -261,7 +248,6 @@ class Driver:
         return answer.status != 404
 
     def get(self, store: Store, path: str) -> AsyncGenerator[bytes]:
-        """The file's bytes as they arrive. A body that is cut short raises; it never just ends."""
         return self.session.download(store, url_of(store, path), self._stall)
 
     async def put(
@@ -282,7 +268,6 @@ class Driver:
             raise error
 
     async def make_folder(self, store: Store, path: str, root: str = "") -> None:
-        """Makes the parents too. A folder that exists is fine."""
         if not (path := path.strip("/")):
             return
         refused = await self._try_folder(store, path, root)
@@ -299,17 +284,52 @@ class Driver:
         made = answer.status in (200, 201, 405) or (answer.status == 403 and await self.has_folder(store, path))
         return None if made else answer
 
-    async def place_for_upload(self, store: Store) -> Store:
-        """The store, or behind a redirector one of its data servers, whose URL is then also the token's audience.
+    def sign(
+        self, store: Store, operation: Literal["read", "create"], path: str, expires: float, server: str = ""
+    ) -> str:
+        return self.session.signer().signed_url(at_server(store, server), operation, path, expires)
 
-        A server guards only its own files. With a token that the others take, a second file could get the same name.
-        """
-        if not is_redirector(store):
-            return store
-        return replace(store, url=await self._server_for_new_file(store), kind=StoreKind.XROOTD)
+    async def server_for_upload(self, store: Store) -> str:
+        return await self._server_for_new_file(store) if is_redirector(store) else ""
+
+    async def place_for_upload(self, store: Store) -> Store:
+        return at_server(store, await self.server_for_upload(store))
+
+    async def prepare_upload(self, store: Store, path: str) -> None:
+        await self._upload_folders.prepare(store, path)
+
+    async def seal(
+        self,
+        store: Store,
+        path: str,
+        final: str,
+        how: Seal,
+        server: str = "",
+        not_after: float | None = None,
+        *,
+        relay: int | None = None,
+    ) -> None:
+        place = at_server(store, server)
+        if how is Seal.COPY and relay is not None:
+            return await self.put(place, final, relay, lambda: self.get(place, path), not_after or inf)
+        if how is Seal.COPY:
+            return await self.copy(place, path, place, final, None, None, not_after)
+        status, folder = await sealing.move(self.session, place, path, final, not_after), final.rpartition("/")[0]
+        if status >= 300 and folder != path.rpartition("/")[0]:  # Stores differ in how they say that it is missing.
+            await self.make_folder(place, folder)
+            await sealing.move(self.session, place, path, final, not_after)
+
+    async def check(
+        self, store: Store, path: str, size: int, server: str = "", *, whole: bool = False, md5: bool = False
+    ) -> Checked | None:
+        place = at_server(store, server)
+        async with self.mounted(place):
+            checked = await sealing.check(self, place, path, size, whole=whole, md5=md5)
+        if checked:
+            await self.require_own_mount(place, path)
+        return checked
 
     async def require_own_mount(self, store: Store, path: str) -> None:
-        """Call it after a file has passed a check. Behind a redirector, the marker may have shown at another server."""
         if is_redirector(store) and store.marked_at:
             await self.server_markers.require_beneath(store, path)
 
@@ -321,21 +341,42 @@ class Driver:
         return node is not None and node.bytes is None
 
     async def has_marker(self, store: Store) -> bool:
-        """Or its root, if it has none."""
         asked = self.has_folder(store, store.marker or "")
         return await (self.server_markers.shown(store, asked) if is_redirector(store) and store.marker else asked)
 
     async def require_mount(self, store: Store) -> None:
-        """By its marker. A store that has none must show something, as a bare mount point does not."""
         if not await (self.has_marker(store) if store.marker else self.list_folder(store, "")):
             sign = "lacks its marker folder" if store.marker else "shows nothing at its root"
             raise StorageError(
                 f"{store.name} {sign}, so it may have lost its mount.", store=store.id, kind=Failure.OTHER
             )
 
-    async def describe(self, store: Store, path: str) -> Node | None:
-        """Unlike `stat`, this never makes the store read the file."""
-        return next(iter((await self._describe(store, path, depth=0) or {}).values()), None)
+    def mounted(self, store: Store) -> AbstractAsyncContextManager[None]:
+        return self.mounts.shown(store)
+
+    async def servers(self, store: Store) -> set[str]:
+        return await self.server_markers.servers(store)
+
+    async def mark_first(self, store: Store, roots: set[str]) -> Roll:
+        return await self.server_markers.mark_first(store, roots)
+
+    async def call_roll(self, store: Store) -> Roll:
+        return await self.server_markers.call_roll(store)
+
+    def reports_space(self, store: Store) -> bool:
+        return space.has_report(store)
+
+    async def free_space(self, store: Store) -> FreeSpace | None:
+        return await space.free_space(self.session, store)
+
+    def tape(self, store: Store) -> TapeApi:
+        return self._tape
+
+    async def test(self, store: Store, peer: Store | None = None) -> list[Check]:
+        return await check_store(self, store, peer)
+
+    async def describe(self, store: Store, path: str, server: str = "") -> Node | None:
+        return next(iter((await self._describe(store, path, depth=0, root=server) or {}).values()), None)
 
     async def list_folder(self, store: Store, path: str) -> list[Entry] | None:
         """The folder's direct entries, by name, or None if it is missing."""

@@ -8,7 +8,7 @@ from contextvars import Context
 
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.stores import Store
-from kestrel.storage.session import Session
+from kestrel.storage.webdav.session import Session
 
 
 class Mounts:

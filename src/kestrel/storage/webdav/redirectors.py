@@ -11,13 +11,13 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from kestrel.model.stores import Store, StoreKind
 from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
-from kestrel.storage.session import Session, answer_of, no_answer, refusal
 from kestrel.storage.tokens import url_of
+from kestrel.storage.webdav.session import Session, answer_of, no_answer, refusal
 
 CHOICE_LIFE = 60.0  # Seconds for which the redirector's choice of a server is used.
 SCOUT_EVERY = 1.0  # Seconds, while there are copies.
@@ -28,8 +28,12 @@ _MOST_ROUNDS = 8  # Of asking who has a folder. A redirector has at most 64 serv
 Unmarked = Callable[[Store, str], Awaitable[bool]]  # Whether the server with that root is known to lack the marker.
 
 
-def is_redirector(store: Store) -> bool:
-    return store.kind is StoreKind.XROOTD_CLUSTER
+def at_server(store: Store, root: str) -> Store:
+    """One data server as a store, whose URL is then also its tokens' audience. The store itself if there is no `root`.
+
+    A server guards only its own files. With a token that the others take, a second file could get the same name.
+    """
+    return replace(store, url=root, kind=StoreKind.XROOTD) if root else store
 
 
 @dataclass(slots=True)

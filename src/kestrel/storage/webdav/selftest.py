@@ -5,7 +5,7 @@ import secrets
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from datetime import timedelta
-from typing import NamedTuple
+from typing import TYPE_CHECKING
 
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.stores import Store
@@ -13,12 +13,15 @@ from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.storage.busy import TOO_MANY
-from kestrel.storage.driver import Driver, Facts
+from kestrel.storage.driver import Check, Facts
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.session import no_answer
-from kestrel.storage.tape import Locality, Tape
+from kestrel.storage.tape import Locality
 from kestrel.storage.tokens import url_of
-from kestrel.storage.uploading import UploadFolders, prove_write_once
+from kestrel.storage.webdav.session import no_answer
+from kestrel.storage.webdav.uploading import prove_write_once
+
+if TYPE_CHECKING:
+    from kestrel.storage.webdav.driver import WebDav
 
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
 _UNSIGNED_LOOKS = 10
@@ -31,16 +34,11 @@ _ADVICE = {
 }
 
 
-class Check(NamedTuple):
-    name: str
-    problem: str | None  # None if it passed.
-
-
 class _Wrong(Exception):
     pass
 
 
-async def check_store(driver: Driver, store: Store, peer: Store | None = None) -> list[Check]:
+async def check_store(driver: "WebDav", store: Store, peer: Store | None = None) -> list[Check]:
     """Writes a few small files under FOLDER and deletes them. With a peer, copies to and from it as well.
 
     Raises StorageError if a store is too busy for that, which is no failure.
@@ -71,7 +69,7 @@ async def _run(name: str, step: Callable[[], Awaitable[None]]) -> Check:
 
 
 class _Trial:
-    def __init__(self, driver: Driver, store: Store, peer: Store) -> None:
+    def __init__(self, driver: "WebDav", store: Store, peer: Store) -> None:
         self._driver, self._store, self._peer = driver, store, peer
         self._data = os.urandom(4096)
         self._facts = Facts(len(self._data), zlib.adler32(self._data))
@@ -101,7 +99,7 @@ class _Trial:
         """As a user's client does it, into a folder that is new."""
         folder = self._new_path(self._store)
         self._written.insert(0, (self._store, path := f"{folder}/file"))
-        await UploadFolders(self._driver).prepare(self._store, path)
+        await self._driver.prepare_upload(self._store, path)
         place = await self._driver.place_for_upload(self._store)
         url = self._driver.session.signer().signed_url(place, "create", path, clock.seconds() + 600)
         if (status := (await self._driver.session.call(self._store, "PUT", url, {}, self._data)).status) >= 300:
@@ -120,7 +118,7 @@ class _Trial:
         await prove_write_once(self._driver, place, self._new_path(place))
 
     async def tape(self) -> None:
-        localities = await Tape(self._driver).localities(self._store, [self._path])
+        localities = await self._driver.tape(self._store).localities(self._store, [self._path])
         if localities[self._path] in (Locality.UNAVAILABLE, Locality.LOST):
             raise _Wrong(f"The tape API calls a new file {localities[self._path]}: does it use the paths of the URL?")
 

@@ -5,35 +5,23 @@ new or has lost its mount, so only the site can mark it. A marker is thus older 
 """
 
 import asyncio
-import secrets
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from kestrel.model.names import incarnation_of
 from kestrel.model.stores import Store
 from kestrel.storage.errors import Failure, OffMarker, StorageError
-from kestrel.storage.redirectors import Redirectors
-from kestrel.storage.session import Session, refusal
+from kestrel.storage.markers import Roll, new_marker
 from kestrel.storage.tokens import url_of
+from kestrel.storage.webdav.redirectors import Redirectors
+from kestrel.storage.webdav.session import Session, refusal
 
 _MOST_ASKED = 4  # Servers, for a marker that their redirector does not show.
 _HEAD_START = 0.3  # Seconds for the redirector, before they are asked.
 T = TypeVar("T")
 Lister = Callable[[Store, str], Awaitable[list[str] | None]]  # The names in the store's root at one server.
-
-
-def new_marker() -> str:
-    return f".kestrel-{secrets.token_hex(8)}"
-
-
-class Roll(NamedTuple):
-    """The marker's URLs at the servers that answered."""
-
-    marker: str
-    shown: list[str]
-    lacking: list[str]
 
 
 class ServerMarkers:

@@ -13,7 +13,7 @@ from kestrel.model.urls import single_slashes
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.session import Answer, Session, no_answer, refusal
+from kestrel.storage.webdav.session import Answer, Session, no_answer, refusal
 
 _LONGEST_REPORT = 8 << 20
 _WHOLE_READING = 3  # Times the limit for a short request.

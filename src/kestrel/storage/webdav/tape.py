@@ -1,47 +1,20 @@
 """The WLCG tape API: whether files have reached tape, and bringing them back to disk."""
 
 from collections.abc import Sequence
-from enum import StrEnum
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 from urllib.parse import quote, unquote, urljoin, urlsplit
 
 import msgspec
 
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
-from kestrel.storage.driver import Driver
 from kestrel.storage.errors import Failure, StorageError, without_secrets
-from kestrel.storage.session import Answer, refusal
+from kestrel.storage.tape import DISCOVERY, Locality, Recall
+from kestrel.storage.webdav.session import Answer, Session, refusal
 
-DISCOVERY = "/.well-known/wlcg-tape-rest-api"
 _PATHS_AT_ONCE = 1000
 _SLOW_ANSWER = 50  # More seconds, for a store that looks up each file of a request.
 _T = TypeVar("_T")
-
-
-class Locality(StrEnum):
-    DISK = "DISK"
-    STRANDED = "STRANDED"  # Our word for DISK with an error: the store has given up writing it to tape.
-    TAPE = "TAPE"
-    DISK_AND_TAPE = "DISK_AND_TAPE"
-    NONE = "NONE"  # An empty file, which no site puts on tape.
-    LOST = "LOST"
-    UNAVAILABLE = "UNAVAILABLE"  # For now. Also stands for any error, since `Driver.stat` is what tells a missing file.
-
-    @property
-    def on_tape(self) -> bool:
-        return self in (Locality.TAPE, Locality.DISK_AND_TAPE)
-
-    @property
-    def readable(self) -> bool:
-        return self in (Locality.DISK, Locality.STRANDED, Locality.DISK_AND_TAPE, Locality.NONE)
-
-
-class Recall(NamedTuple):
-    """A file that is neither on disk nor failed is still waiting."""
-
-    on_disk: bool
-    error: str | None = None
 
 
 class _Endpoint(msgspec.Struct):
@@ -69,15 +42,13 @@ class _Progress(msgspec.Struct):
     files: list[_File]
 
 
-class Tape:
-    """Paths are relative to the store's URL, as for the driver."""
-
-    def __init__(self, driver: Driver) -> None:
-        self._session = driver.session
+class TapeApi:
+    def __init__(self, session: Session) -> None:
+        self._session = session
         self._endpoints: dict[str, str] = {}
 
     async def localities(self, store: Store, paths: Sequence[str]) -> dict[str, Locality]:
-        """Has an entry for each path. Sites silently omit paths from long requests, so those are asked again."""
+        """Sites silently omit paths from long requests, so those are asked again."""
         localities = dict.fromkeys(paths, Locality.UNAVAILABLE)
         unique = list(localities)
         for start in range(0, len(unique), _PATHS_AT_ONCE):
@@ -91,24 +62,20 @@ class Tape:
         return localities
 
     async def stage(self, store: Store, paths: Sequence[str], hold_seconds: int = 86400) -> str:
-        """Returns the request's id. The site may drop the disk copies sooner than it was asked to."""
         files = [{"path": path, "diskLifetime": f"PT{hold_seconds}S"} for path in _absolute(store, paths)]
         return _decode(store, await self._call(store, "POST", "stage", {"files": files}), _Accepted).request_id
 
     async def poll(self, store: Store, request: str) -> dict[str, Recall] | None:
-        """None if the store has forgotten the request, which must then be made again."""
         answer = await self._call(store, "GET", f"stage/{quote(request)}", may_be_forgotten=True)
         if answer.status == 404:
             return None
         return {path: _recall(file) for path, file in _by_path(store, _decode(store, answer, _Progress).files).items()}
 
     async def release(self, store: Store, request: str, paths: Sequence[str]) -> None:
-        """Lets the store drop these files from its buffer."""
         body = {"paths": _absolute(store, paths)}
         await self._call(store, "POST", f"release/{quote(request)}", body, may_be_forgotten=True)
 
     async def forget(self, store: Store, request: str) -> None:
-        """Ends the request, and cancels what is left of it."""
         await self._call(store, "DELETE", f"stage/{quote(request)}", may_be_forgotten=True)
 
     async def _call(

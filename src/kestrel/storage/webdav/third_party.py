@@ -11,9 +11,10 @@ from kestrel.net.client import Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.busy import TOO_MANY
+from kestrel.storage.driver import Permit
 from kestrel.storage.errors import Failure, StorageError, failure_of
-from kestrel.storage.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
 from kestrel.storage.tokens import needs_decoding, url_of
+from kestrel.storage.webdav.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
 
 _MARKER = b"Stripe Bytes Transferred:"
 _STALLED = "Failed to open local resource"  # XRootD's words when it would have had to wait.
@@ -44,7 +45,7 @@ class Pull:
     path: str
     progress: Callable[[int], None] | None
     stall: float
-    token: SharedToken | None
+    token: Permit | None
     not_after: float | None
     root: str = ""  # The destination's at one of its data servers, if the copy is sent straight there.
 

@@ -4,25 +4,23 @@ import asyncio
 import contextvars
 import secrets
 import time
-from collections.abc import AsyncIterator
 from contextlib import suppress
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-from kestrel.decisions.store_habits import habits_of
+from kestrel.decisions.store_habits import habits_of, needs_preparing
 from kestrel.model.stores import Store
 from kestrel.net.clock import clock
-from kestrel.storage.driver import Driver, Facts
-from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.session import refusal
+from kestrel.storage.driver import Facts
+from kestrel.storage.errors import CanOverwrite, Failure, StorageError
 from kestrel.storage.tokens import WRITE_ONCE, url_of
+from kestrel.storage.webdav.session import refusal
+
+if TYPE_CHECKING:
+    from kestrel.storage.webdav.driver import WebDav
 
 READY_FOR = 600.0  # Seconds for which a folder is taken to stay as it was found.
 _MOST_REMEMBERED = 10_000
 _FIRST = Facts(1, 0x320032)  # Of b"1". EOS lets anyone who may write delete an empty file.
-
-
-class CanOverwrite(StorageError):
-    pass
 
 
 class _Preparation(NamedTuple):
@@ -30,13 +28,8 @@ class _Preparation(NamedTuple):
     task: asyncio.Task[None]
 
 
-def needs_preparing(store: Store) -> bool:
-    habits = habits_of(store)
-    return habits.needs_upload_folder or habits.writes_by_modifying
-
-
 class UploadFolders:
-    def __init__(self, driver: Driver) -> None:
+    def __init__(self, driver: "WebDav") -> None:
         self._driver = driver
         self._known: dict[tuple[str, str], _Preparation] = {}
 
@@ -64,7 +57,7 @@ class UploadFolders:
                     await self._driver.delete(store, path, clock.seconds() + 600)
 
 
-async def prove_write_once(driver: Driver, store: Store, path: str) -> None:
+async def prove_write_once(driver: "WebDav", store: Store, path: str) -> None:
     """Writes a new file with an uploader's token, and raises unless that can then neither replace nor delete it."""
     url = url_of(store, path)
     headers = {
@@ -81,10 +74,3 @@ async def prove_write_once(driver: Driver, store: Store, path: str) -> None:
             raise CanOverwrite(message, store=store.id, kind=Failure.OTHER)
         if answer.status in (502, 503, 504):  # That is no refusal.
             raise refusal(store, method, url, answer)
-
-
-async def write_empty_file(driver: Driver, store: Store, path: str) -> None:
-    async def nothing() -> AsyncIterator[bytes]:
-        yield b""
-
-    await driver.put(store, path, 0, nothing)

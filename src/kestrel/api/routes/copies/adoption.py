@@ -128,7 +128,7 @@ async def _still_there(call: Call, store: Store, paths: list[str]) -> list[Unlis
     """A file is left out only if it is not found before and after the store shows its mount."""
 
     async def again(path: str) -> Unlisted | None:
-        async with call.context.driver.mounts.shown(store):
+        async with call.context.driver.mounted(store):
             return await _unlisted(call, store, path)
 
     found = await asyncio.gather(*(_unlisted(call, store, path) for path in paths))

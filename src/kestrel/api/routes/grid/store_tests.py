@@ -7,7 +7,6 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import stores
 from kestrel.model.errors import Conflict
 from kestrel.storage.errors import StorageError
-from kestrel.storage.selftest import check_store
 
 
 class Trial(Input):
@@ -28,9 +27,9 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     peer = await call.store(body.peer) if body.peer else None
     store, driver = await call.store(rse), call.context.driver
     try:
-        own = checks = await check_store(driver, store, peer)
+        own = checks = await driver.test(store, peer)
         if peer and any(check.problem for check in checks):
-            own = await check_store(driver, store)
+            own = await driver.test(store)
     except StorageError as error:
         raise Conflict(f"{error} The test has no result. Try again later.") from None
     failure = next((f"{check.name}: {check.problem}" for check in own if check.problem), None)

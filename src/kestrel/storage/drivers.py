@@ -1,0 +1,59 @@
+"""Chooses the driver for each store. Nothing outside this package names a particular driver."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any, cast
+
+from kestrel.model.stores import Store, StoreKind
+from kestrel.storage.busy import PATIENCE
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.tape import Tape
+from kestrel.storage.tokens import Signer
+from kestrel.storage.webdav.driver import WebDav
+
+
+class _ByStore:
+    """Hands each call to the object that serves its first argument, a store."""
+
+    def __init__(self, choose: Callable[[Store], object]) -> None:
+        self._choose = choose
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        return lambda store, *rest, **named: getattr(self._choose(store), name)(store, *rest, **named)
+
+
+class _Drivers(_ByStore):
+    def __init__(self, webdav: WebDav) -> None:
+        self.webdav = webdav
+        self._by_kind: dict[StoreKind | None, Driver] = dict.fromkeys((None, *StoreKind), webdav)
+        super().__init__(lambda store: self._by_kind[store.kind])
+
+    def copy(self, source: Store, source_path: str, destination: Store, *rest: Any, **named: Any) -> Awaitable[None]:
+        """How bytes get in is the destination's affair."""
+        return self._by_kind[destination.kind].copy(source, source_path, destination, *rest, **named)
+
+    async def close(self) -> None:
+        for driver in set(self._by_kind.values()):
+            await driver.close()
+
+
+def drivers(
+    signer: Callable[[], Signer],
+    ca_file: str | None,
+    *,
+    busy: float = PATIENCE,
+    first_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
+) -> Driver:
+    """One driver for all stores, with connections of its own."""
+    return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, first_markers=first_markers)))
+
+
+def tapes(driver: Driver) -> Tape:
+    """The tape systems of all stores."""
+
+    def choose(store: Store) -> Tape:
+        if not (tape := driver.tape(store)):
+            raise StorageError(f"A store of {store.name}'s kind has no tape.", store=store.id, kind=Failure.OTHER)
+        return tape
+
+    return cast(Tape, _ByStore(choose))
