@@ -1,5 +1,7 @@
 # A snapshot from while the supervisor was dead did not show as old
 
+**Fixed.**
+
 **Found by** an independent test of the fixes to failover, by a model.
 
 **How it showed.** The primary's supervisor was killed, and its programs went on. The standby lost power, and the primary's `catalogue-N/` was
@@ -7,14 +9,17 @@ copied. After five more rules the other two lost power, and the copy was put bac
 
 **Cause.** Only the supervisor advanced [the count](kl6-short-step-back.md), and the etcd member can outlive it.
 
-**Fix.** The watchdog counts too, in a second slot of the same two files (`ha/odometer.py`). A disk that is behind in either slot is old. There is
-no lock, so a paused counter holds up nothing. The watchdog makes no file on the disk, and leaves alone one that is behind. When a member joins
-afresh, the supervisor brings the watchdog's slot up on the new disk.
+**A first fix** had the watchdog count too, in a second slot. The bug stayed for the case that both were dead or paused.
 
-**Cost.** Four more small synced writes a second. The watchdog also counts while the member is stopped, so a copy from such a time counts as old.
+**Fix.** One small process counts, and runs the member as its tethered child (`ha/odometer.py`). The member dies with it, and depends on neither
+supervisor nor watchdog. The member inherits a lock, so the next one does not meet the ports of one that is slow to die, and give up its disk for that.
+`kestrel ps` shows the member's own id, so a signal that is meant for etcd reaches etcd.
 
-**Test.** `tests/launcher/test_returning_disks.py`, `test_a_snapshot_from_while_the_supervisor_stood_still_does_not_vote`.
+**What is left.** If that one process alone is paused while its child runs, nothing outside the disk changes. That is
+[a whole machine that steps back](kl6-short-step-back.md). A kernel timer that kills a paused counter was weighed: it would also restart the member
+of every machine that freezes for a while. So was keeping all of etcd in the machine's folder, which only renames the disk that must not step back.
 
-**Still open: both counters are dead or paused,** while etcd, Patroni and PostgreSQL go on, from the snapshot until the machine stops. The same
-three further faults must follow. `tests/known/test_catalogue_nodes.py` shows that such a disk passes, as an expected failure. Not tried: ending the
-member with its supervisor. That would close it for a dead one, but not for a paused one, and a supervisor's death would then cost a vote.
+**Cost.** A Python process for each node, and half as many synced writes.
+
+**Tests.** `test_a_snapshot_from_while_supervisor_and_watchdog_stood_still_does_not_vote` in `tests/launcher/test_returning_disks.py`, and
+`tests/unit/test_etcd_member.py`.

@@ -11,9 +11,9 @@ import pytest
 from kestrel.catalogue.db import migrate
 from kestrel.catalogue.db.database import Database
 from kestrel.launcher import founding
+from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.options import Options, sort_settings
-from kestrel.launcher.plan import Contents, Founding
 from kestrel.launcher.standins import Standin, Table
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid import Grid

@@ -7,7 +7,6 @@ import psycopg
 import pytest
 
 from tests.launcher.test_continuous_backup import backed_up  # noqa: F401
-from tests.launcher.test_returning_disks import put_back_uncounted_disk
 from tests.support.backups import backup_problems, now, wait_until_backed_up, write_wal
 from tests.support.cluster import wait_until
 from tests.support.nodes import Nodes
@@ -47,13 +46,6 @@ def test_a_whole_old_machine_and_a_node_that_was_away_since_do_not_serve_without
         away.close()
         if takes_writes(cluster) and not cluster.sql("SELECT FROM pg_tables WHERE tablename = 'acknowledged'"):
             pytest.fail("The catalogue serves, and lacks an acknowledged write.")
-
-
-@pytest.mark.xfail(raises=FAILS, reason="uncounted-etcd-disk-votes")
-def test_a_snapshot_from_while_neither_supervisor_nor_watchdog_ran_shows_as_old(cluster):
-    spare = Nodes(cluster).settle()[2]
-    if put_back_uncounted_disk(cluster, spare, f"{spare}-watchdog"):
-        pytest.fail("The old disk passes for the latest.")
 
 
 @pytest.mark.xfail(raises=FAILS, reason="upgrade-needs-last-machine")

@@ -11,8 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from kestrel.launcher import backup, restore
-from kestrel.launcher.archive import restoring
+from kestrel.launcher import backup, restore, restore_source
 from kestrel.launcher.archive.folder import series_in
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.plan import Plan
@@ -129,7 +128,7 @@ def test_a_latest_moment_that_could_not_be_loaded_is_read_again(backed_up, start
         await load(dump, url)
 
     monkeypatch.setattr(backup, "load", with_no_room_for_the_second)
-    first = asyncio.run(restoring.restore(Plan.load(new.directory), new.directory, folder, moment, print, True))
+    first = asyncio.run(restore_source.restore(Plan.load(new.directory), new.directory, folder, moment, print, True))
     assert new.json("restore", folder, "--to", moment.isoformat(), "--yes")["lost"].get("file") == 1
     assert "No space left" in first.comparison.notes[0]
 
@@ -172,7 +171,7 @@ def test_a_restore_that_dies_just_after_its_swap_leaves_a_backup_and_a_way_in(
 
     monkeypatch.setattr(restore, "swapping", dying)
     with pytest.raises(ServiceUnavailable):
-        asyncio.run(restoring.restore(Plan.load(new.directory), new.directory, folder, None, print, False))
+        asyncio.run(restore_source.restore(Plan.load(new.directory), new.directory, folder, None, print, False))
     assert "new password" in new.cli("recover").stderr
     new.cli("account", "list")
     wait_until_backed_up(new)

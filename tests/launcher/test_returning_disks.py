@@ -8,7 +8,6 @@ from contextlib import ExitStack, suppress
 import psycopg
 import pytest
 
-from kestrel.launcher.ha import odometer
 from kestrel.launcher.ha.node import NODE_NAMES
 from kestrel.launcher.plan import Plan
 from kestrel.launcher.roster import Roster
@@ -76,11 +75,11 @@ def test_an_old_disk_does_not_vote_with_a_node_that_was_away_since(cluster, node
         assert not cluster.processes(f"{primary}-etcd") and not cluster.processes(primary)
 
 
-def put_back_uncounted_disk(cluster, name, *also_paused):
-    """Copies etcd's, and later puts it back, while the supervisor stands still. Returns whether it passes."""
+def put_back_uncounted_disk(cluster, name):
+    """Copies etcd's, and later puts it back, while supervisor and watchdog stand still. Returns whether it passes."""
     (supervisor := Roster.load(cluster.directory).find_supervisor()).suspend()
     try:
-        with cluster.paused(*also_paused) if also_paused else ExitStack():
+        with cluster.paused(f"{name}-watchdog"):
             time.sleep(1)  # For a count that is under way.
             record = cluster.dir / f"{name}.etcd-count"
             shutil.copytree(etcd := cluster.directory.etcd_data(name), snapshot := cluster.dir / "etcd.snapshot")
@@ -90,18 +89,18 @@ def put_back_uncounted_disk(cluster, name, *also_paused):
             cluster.kill(f"{name}-etcd", f"{name}-watchdog")
         shutil.rmtree(etcd)
         snapshot.rename(etcd)
-        return not odometer.was_put_back(Plan.load(cluster.directory).catalogue.node(cluster.directory, name))
+        return not Plan.load(cluster.directory).catalogue.node(cluster.directory, name).odometer.was_put_back()
     finally:
         supervisor.resume()
 
 
-def test_a_snapshot_from_while_the_supervisor_stood_still_does_not_vote(cluster, nodes, probe):  # noqa: F811
+def test_a_snapshot_from_while_supervisor_and_watchdog_stood_still_does_not_vote(cluster, nodes, probe):  # noqa: F811
     spare = nodes.settle()[2]
     replaced = wait_for_words(cluster, f"The etcd member of {spare} has no usable disk")
     assert not put_back_uncounted_disk(cluster, spare)
     replaced()
     node = Plan.load(cluster.directory).catalogue.node(cluster.directory, spare)
-    cluster.wait_until(lambda: not odometer.was_put_back(node))  # The new member's disk passes.
+    cluster.wait_until(lambda: not node.odometer.was_put_back())  # The new member's disk passes.
 
 
 def test_a_standby_that_dies_just_before_its_promotion_keeps_its_disk(cluster, nodes):  # noqa: F811

@@ -1,13 +1,27 @@
+import signal
+import subprocess
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import psutil
 import pytest
 
+from kestrel.launcher import roster
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.ha import etcd, odometer
+from kestrel.launcher.ha import etcd
+from kestrel.launcher.ha.odometer import Odometer
+from tests.support.cluster import wait_until
 
 NO_ROOM = '{"level":"fatal","error":"no space left on device"}\n'
 OLD_DISK = "panic: tocommit(9) is out of range\n"
+
+
+def node_in(directory):
+    odometer = Odometer(directory.etcd_data("one") / "count", directory.root / "one.etcd-count")
+    address, file = SimpleNamespace(https=str, etcd_peer=1), directory.root.joinpath
+    return SimpleNamespace(
+        name="one", directory=directory, address=address, disk_is_full=False, file=file, odometer=odometer
+    )
 
 
 @pytest.mark.parametrize(("said", "kept"), [(NO_ROOM, True), (OLD_DISK, False), (NO_ROOM + OLD_DISK, False)])
@@ -16,8 +30,7 @@ async def test_a_member_that_ended_for_want_of_room_keeps_its_disk_once_there_is
     (wal := directory.etcd_data("one") / "member" / "wal").mkdir(parents=True)
     (log := directory.log("one-etcd")).parent.mkdir()
     log.write_text(said)
-    address = SimpleNamespace(https=str, etcd_peer=1)
-    node = SimpleNamespace(name="one", directory=directory, address=address, disk_is_full=False, file=tmp_path.joinpath)
+    node = node_in(directory)
     others = AsyncMock(**{"membership.return_value": [{"id": 1, "peerURLs": ["1"], "clientURLs": ["2"]}]})
     assert await etcd._way_in(node, others, gave_up=True) == ("existing" if kept else None)
     assert wal.exists() == kept
@@ -29,13 +42,39 @@ async def test_a_member_whose_folder_is_a_link_joins_afresh_and_leaves_its_neigh
     (neighbour := target / "notes").touch()
     (link := directory.etcd_data("one")).parent.mkdir()
     link.symlink_to(target)
-    address = SimpleNamespace(https=str, etcd_peer=1)
-    node = SimpleNamespace(name="one", directory=directory, address=address, disk_is_full=False, file=tmp_path.joinpath)
-    odometer.record(node).write_bytes((9).to_bytes(8) * 2)  # The disk was put back.
+    node = node_in(directory)
+    node.odometer.record.write_bytes((9).to_bytes(8) * 2)  # The disk was put back.
     others = AsyncMock(**{"membership.return_value": [{"id": 1, "peerURLs": ["1"], "clientURLs": ["2"]}]})
     assert await etcd._way_in(node, others, gave_up=False) is None
     others.membership.return_value = [{"id": 2, "peerURLs": ["1"]}]
     assert await etcd._way_in(node, others, gave_up=False) == "existing"
-    odometer.advance(node)
-    assert not wal.exists() and not odometer.was_put_back(node)
+    node.odometer.advance()
+    assert not wal.exists() and not node.odometer.was_put_back()
     assert link.is_symlink() and neighbour.exists()
+
+
+def counting(folder, script):
+    odometer = node_in(Directory(folder)).odometer
+    return subprocess.Popen(odometer.command("sh", "-c", script), stdout=subprocess.PIPE)
+
+
+def test_a_member_ends_with_its_odometer(tmp_path):
+    with counting(tmp_path, "echo $$; exec sleep 60") as odometer:
+        member = psutil.Process(int(odometer.stdout.readline()))
+        first = (record := tmp_path / "one.etcd-count").read_bytes()
+        wait_until(lambda: record.read_bytes() > first)
+        odometer.kill()
+    assert roster.wait_until_gone([member], 20)
+
+
+@pytest.mark.parametrize(("script", "status"), [("exit 2", 2), ("kill $$", -signal.SIGKILL)])
+def test_an_odometer_tells_its_members_failure_from_a_signal(tmp_path, script, status):
+    with counting(tmp_path, script) as odometer:
+        assert odometer.wait() == status
+
+
+def test_a_member_starts_only_once_the_last_has_gone(tmp_path):
+    with counting(tmp_path, f"echo; sleep 1; touch {tmp_path}/gone") as first:
+        first.stdout.readline()
+        with counting(tmp_path, f"test -e {tmp_path}/gone") as second:
+            assert second.wait() == 0

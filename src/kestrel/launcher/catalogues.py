@@ -11,9 +11,9 @@ import msgspec
 from kestrel.launcher import belonging, postgres, stalls
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.ha import etcd, leaving, odometer, patroni
+from kestrel.launcher.ha import etcd, leaving, patroni
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
-from kestrel.launcher.ha.node import Address, Node, program_name, tls_url
+from kestrel.launcher.ha.node import Address, Node, tls_url
 from kestrel.launcher.postgres import ADMIN, OWNER, Sizing
 from kestrel.launcher.supervisor import Program, kestrel_run
 
@@ -41,6 +41,9 @@ class Catalogue(msgspec.Struct, tag=str.lower, kw_only=True):
 
     def stages(self, directory: Directory, sizing: Sizing) -> list[list[Program]]:
         return []
+
+    async def prepare_to_stop(self, directory: Directory) -> None:
+        """For the moment before its stages stop."""
 
     async def primary(self, directory: Directory) -> str | None:
         return None
@@ -82,7 +85,8 @@ class Single(Catalogue):
         async def command(_: bool) -> list[str]:
             return await asyncio.to_thread(prepare)
 
-        program = Program("catalogue", "catalogue", command, stop_signal=signal.SIGINT, patience=_SHUTDOWN_SECONDS)
+        name = directory.program("catalogue")
+        program = Program("catalogue", name, command, stop_signal=signal.SIGINT, patience=_SHUTDOWN_SECONDS)
         return [[replace(program, tend=partial(stalls.tend, server.data))]]
 
     async def primary(self, directory: Directory) -> str:
@@ -130,16 +134,14 @@ class Replicated(Catalogue):
         for name in self.hosted:
             node = self.node(directory, name)
             manage = partial(patroni.command, node, sizing)
-            watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--node={name}")
-            member = Program("etcd", program_name(name, "etcd"), partial(etcd.command, node), patience=2)
+            watch = kestrel_run("watchdog", f"--dir={directory.root}", f"--cell={directory.cell}", f"--node={name}")
+            member = Program("etcd", directory.program(name, "etcd"), partial(etcd.command, node), patience=2)
             # A member with an old disk fails until both others are there to replace it.
             relies_on_others = node.file("joined").exists() and len(self.hosted) < len(self.group)
-            members.append(
-                replace(member, outlasts_failures=relies_on_others, tend=partial(odometer.keep_counting, node))
-            )
-            manager = Program("patroni", program_name(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)
+            members.append(replace(member, outlasts_failures=relies_on_others))
+            manager = Program("patroni", directory.program(name, "patroni"), manage, patience=_SHUTDOWN_SECONDS)
             managers.append(replace(manager, outlasts_failures=node.file("joined").exists()))  # Two can serve.
-            watchdogs.append(Program("watchdog", program_name(name, "watchdog"), watch))
+            watchdogs.append(Program("watchdog", directory.program(name, "watchdog"), watch))
         if len(self.hosted) < len(self.group):
             # Stages stop in reverse. If another machine is down, etcd then has no majority when Patroni leaves, so
             # the last node cannot make itself the only one that may lead.

@@ -6,7 +6,6 @@ import secrets
 from urllib.parse import urlsplit
 
 from kestrel.client.private_files import write_private
-from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.certificates import LOOPBACK, Authority, hosts_of
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.plan import Plan
@@ -42,7 +41,7 @@ def issue_certificates(home: Directory, *, renew: bool) -> None:
         hosts = [plan.host, *LOOPBACK]
         public = [str(urlsplit(plan.api_url).hostname)] if "api" in plan.roles else []
         wanted = [(service, machine.identity, hosts + public)]
-        if isinstance(plan.catalogue, Replicated) and plan.catalogue.hosted:
+        if any(group.nodes for group in plan.groups(machine)):
             wanted.append((consensus, machine.consensus_identity, hosts))
         for authority, identity, names in wanted:
             if renew or not hosts_of(identity).issuperset(names):

@@ -8,12 +8,13 @@ import msgspec
 from kestrel.client.private_files import write_private
 from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.cluster_file import ClusterFile, Group, read_cluster_file
+from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.credentials import issue_certificates, new_password, write_client_config
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.node import NODE_NAMES, Address
 from kestrel.launcher.options import sort_settings
-from kestrel.launcher.plan import Contents, Founding, Plan
+from kestrel.launcher.plan import Plan
 from kestrel.model.errors import InvalidObject
 from kestrel.model.grid_file import GridFile, flattened, parse_grid_file
 from kestrel.model.settings import TOKEN_ISSUER

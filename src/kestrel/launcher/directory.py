@@ -27,6 +27,16 @@ class Identity:
 @dataclass(frozen=True, slots=True)
 class Directory:
     root: Path
+    cell: int = 0  # The catalogue whose files and programs are meant. All else is the machine's.
+
+    @property
+    def home(self) -> Path:
+        """Of this cell's catalogue."""
+        return self.root / "cells" / str(self.cell) if self.cell else self.root
+
+    def program(self, *words: str) -> str:
+        """The name under which one of this cell's programs is supervised and logs."""
+        return "-".join((f"cell{self.cell}", *words) if self.cell else words)
 
     @property
     def plan(self) -> Path:
@@ -43,12 +53,12 @@ class Directory:
 
     @property
     def catalogue_id(self) -> Path:
-        return self.root / "catalogue.id"
+        return self.home / "catalogue.id"
 
     @property
     def knew_catalogue(self) -> Path:
         """It stays when `catalogue_id` is removed."""
-        return self.root / "catalogue.known"
+        return self.home / "catalogue.known"
 
     @property
     def lock(self) -> Path:
@@ -113,8 +123,8 @@ class Directory:
 
     def postgres_data(self, node: str) -> Path:
         """Where it really is, if that is a link. Patroni would remove the link, and a clone cannot replace it."""
-        data = self.root / node / "postgres"
+        data = self.home / node / "postgres"
         return Path(os.path.realpath(data)) if os.path.islink(data) else data
 
     def etcd_data(self, node: str) -> Path:
-        return self.root / node / "etcd"
+        return self.home / node / "etcd"

@@ -14,8 +14,8 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.migrate import migrate
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.grid import settings, stores
+from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.errors import LaunchError
-from kestrel.launcher.plan import Contents, Founding
 from kestrel.launcher.postgres import OWNER, connect_when_accepting, connected
 from kestrel.model.grid_file import GridFile
 from kestrel.model.stores import Store

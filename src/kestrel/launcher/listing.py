@@ -4,9 +4,8 @@ from typing import Any
 
 from kestrel.launcher import standins
 from kestrel.launcher.directory import Directory
-from kestrel.launcher.ha.node import program_name
 from kestrel.launcher.plan import Plan
-from kestrel.launcher.roster import Roster, find_postmaster
+from kestrel.launcher.roster import Roster, family, find_postmaster
 
 
 async def list_processes(directory: Directory) -> list[dict[str, Any]]:
@@ -15,16 +14,19 @@ async def list_processes(directory: Directory) -> list[dict[str, Any]]:
     entries = Roster.load(directory).entries
     stores = standins.by_process(plan.standins, plan.options)
     rows: list[dict[str, Any]] = []
-    if plan.catalogue and (nodes := plan.catalogue.names()):
-        primary = await plan.catalogue.primary(directory)
-        for name in nodes:
-            data = directory.postgres_data(name)
+    for group in (group for group in plan.groups(directory) if group.data_folders):
+        primary, named = await group.catalogue.primary(group.directory), group.directory.program
+        for node, data in group.data_folders.items():
             server = find_postmaster(data)
-            program = name if name in entries else program_name(name, "patroni")
-            row = {"role": "catalogue", "name": name, "pid": server and server.pid, "program": program}
-            rows.append(row | {"primary": name == primary and server is not None, "data": str(data)})
+            program = named(node, "patroni") if group.nodes else named(node)
+            row = {"role": "catalogue", "name": named(node), "pid": server and server.pid, "program": program}
+            rows.append(
+                row | {"primary": node == primary and bool(server), "data": str(data), "cell": group.directory.cell}
+            )
     for entry in entries.values():
         process = entry.find()
+        if process and entry.role == "etcd":  # The member itself, and not its odometer.
+            process = next(iter(family(process)[1:]), None)
         row = {"role": entry.role, "name": entry.name, "pid": process and process.pid, "program": entry.name}
         if entry.role == "store":
             rows += [

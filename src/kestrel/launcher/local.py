@@ -8,11 +8,12 @@ from urllib.parse import parse_qs, quote, urlsplit
 
 from kestrel.catalogue.db.primary import servers_in
 from kestrel.launcher.catalogues import External, Replicated, Single
+from kestrel.launcher.contents import Contents, Founding
 from kestrel.launcher.credentials import new_password
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.ha.node import NODE_NAMES, Address
 from kestrel.launcher.options import sort_settings
-from kestrel.launcher.plan import Contents, Founding, Plan
+from kestrel.launcher.plan import Plan
 from kestrel.launcher.ports import free_ports
 from kestrel.model.grid_file import GridFile, parse_grid_file
 from kestrel.model.node import ROLES

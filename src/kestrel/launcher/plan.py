@@ -5,28 +5,15 @@ import msgspec
 from kestrel.client.private_files import write_private
 from kestrel.launcher import belonging
 from kestrel.launcher.catalogues import External, Replicated, Single
+from kestrel.launcher.contents import Founding
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
+from kestrel.launcher.group import Group
 from kestrel.launcher.options import Options
 from kestrel.launcher.postgres import CONNECTIONS_PER_PROCESS, Sizing
 from kestrel.launcher.standins import Standin
-from kestrel.model.grid_file import GridFile, StoreEntry
+from kestrel.model.grid_file import StoreEntry
 from kestrel.model.stores import StoreKind
-
-
-class Contents(msgspec.Struct):
-    """What to put into the catalogue."""
-
-    grid: GridFile | None = None
-    settings: dict[str, str] = {}
-    standin_kinds: dict[str, StoreKind] = {}
-
-
-class Founding(msgspec.Struct):
-    """What a new catalogue gets. One that has been founded is left alone, with all that operators did since."""
-
-    root_password: str
-    contents: Contents
 
 
 class Plan(msgspec.Struct, kw_only=True):
@@ -35,6 +22,7 @@ class Plan(msgspec.Struct, kw_only=True):
     api_urls: list[str]  # The first is the issuer of our tokens.
     api_port: int
     catalogue: Single | Replicated | External | None  # None on a machine that has only stores.
+    cells: list[Single | Replicated] = []  # The catalogues after the first, from cell 1 on.
     founding: Founding | None = None
     roles: list[str]
     standins: dict[str, Standin] = {}
@@ -93,7 +81,13 @@ class Plan(msgspec.Struct, kw_only=True):
 
     def ports(self) -> list[int]:
         api = [self.api_port] if "api" in self.roles else []
-        return [*api, *(self.catalogue.ports() if self.catalogue else []), *(s.port for s in self.standins.values())]
+        catalogues = [port for each in (self.catalogue, *self.cells) if each for port in each.ports()]
+        return [*api, *catalogues, *(s.port for s in self.standins.values())]
+
+    def groups(self, directory: Directory) -> list[Group]:
+        """By cell."""
+        catalogues = [self.catalogue, *self.cells] if self.catalogue else []
+        return [Group(Directory(directory.root, cell), each, self.sizing) for cell, each in enumerate(catalogues)]
 
     def database_url(self, directory: Directory) -> str:
         if not self.catalogue:

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from kestrel.launcher.catalogues import Replicated
 from kestrel.launcher.directory import Directory
 from kestrel.launcher.errors import LaunchError
 from kestrel.launcher.founding import wait_until_founded
@@ -58,7 +57,10 @@ async def roll(directory: Directory, entries: Sequence[Entry], report: Callable[
 
 
 async def _wait_for_catalogue(plan: Plan, directory: Directory, entry: Entry) -> None:
-    if isinstance(plan.catalogue, Replicated) and entry.role in ("etcd", "patroni"):
-        await wait_until_redundant(plan.catalogue.node(directory, plan.catalogue.hosted[0]), NODE_NAMES)
-    elif entry.role == "catalogue":
-        await wait_until_founded(plan.database_url(directory))
+    for group in plan.groups(directory):
+        named = group.directory.program
+        for node in group.nodes.values():
+            if entry.name in (named(node.name, "etcd"), named(node.name, "patroni")):
+                await wait_until_redundant(node, NODE_NAMES)
+        if entry.name == named("catalogue"):
+            await wait_until_founded(group.url)

@@ -25,8 +25,7 @@ from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.views import feed
 from kestrel.client.private_files import write_private
 from kestrel.client.profile import read_rucio_config
-from kestrel.launcher import backup
-from kestrel.launcher.archive import upkeep
+from kestrel.launcher import backing_up, backup
 from kestrel.launcher.comparison import Comparison, compare_after_swap
 from kestrel.launcher.credentials import new_password, write_client_config
 from kestrel.launcher.directory import Directory
@@ -188,7 +187,7 @@ async def _take_over(
         await pause_deletion(tx, DELETE_TOKEN_LIFE.parse(token_life))
         await access.set_password(tx, ROOT, password_hash)
         await reports.replace(tx, backups or [])
-        if job := upkeep.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
+        if job := backing_up.job(plan, directory):  # Other machines' backups enter themselves, if they are running.
             await reports.expect(tx, job.writer, str(job.folder), job.every)
         return notes + await draining.doubt_deaths(tx) + await past.hand_on(tx)
 

@@ -174,8 +174,8 @@ def wait_until_gone(processes: list[psutil.Process], seconds: float = math.inf) 
 
 
 def family(process: psutil.Process) -> list[psutil.Process]:
-    """The process, and for PostgreSQL the children that do its work."""
+    """The process, and the children that do its work: PostgreSQL's, or the member beneath an odometer."""
     with suppress(psutil.Error):
-        if process.name() == "postgres":
+        if process.name() == "postgres" or "kestrel.launcher.ha.odometer" in process.cmdline():
             return [process, *process.children()]
     return [process]

@@ -48,8 +48,8 @@ def restore(directory: Directory, folder: Path, to: datetime | None, trust_backu
     FOLDER is one that the setting backup.to has named, or one that `kestrel backup` has written.
     """
     from kestrel.launcher.archive.replay import stamp
-    from kestrel.launcher.archive.restoring import restore
     from kestrel.launcher.plan import Plan
+    from kestrel.launcher.restore_source import restore
 
     restoring = restore(Plan.load(directory), directory, folder, to, output.warn, trust_backup)
     moment, replaced, comparison = in_catalogue(restoring)

@@ -11,9 +11,8 @@ from typing import Any
 
 from kestrel.client.private_files import write_private
 from kestrel.launcher import binaries
-from kestrel.launcher.ha import odometer
 from kestrel.launcher.ha.consensus import Consensus, Unanswered
-from kestrel.launcher.ha.node import Node, program_name
+from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.stepping_out import wait_until_in
 
 log = logging.getLogger(__name__)
@@ -43,10 +42,10 @@ async def command(node: Node, gave_up: bool) -> list[str]:
         while not (state := await _way_in(node, others, gave_up)):
             if time.monotonic() > speak_at:
                 speak_at = math.inf
-                log.warning(*(_PUT_BACK, node.name, odometer.record(node)) if _has_log(node) else (_WAITING, node.name))
+                log.warning(*(_PUT_BACK, node.name, node.odometer.record) if _has_log(node) else (_WAITING, node.name))
             await asyncio.sleep(0.2)
-    await asyncio.to_thread(odometer.advance, node)
-    return [str(await asyncio.to_thread(binaries.program, "etcd")), *_options(node), f"--initial-cluster-state={state}"]
+    program = await asyncio.to_thread(binaries.program, "etcd")
+    return node.odometer.command(program, *_options(node), f"--initial-cluster-state={state}")
 
 
 async def wait_for_majority(node: Node) -> None:
@@ -63,7 +62,7 @@ async def wait_for_majority(node: Node) -> None:
 
 async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
     data = node.directory.etcd_data(node.name)
-    has_disk = _has_log(node) and not await asyncio.to_thread(odometer.was_put_back, node)
+    has_disk = _has_log(node) and not await asyncio.to_thread(node.odometer.was_put_back)
     # All three disks may fill at once, and the members must not then all start afresh.
     if has_disk and (not gave_up or node.disk_is_full or _ran_out_of_room(node)):
         return "existing"
@@ -83,7 +82,7 @@ async def _way_in(node: Node, others: Consensus, gave_up: bool) -> str | None:
             log.warning("The etcd member of %s has no usable disk, and joins afresh.", node.name)
             await others.call("cluster/member/remove", {"ID": str(own["id"])})
         shutil.rmtree(data / "member", ignore_errors=True)  # The folder itself may be a link, which this skips.
-        odometer.remove(node)
+        node.odometer.remove()
         await others.call("cluster/member/add", {"peerURLs": [node.address.https(node.address.etcd_peer)]})
     return None
 
@@ -94,7 +93,7 @@ def _has_log(node: Node) -> bool:
 
 def _ran_out_of_room(node: Node) -> bool:
     """By the member's last words, since room may have been made meanwhile."""
-    with suppress(FileNotFoundError), node.directory.log(program_name(node.name, "etcd")).open("rb") as said:
+    with suppress(FileNotFoundError), node.directory.log(node.directory.program(node.name, "etcd")).open("rb") as said:
         return any(b"no space left on device" in line for line in deque(said, maxlen=1))
     return False
 

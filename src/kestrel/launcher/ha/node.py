@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 
 from kestrel.launcher.directory import Directory
+from kestrel.launcher.ha.odometer import Odometer
 from kestrel.launcher.postgres import ADMIN
 
 NODE_NAMES = ("catalogue-1", "catalogue-2", "catalogue-3")
@@ -29,11 +30,6 @@ class Address(msgspec.Struct, frozen=True):
 
     def https(self, port: int) -> str:
         return f"https://{self.host}:{port}"
-
-
-def program_name(node: str, role: str) -> str:
-    """Under which a node's etcd, Patroni or watchdog is supervised and logs."""
-    return f"{node}-{role}"
 
 
 def tls_url(user: str, password: str, addresses: Iterable[Address], directory: Directory) -> str:
@@ -72,7 +68,11 @@ class Node:
 
     def file(self, suffix: str) -> Path:
         """A small file of this node. It lies outside the folder of its disk, and so outlives that."""
-        return self.directory.root / f"{self.name}.{suffix}"
+        return self.directory.home / f"{self.name}.{suffix}"
+
+    @property
+    def odometer(self) -> Odometer:
+        return Odometer(self.directory.etcd_data(self.name) / "count", self.file("etcd-count"))
 
     def admin_url(self, address: Address) -> str:
         return tls_url(ADMIN, self.admin_password, [address], self.directory)

@@ -2,99 +2,91 @@
 
 While the member runs, a count goes up on its disk, and then in the machine's folder, which outlives that disk. Etcd
 itself finds an old disk only if it has a leader, and an old member and one that was away can elect one of their own.
-The member outlives a dead or paused supervisor, so the watchdog counts too. Each has its own slot, and needs no lock.
+The process that counts runs the member as its tethered child, so the member cannot outlive it.
 """
 
-import asyncio
+import fcntl
 import os
+import signal
+import subprocess
+import sys
 import threading
+import time
 from contextlib import suppress
-from functools import cache
+from dataclasses import dataclass
 from pathlib import Path
+from typing import NoReturn
 
 from kestrel.client.private_files import sync
-from kestrel.launcher.ha.node import Node
+from kestrel.launcher import tether
 
 _EVERY = 0.5
 _SIZE = 8
-_SLOTS = _SUPERVISOR, _WATCHDOG = 0, _SIZE  # Offsets in both files.
 
 
-def record(node: Node) -> Path:
-    return node.file("etcd-count")
+@dataclass(frozen=True, slots=True)
+class Odometer:
+    on_disk: Path
+    record: Path
+
+    def was_put_back(self) -> bool:
+        return _read(self.record) > _read(self.on_disk)
+
+    def advance(self) -> None:
+        """The disk is never behind unless it has lost what it had synced."""
+        with suppress(OSError):  # A disk that is full or broken is left as far as it has come.
+            self.on_disk.parent.mkdir(0o700, parents=True, exist_ok=True)
+            count = max(_read(self.on_disk), _read(self.record)) + 1
+            _write(self.on_disk, count)
+            _write(self.record, count)
+
+    def remove(self) -> None:
+        """From the disk, once the member's own files have gone."""
+        with suppress(OSError):
+            self.on_disk.unlink()
+
+    def command(self, *member: str | Path) -> list[str]:
+        """Runs the member, counts for as long as that does, and ends as it did."""
+        return [sys.executable, "-P", "-m", __name__, *map(str, (self.on_disk, self.record, *member))]
 
 
-def was_put_back(node: Node) -> bool:
-    return any(_read(record(node), slot) > _read(_on_disk(node), slot) for slot in _SLOTS)
+def _run(odometer: Odometer, member: list[str]) -> NoReturn:
+    # The member inherits the lock. One that is slow to die would else keep its ports, and the next would give up.
+    turn = os.open(odometer.record.with_suffix(".etcd-lock"), os.O_RDONLY | os.O_CREAT, 0o600)
+    fcntl.flock(turn, fcntl.LOCK_EX)
+    odometer.advance()
+    child = subprocess.Popen(tether.command(*member), pass_fds=[turn])
+    signal.signal(signal.SIGTERM, lambda number, _: child.send_signal(number))
+    threading.Thread(target=_keep_counting, args=[odometer], daemon=True).start()
+    if (status := child.wait()) < 0:  # The supervisor tells a signal from a failure.
+        os.kill(os.getpid(), signal.SIGKILL)
+    os._exit(status)
 
 
-def advance(node: Node) -> None:
-    """The disk is never behind unless it has lost what it had synced."""
-    with _turn(node.name), suppress(OSError):  # A disk that is full or broken is left as far as it has come.
-        _on_disk(node).parent.mkdir(0o700, parents=True, exist_ok=True)
-        if (watched := _read(record(node), _WATCHDOG)) > _read(_on_disk(node), _WATCHDOG):
-            _write(_on_disk(node), _WATCHDOG, watched + 1)  # Its last count on the former disk may be under way.
-        count = max(_read(_on_disk(node), _SUPERVISOR), _read(record(node), _SUPERVISOR)) + 1
-        _write(_on_disk(node), _SUPERVISOR, count)
-        _write(record(node), _SUPERVISOR, count)
-
-
-def remove(node: Node) -> None:
-    """From the disk, once the member's own files have gone."""
-    with suppress(OSError):
-        _on_disk(node).unlink()
-
-
-async def keep_counting(node: Node) -> None:
+def _keep_counting(odometer: Odometer) -> None:
     while True:
-        await asyncio.sleep(_EVERY)
-        await asyncio.to_thread(_advance_unless_put_back, node)
+        time.sleep(_EVERY)
+        if not odometer.was_put_back():
+            odometer.advance()
 
 
-async def count_as_watchdog(node: Node) -> None:
-    while True:
-        await asyncio.sleep(_EVERY)
-        await asyncio.to_thread(_advance_as_watchdog, node)
-
-
-def _advance_as_watchdog(node: Node) -> None:
-    """The disk may be changed at any time, so it makes no file there, and writes to the very one that it has read."""
-    with suppress(OSError), _on_disk(node).open("r+b", buffering=0) as disk:
-        count = int.from_bytes(os.pread(disk.fileno(), _SIZE, _WATCHDOG))
-        if count >= _read(record(node), _WATCHDOG):
-            os.pwrite(disk.fileno(), (count + 1).to_bytes(_SIZE), _WATCHDOG)
-            os.fdatasync(disk.fileno())
-            _write(record(node), _WATCHDOG, count + 1)
-
-
-def _advance_unless_put_back(node: Node) -> None:
-    if not was_put_back(node):
-        advance(node)
-
-
-@cache
-def _turn(_name: str) -> threading.Lock:
-    """A write that hangs may outlast the member's restart."""
-    return threading.Lock()
-
-
-def _on_disk(node: Node) -> Path:
-    return node.directory.etcd_data(node.name) / "count"
-
-
-def _read(path: Path, slot: int) -> int:
+def _read(path: Path) -> int:
     with suppress(OSError):
-        return int.from_bytes(path.read_bytes()[slot : slot + _SIZE])
+        return int.from_bytes(path.read_bytes()[:_SIZE])
     return 0
 
 
-def _write(path: Path, slot: int, count: int) -> None:
+def _write(path: Path, count: int) -> None:
     """In place, so that it needs no room."""
     new = not path.exists()
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
     try:
-        os.pwrite(descriptor, count.to_bytes(_SIZE), slot)
+        os.pwrite(descriptor, count.to_bytes(_SIZE), 0)
     finally:
         os.close(descriptor)
     if new:
         sync(path.parent)
+
+
+if __name__ == "__main__":
+    _run(Odometer(Path(sys.argv[1]), Path(sys.argv[2])), sys.argv[3:])

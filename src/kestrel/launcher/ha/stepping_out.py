@@ -11,6 +11,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import timedelta
+from functools import partial
 
 import psutil
 
@@ -27,7 +28,7 @@ from kestrel.decisions.fitness import (
 from kestrel.launcher import roster
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.disk_probe import DiskProbe
-from kestrel.launcher.ha.node import Node, program_name
+from kestrel.launcher.ha.node import Node
 from kestrel.launcher.ha.node_reports import NodeReports
 
 log = logging.getLogger(__name__)
@@ -80,7 +81,8 @@ class SteppingOut:
     async def _find_processes(self) -> None:
         def find() -> dict[str, psutil.Process | None]:
             entries = roster.Roster.load(self._node.directory).entries
-            programs = {role: entries.get(program_name(self._node.name, role)) for role in ("patroni", "etcd")}
+            named = partial(self._node.directory.program, self._node.name)
+            programs = {role: entries.get(named(role)) for role in ("patroni", "etcd")}
             found = {role: entry.find() if entry else None for role, entry in programs.items()}
             return found | {"postgres": roster.find_postmaster(self._node.data)}
 

@@ -19,7 +19,7 @@ import asyncpg
 
 from kestrel.decisions.fitness import BEAT
 from kestrel.launcher import belonging, data_folder, roster
-from kestrel.launcher.ha import holders, lending, odometer, replaying, stuck
+from kestrel.launcher.ha import holders, lending, replaying, stuck
 from kestrel.launcher.ha.consensus import Consensus, Unanswered, View
 from kestrel.launcher.ha.copying import copies_into
 from kestrel.launcher.ha.node import Address, Node, ask_patroni
@@ -51,7 +51,6 @@ async def watch(node: Node, silence: timedelta) -> None:
             watchdog.give_way_when_full(stepping_out.reports),
             stuck.end_stuck_processes(node, watchdog.leader_now),
             stepping_out.run(),
-            odometer.count_as_watchdog(node),
         )
 
 
