@@ -19,22 +19,7 @@ hypothesis.settings.register_profile(
 )
 hypothesis.settings.load_profile("unhurried")
 
-# A worker takes a file at a time. These take minutes, so a run would wait for any of them that began late.
-LONGEST_FILES = (
-    "faults/test_faults.py",
-    "transfers/test_sick_stores.py",
-    "drivers/test_xrootd_main_job.py",
-    "launcher/test_failover.py",
-    "launcher/test_continuous_backup.py",
-    "launcher/test_upkeep.py",
-    "launcher/test_restore.py",
-    "launcher/test_full_disk.py",
-    "launcher/test_after_restore.py",
-    "catalogue/test_churn.py",
-    "catalogue/test_revision_churn.py",
-    "benchmarks/test_mix.py",
-    "transfers/test_scheduling.py",
-)
+pytest_plugins = ["tests.support.longest_first"]
 
 
 @pytest.hookimpl(wrapper=True)
@@ -45,11 +30,6 @@ def pytest_collection():
         return (yield)
     finally:
         os.umask(mask)
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: not item.path.as_posix().endswith(LONGEST_FILES))
 
 
 @pytest.fixture(scope="session")
