@@ -14,7 +14,7 @@ from tests.faults.checker import judge
 from tests.faults.deployment import RUNS, read_layout, write_cluster_file
 from tests.faults.history import History
 from tests.faults.inflict import Inflicter
-from tests.faults.local import run_here
+from tests.faults.local import named_if_it_fails, run_here, whereabouts
 from tests.faults.record import Fault, Recorder, read_record
 from tests.support.cluster import Cluster
 
@@ -67,7 +67,10 @@ def main():
 @click.option("--patience", default=240.0, help="Seconds in which the cluster must come to rest.")
 def run(folder, **options):
     """Start a cluster in a new folder, run the test and judge it. A breach leaves the cluster's data there."""
-    _judge(run_here(folder, **options), 0, options["timed"])
+    with named_if_it_fails(folder):
+        sound = _judge(run_here(folder, **options), 0, options["timed"])
+    if not sound:
+        sys.exit(whereabouts(folder))
     shutil.rmtree(folder / "home")
 
 
@@ -137,7 +140,7 @@ def note(record, **fault):
 @click.option("--timed", is_flag=True, help="Show what each fault cost.")
 def judge_command(record, slack, timed):
     """Check a folder that holds every machine's record. Exits with 1 on a breach."""
-    _judge(record, slack, timed)
+    sys.exit(0 if _judge(record, slack, timed) else 1)
 
 
 def _judge(record, slack, timed):
@@ -146,8 +149,7 @@ def _judge(record, slack, timed):
     report.print_verdict(history, verdict := judge(history))
     if timed:
         report.print_costs(history)
-    if verdict.breaches or not history.calls["check"]:
-        sys.exit(1)
+    return not verdict.breaches and bool(history.calls["check"])
 
 
 main()

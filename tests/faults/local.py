@@ -5,8 +5,10 @@ import random
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
-from contextlib import nullcontext
+import warnings
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from kestrel.launcher import binaries
@@ -18,6 +20,48 @@ from tests.faults.deployment import store_names, write_cluster_file
 from tests.faults.record import Recorder
 from tests.faults.schedule import CUTS, OVERLOAD, POWER, SICK_CUTS, SICK_DISKS, SPLITS
 from tests.faults.terms import DRAINED
+
+
+class FaultsLeftOut(UserWarning):
+    """pytest shows it at the end of the run."""
+
+
+def impossible(isolated, own_disks, skewed):
+    """The kinds of fault that this machine cannot inflict. It warns of them."""
+    needs = [
+        (isolated, "root and network namespaces", [*CUTS, *SPLITS, *SICK_CUTS]),
+        (own_disks, "root and a loop device", [*POWER, *SICK_DISKS]),
+        (skewed, "a C compiler", ["skew"]),
+    ]
+    lacking = {need: kinds for met, need, kinds in needs if not met}
+    for need, kinds in lacking.items():
+        warnings.warn(f"These faults are left out, since they need {need}: {', '.join(kinds)}", FaultsLeftOut, 2)
+    return [kind for kinds in lacking.values() for kind in kinds]
+
+
+@contextmanager
+def kept_if_it_fails():
+    """Yields a folder for a run. It is not one of pytest's, which later runs delete."""
+    folder = Path(tempfile.mkdtemp(prefix="kestrel-faults-"))
+    with named_if_it_fails(folder):
+        yield folder
+    shutil.rmtree(folder)
+
+
+@contextmanager
+def named_if_it_fails(folder):
+    try:
+        yield
+    except BaseException as error:
+        error.add_note(whereabouts(folder))
+        raise
+
+
+def whereabouts(folder):
+    return (
+        f"The run's record, logs and data are kept in {folder}. "
+        f"To see the verdict again: python -m tests.faults judge {folder}/record"
+    )
 
 
 def run_here(
@@ -45,8 +89,7 @@ def run_here(
     restores = wide and not timed and "restore" not in without
     settings = ({"backup.to": folder / "backup"} if restores else {}) | (settings or {})
     deploy(write_cluster_file(folder, layout, settings, ports, timed=timed), home)
-    without = [*without, OVERLOAD, *([] if isolated else [*CUTS, *SPLITS, *SICK_CUTS]), *([] if skewed else ["skew"])]
-    without += [] if (own_disks := isolated and power.available()) else [*POWER, *SICK_DISKS]
+    without = [*without, OVERLOAD, *impossible(isolated, own_disks := isolated and power.available(), skewed)]
     for program in ("postgres", "etcd"):  # The machines reach no network from which to install them.
         binaries.program(program)
     for host in hosts:  # The logs outlive the machines' disks.
@@ -87,9 +130,11 @@ def run_here(
             everywhere(hosts, lambda _, root: [*up, root], environment)
             options = [f"--start={(start := time.time() + 8)}", f"--seconds={seconds}", f"--seed={seed}", f"-k{k}"]
             options += ["--sick"] * sick + ["--wide"] * wide
-            step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
-            step("census", layout["stores"], f"--patience={patience}")
-            step("gather", layout["stores"])
+            try:
+                step("play", hosts, *options, *(f"--without={each}" for each in without), *["--timed"] * timed)
+                step("census", layout["stores"], f"--patience={patience}")
+            finally:  # The record of a run that broke off needs the stores' side too.
+                step("gather", layout["stores"])
             if restores:
                 moment = start + seconds * random.Random(f"{seed}/restore").uniform(0.3, 0.9)
                 operator = restoring.Operator(

@@ -1,41 +1,41 @@
 """A short run of the fault test. docs/promises.md says how to make a long one."""
 
-import shutil
 from itertools import product
 
 import pytest
 
-from tests.faults import network, power
+from tests.faults import network, power, report
 from tests.faults.checker import judge
 from tests.faults.history import History
-from tests.faults.local import run_here
+from tests.faults.local import kept_if_it_fails, run_here
 from tests.faults.record import read_record
 
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-def test_no_promise_breaks_while_processes_and_machines_fail(tmp_path):
-    history = History(read_record(run_here(tmp_path, seed="ci", seconds=75, k=0.4)))
-    verdict = judge(history, waits=False)
-    assert not verdict.breaches
-    assert len(history.faults) >= 20
-    assert {f"P{number}" for number in range(1, 8)} <= {promise.split()[0] for promise in verdict.cases}
-    shutil.rmtree(tmp_path / "home")
+def test_no_promise_breaks_while_processes_and_machines_fail():
+    with kept_if_it_fails() as folder:
+        history = History(read_record(run_here(folder, seed="ci", seconds=75, k=0.4)))
+        report.print_verdict(history, verdict := judge(history, waits=False))
+        assert not verdict.breaches
+        assert len(history.faults) >= 20
+        assert {f"P{number}" for number in range(1, 8)} <= {promise.split()[0] for promise in verdict.cases}
 
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-def test_work_goes_on_while_a_machine_is_still_sick(tmp_path):
+def test_work_goes_on_while_a_machine_is_still_sick():
     if not (network.available() and power.available()):
-        pytest.skip("needs root and a loop device")
+        pytest.skip("Sick machines are left out, since they need root and a loop device.")
     without = ["skew", "crawling disk", "standby"]
-    record = run_here(tmp_path, seed="ci", seconds=210, k=0.4, sick=True, timed=True, without=without)
-    history = History(read_record(record))
-    assert not judge(history, waits=False).breaches
-    kinds = {"cut from the stores", "frozen", "hung disk", "cut from the services"}
-    assert {fault.kind for fault in history.faults} == kinds
-    copied = [event.time for event in history.events if event.op == "copy" and event.outcome == "ok"]
-    uploaded = [call.answered for call in history.calls["upload"] if call.done]
-    for fault, moments in product(history.faults, (copied, uploaded)):
-        assert any(fault.began + 5 < moment < fault.began + fault.seconds for moment in moments), fault
-    shutil.rmtree(tmp_path / "home")
+    with kept_if_it_fails() as folder:
+        record = run_here(folder, seed="ci", seconds=210, k=0.4, sick=True, timed=True, without=without)
+        history = History(read_record(record))
+        report.print_verdict(history, verdict := judge(history, waits=False))
+        assert not verdict.breaches
+        kinds = {"cut from the stores", "frozen", "hung disk", "cut from the services"}
+        assert {fault.kind for fault in history.faults} == kinds
+        copied = [event.time for event in history.events if event.op == "copy" and event.outcome == "ok"]
+        uploaded = [call.answered for call in history.calls["upload"] if call.done]
+        for fault, moments in product(history.faults, (copied, uploaded)):
+            assert any(fault.began + 5 < moment < fault.began + fault.seconds for moment in moments), fault
