@@ -1,9 +1,9 @@
-"""Tokens that the last release gave out."""
+"""Tokens that each release gave out."""
 
 import pytest
 
 from tests.support.api import Http
-from tests.support.released import ReleasedCluster
+from tests.support.released import RELEASES, ReleasedCluster
 
 GRID = """
 [accounts.ada]
@@ -22,8 +22,9 @@ def works(http):
 
 
 @pytest.mark.slow
-def test_they_go_on_working_unless_their_person_was_suspended_and_can_be_revoked(tmp_path):
-    with ReleasedCluster(tmp_path / "cluster", grid=GRID) as cluster:
+@pytest.mark.parametrize("commit", RELEASES)
+def test_they_go_on_working_unless_their_person_was_suspended_and_can_be_revoked(commit, tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", grid=GRID, commit=commit) as cluster:
         anyone = Http(cluster.url, cluster.ca_file)
         ada, left, left_as_team = (
             anyone.log_in(name, "secret", account)

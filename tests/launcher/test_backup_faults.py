@@ -12,7 +12,7 @@ from kestrel.launcher.archive.folder import series_in, zstd
 from kestrel.launcher.plan import Plan
 from tests.launcher.test_continuous_backup import backed_up, files, upload  # noqa: F401
 from tests.support.backups import as_admin, backup_problems, now, wait_until_backed_up, write_wal
-from tests.support.released import RELEASE_0_2, ReleasedCluster
+from tests.support.released import RELEASES, ReleasedCluster
 from tests.support.traffic import GRID
 
 pytestmark = pytest.mark.slow
@@ -184,8 +184,9 @@ def test_a_restore_never_enters_a_tablespace_and_a_base_with_one_restores(cluste
     assert {path: path.stat().st_mtime_ns for path in disk.rglob("*")} == written
 
 
-def test_the_last_releases_folder_is_gone_on_with_and_restores(folder, tmp_path):
-    with ReleasedCluster(tmp_path / "cluster", {"backup.to": folder}, grid=GRID, commit=RELEASE_0_2) as cluster:
+@pytest.mark.parametrize("commit", RELEASES[1:])
+def test_a_releases_folder_is_gone_on_with_and_restores(commit, folder, tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", {"backup.to": folder}, grid=GRID, commit=commit) as cluster:
         wait_until_backed_up(cluster)
         (tmp_path / "older").write_text("older")
         cluster.cli("upload", tmp_path / "older", "--to", "A", "--dataset", "demo:set")

@@ -12,7 +12,7 @@ from kestrel.launcher.restore import restore
 from tests.support.nodes import Nodes
 from tests.support.released import DATASETS, GRID, RELEASES, SETTINGS, ReleasedCluster
 
-LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067"), strict=True))
+LAST_MIGRATION = dict(zip(RELEASES, ("0007", "0067", "0410"), strict=True))
 
 
 @pytest.fixture(scope="module", params=RELEASES)
@@ -51,8 +51,9 @@ def test_its_replicated_catalogue_is_upgraded_and_fails_over(commit, tmp_path):
         cluster.check()
 
 
-def test_its_folder_is_not_founded_anew_if_the_catalogues_disk_is_missing(tmp_path):
-    with ReleasedCluster(tmp_path / "cluster", grid="[stores.A]", commit=RELEASES[-1]) as cluster:
+@pytest.mark.parametrize("commit", RELEASES[1:])
+def test_its_folder_is_not_founded_anew_if_the_catalogues_disk_is_missing(commit, tmp_path):
+    with ReleasedCluster(tmp_path / "cluster", grid="[stores.A]", commit=commit) as cluster:
         cluster.stop()
         (cluster.dir / "catalogue").rename(tmp_path / "unmounted")
         with pytest.raises(AssertionError, match="Is its disk mounted"):
@@ -71,10 +72,11 @@ def test_its_backup_is_restored_into_a_new_cluster(released, start_cluster, tmp_
     assert_work_goes_on(cluster, released.contents, tmp_path)
 
 
-def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(tmp_path):
+@pytest.mark.parametrize("commit", RELEASES)
+def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(commit, tmp_path):
     for name in ("older", "newer"):
         (tmp_path / name).write_text(name)
-    with ReleasedCluster(tmp_path / "cluster", SETTINGS | {"deletion.token_life": "3s"}) as cluster:
+    with ReleasedCluster(tmp_path / "cluster", SETTINGS | {"deletion.token_life": "3s"}, commit=commit) as cluster:
         cluster.cli("upload", tmp_path / "older", "--to", "A", "--dataset", "demo:set")
         cluster.cli("erase", "demo:set")
         cluster.cli("backup", tmp_path / "backup")
@@ -89,7 +91,7 @@ def test_a_restore_compares_with_its_catalogue_even_if_that_was_never_migrated(t
         assert cluster.json("erase", "--list") == []
         assert cluster.json("recover")["attached"] == 1
         with psycopg.connect(with_database(cluster.database_url, replaced)) as old:
-            assert old.execute("SELECT max(name) FROM migrations").fetchall() == [("0007_clock",)]
+            assert old.execute("SELECT left(max(name), 4) FROM migrations").fetchall() == [(LAST_MIGRATION[commit],)]
 
 
 def assert_knows_its_catalogue(cluster):

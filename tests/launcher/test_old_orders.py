@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.released import GRID, RELEASE_0_2, RELEASES, ReleasedCluster
+from tests.support.released import GRID, RELEASES, ReleasedCluster
 
 
 def test_an_inherited_order_lapses_and_a_restarted_window_stays_whole(tmp_path):
@@ -69,8 +69,9 @@ def test_an_inherited_delete_after_lapses_and_a_file_that_was_released_late_gets
         ]
 
 
-def test_a_lifetime_does_not_end_a_rule_that_was_inherited_before_the_upgrade(tmp_path):
-    with ReleasedCluster(tmp_path / "cluster", commit=RELEASE_0_2) as cluster:
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_a_lifetime_does_not_end_a_rule_that_was_inherited_before_the_upgrade(tmp_path, release):
+    with ReleasedCluster(tmp_path / "cluster", commit=release) as cluster:
         cluster.cli("dataset", "create", "demo:set")
         rule = cluster.client.add_rule("demo:set", where="A", account="ada")
         cluster.cli("dataset", "lifetime", "demo:set", "30d")
@@ -81,8 +82,9 @@ def test_a_lifetime_does_not_end_a_rule_that_was_inherited_before_the_upgrade(tm
         assert [one.id for one in cluster.client.rules("demo:set")] == [rule.id]
 
 
-def test_a_delete_after_lapses_for_a_suspension_after_it_and_not_for_one_before(tmp_path):
-    with ReleasedCluster(tmp_path / "cluster", commit=RELEASE_0_2) as cluster:
+@pytest.mark.parametrize("release", RELEASES[1:])
+def test_a_delete_after_lapses_for_a_suspension_after_it_and_not_for_one_before(tmp_path, release):
+    with ReleasedCluster(tmp_path / "cluster", commit=release) as cluster:
         for name in ("before", "after"):
             with cluster.client_as("ada", "ada's password") as ada:
                 ada.post(f"/dids/ada/{name}", {"type": "DATASET"})

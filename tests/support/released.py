@@ -11,7 +11,7 @@ import pytest
 
 from tests.support.cluster import Cluster
 
-RELEASES = RELEASE_0_1, RELEASE_0_2 = "0c053eb", "44018e1"
+RELEASES = RELEASE_0_1, RELEASE_0_2, RELEASE_0_3 = "0c053eb", "44018e1", "314d8600"
 GRID = """
 [stores.A]
 [stores.B]
