@@ -1,5 +1,8 @@
 # Good bytes at a silent store could be written off a day after the loss
 
+**Status:** fixed, since [a write-off destroys nothing](../write-offs.md). Its test is `test_good_bytes_come_back_from_a_store_that_was_wrongly_declared_dead`
+in `tests/audit/test_write_offs.py`. The rest is as of before that.
+
 **Found by:** the project's own review
 
 **How it showed:** By reading: the day ran from the loss, so an old loss could be written off a second into an outage.

@@ -1,6 +1,9 @@
 # After a restore, a dump of a store without its mount allows a write-off
 
-**Found by** an independent test of the fix to write-offs after a restore, by a model. It is partly fixed, and still open.
+**Status:** fixed, since [a write-off destroys nothing](../write-offs.md). Its test is `test_a_copy_that_a_restored_catalogue_does_not_list_brings_the_file_back`
+in `tests/audit/test_write_offs.py`. The rest is as of before that.
+
+**Found by** an independent test of the fix to write-offs after a restore, by a model.
 
 **How it showed.** A file moved from A to B after the backup. After the restore B lost its mount, and its collected dump was empty. The write-off was accepted, also once the mount was back. An XRootD cluster with one bare data server did the same.
 

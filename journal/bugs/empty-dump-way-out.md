@@ -1,6 +1,9 @@
 # Two ways past the refusal of a write-off can end a file whose bytes a healthy store has
 
-**Found by** an independent test of the fix to write-offs after a restore, by a model. It is still open.
+**Status:** fixed, since [a write-off destroys nothing](../write-offs.md). Its test is `test_a_copy_that_a_restored_catalogue_does_not_list_brings_the_file_back`
+in `tests/audit/test_write_offs.py`. The rest is as of before that.
+
+**Found by** an independent test of the fix to write-offs after a restore, by a model.
 
 **How it showed.** A file moved from A to B and back after the backup. As the manual said, `recover` was run, which only named the good path, and then an empty dump was submitted. That unlisted the dead path and lifted the refusal, and the write-off was accepted.
 Another file had moved to a store that was drained with `--dead` and still answered. Its write-off was accepted too.

@@ -1,5 +1,7 @@
 # Good bytes at a data server that answered 500 or 403 could be written off
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by** an independent test of the fixes to restores and stores, by a model.
 
 **How it showed.** One server of a real XRootD cluster answered 500 for everything, and the status named it. A sole copy there was declared lost by mistake. Its write-off was accepted after `verify.patience`, and the bytes were deleted when the mount returned.

@@ -1,5 +1,7 @@
 # After a restore, a dump that arrived out of order allowed a write-off
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by** an independent test of the fix to write-offs after a restore, by a model.
 
 **How it showed.** A file moved from A to B after the backup. B's stale list was judged as a repeat, and the write-off was refused. B's true list, dated before the stale one, named the file, and the write-off was then accepted.

@@ -1,5 +1,7 @@
 # A file could never be written off at a store with no marker and no replica left
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by:** an independent test of the fixes to deletion and erasure, by a model
 
 **How it showed:** By reading. The end of write-offs by age had caused this.

@@ -1,5 +1,7 @@
 # One garbled reading let a sound file be written off
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by:** an independent check of a record of clients' requests, by a model, as a lead.
 
 **How it showed:** While a store garbled its reads for six seconds, a sole copy was found bad and written off, and its good bytes

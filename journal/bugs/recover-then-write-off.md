@@ -1,5 +1,7 @@
 # A file whose good copy `kestrel recover` had named could be written off
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by** an independent test of restores, by a model.
 
 **How it showed.** Files moved from A to B and back after the backup. No dump was judged after the restore. `recover` named their good paths and exited with 0, a download found them lost, and a write-off was accepted with the bytes still on disk.

@@ -1,6 +1,9 @@
 # After a restore by version 0.1, a write-off does not wait for dumps
 
-**Found by** an independent test of the fix to write-offs after a restore, by a model. It is still open.
+**Status:** fixed, since [a write-off destroys nothing](../write-offs.md). Its test is `test_a_copy_that_a_restored_catalogue_does_not_list_brings_the_file_back`
+in `tests/audit/test_write_offs.py`. The rest is as of before that.
+
+**Found by** an independent test of the fix to write-offs after a restore, by a model.
 
 **How it showed.** A file moved from A to B after a backup, which 0.1 restored. After the upgrade and a dump of A alone, the write-off was accepted with good bytes at B.
 

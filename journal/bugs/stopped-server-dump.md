@@ -1,5 +1,7 @@
 # After a restore, a dump that lacked a stopped data server allowed a write-off
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by** an independent test of the fix to dumps after a restore, by a model.
 
 **How it showed.** Files moved to a real XRootD cluster after the backup. After the restore one data server was stopped, and the site's list lacked its files. That dump counted, and a file with good bytes on that server was written off.

@@ -1,5 +1,7 @@
 # After a restore, a file that had only moved could be written off
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by** an independent check of a record against the promises, by a model.
 
 **How it showed.** A file moved from A to B after a backup, which was then restored in a new cluster. After the manual's steps it was listed as lost, and `audit write-off` ended it, with good bytes at B. Version 0.2 did the same.

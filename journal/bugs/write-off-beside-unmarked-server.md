@@ -1,5 +1,7 @@
 # A write-off deleted sound files that a server without the marker served
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by** an independent test of the fixes to XRootD clusters, by a model.
 
 **How it showed.** A site restored lost files to a new disk, without the marker. After `verify.patience` a write-off was accepted, and deleted all 11.

@@ -1,5 +1,7 @@
 # A write-off destroyed good bytes if the file was unlisted during the call
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by:** an independent check of a record of clients' requests, by a model
 
 **How it showed:** Of 40 write-offs that were sent beside wrong declarations, over 20 succeeded.

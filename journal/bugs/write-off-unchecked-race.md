@@ -1,5 +1,7 @@
 # A write-off took a file that it never looked at for one with no good bytes
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by:** an independent test of deletion, by a model
 
 **How it showed:** A file that was wrongly declared lost while the call waited for a hung store was written off, and its only copy

@@ -1,5 +1,7 @@
 # After an hour, a write-off destroyed bytes that their store vouched for
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by:** an independent test of earlier leads, by a model
 
 **How it showed:** With the tape API down, a file was written off 62 minutes after its owner had declared it bad.

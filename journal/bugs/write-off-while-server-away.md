@@ -1,5 +1,7 @@
 # A write-off believed "not found" at once where a data server may be away
 
+**Status:** it cannot happen, since [a write-off destroys nothing](../write-offs.md). The guard below, and its test, are gone.
+
 **Found by:** an independent test of deletion, by a model
 
 **How it showed:** An owner declared a replica bad and wrote its file off a second into a server's outage. The good bytes were

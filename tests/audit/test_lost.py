@@ -60,7 +60,7 @@ async def test_a_sole_copy_that_is_gone_stays_visibly_lost_until_its_bytes_retur
     async with rig.running():
         await audit.until_probed()
         await rig.until_state(rule, "STUCK")
-        lost = await rig.db.read(lambda tx: findings.lost_page(tx, "ada", None, 0))
+        lost = await rig.db.read(lambda tx: findings.lost_page(tx, "ada", None, False, 0))
         assert [loss.did for loss in lost.values()] == ["t:f1"]
         assert (await rig.file("f1")).datasets == (await rig.file("f0")).datasets != frozenset()
         path.write_bytes(b"physics 1")

@@ -1,33 +1,32 @@
-"""A file is written off only if each of its remains is known to have no good bytes. The rescue looks for those."""
+"""A write-off destroys nothing. The rescue goes on looking for good bytes, and the file comes back with them."""
 
 import asyncio
 import os
-from contextlib import nullcontext, suppress
-from unittest.mock import AsyncMock, Mock
+from contextlib import suppress
+from dataclasses import replace
+from datetime import timedelta
 
 import pytest
 
-from kestrel.api import merging
-from kestrel.api.call import Call
-from kestrel.api.routes.grid.audit import WritingOff, write_off
 from kestrel.catalogue.admin import drain_reports, draining
-from kestrel.catalogue.db.connections import BORROWER, Loan
+from kestrel.catalogue.audit import findings
+from kestrel.catalogue.erasure import erasures
 from kestrel.catalogue.grid import stores
-from kestrel.catalogue.lifecycle import lost_files, replicas, uploads
-from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.lifecycle import collections, lost_files, replicas, uploads, write_offs
 from kestrel.daemons import evaluator, expirer, reaper
-from kestrel.daemons.verifier import Verifier
+from kestrel.daemons.verifier import WRITTEN_OFF_REST, Verifier
+from kestrel.decisions.sparing import spare
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import ReplicaState
-from kestrel.model.tasks import Later
+from kestrel.model.names import replica_path
+from kestrel.model.tasks import Kept, Later
 from kestrel.standin.faults import set_fault
 from kestrel.standin.spec import TapeSpec
-from kestrel.storage.errors import Failure, OffMarker, StorageError
+from kestrel.storage.errors import StorageError
 from kestrel.storage.tape import Locality
-from kestrel.storage.webdav.driver import WebDav
 from kestrel.storage.webdav.tape import TapeApi
-from kestrel.verification.remains import as_listed, remains_of
 from tests.support.rig import did, eventually, running_rig
+from tests.support.rule_steps import expire, sql
 from tests.support.trust import Doubts
 
 LARGE = os.urandom(3000)
@@ -55,11 +54,6 @@ async def declare_bad(rig, store):
     await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store(store).id)], "a slip", None))
 
 
-async def lost_long_ago(rig, audit, store):
-    await declare_bad(rig, store)
-    await audit.sql("UPDATE losses SET found_at = found_at - interval '9 days'")
-
-
 async def refusal(rig):
     [error] = await rig.write_off("f")
     return error and error.message
@@ -77,105 +71,191 @@ def rot(path):
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-@pytest.mark.parametrize("kind", ["other", "xrootd"])
-async def test_not_found_at_a_cluster_permits_a_write_off_only_once_it_has_lasted(rig, kind):
-    await Doubts(rig).state_kind("A", kind)
-    await rig.upload("f", "A")
-    set_fault(rig.sites["A"].state, "server-away")
+async def listed(rig, *, written_off=False):
+    page = await rig.db.read(lambda tx: findings.lost_page(tx, "ada", None, written_off, 0))
+    return [loss.did for loss in page.values()]
+
+
+async def counted_lost(rig):
+    return (await sql(rig, "SELECT coalesce(sum(files), 0) FROM counters WHERE kind = 'lost'"))[0][0]
+
+
+async def written_off(rig, data=b"physics"):
+    """A file of a closed dataset, whose only copy is at A and is declared bad. Returns the dataset's rule."""
+    await rig.create("set")
+    await rig.upload("f", "A", data, dataset="set")
+    await rig.db.run(lambda tx: collections.set_status(tx, did("set"), rig.author, open=False))
+    rule = await rig.add_rule("set", "B")
+    await rig.evaluate()
     await declare_bad(rig, "A")
-    assert "may not be lost" in await refusal(rig)
-    await rig.set("verify.patience", "0s")
+    assert await listed(rig) == ["t:f"] and await counted_lost(rig) == 1
     assert not await refusal(rig)
+    assert await listed(rig) == [] and await listed(rig, written_off=True) == ["t:f"] and not await counted_lost(rig)
+    assert (await rig.progress(rule)).state == "OK" and await rig.breaches() == []
+    return rule
 
 
-@pytest.mark.parametrize("looked", [False, True])
-async def test_a_file_that_is_unlisted_after_the_look_is_not_written_off(rig, looked):
-    await rig.upload("f", "A")
-    if looked:
-        await declare_bad(rig, "A")
-        rig.on_disk("f")["A"].unlink()
-    [listed] = await rig.db.read(lambda tx: as_listed(tx, [([did("f")], rig.author)]))
-    remains = await remains_of(rig.context, listed)
-    await rig.upload("f", "A")
-    await declare_bad(rig, "A")
-    [error] = await rig.db.run(lambda tx: lost_files.write_off(tx, [did("f")], rig.author, remains))
-    assert "may not be lost" in error.message
+async def comes_back(rig, rule, store):
+    assert (file := await step(rig, Verifier(rig.context).rescue, store)).available
+    assert not spare(file) and await rig.breaches() == []
+    await expire(rig)
+    file = await rig.file("f")
+    assert file.datasets and not file.written_off and (await rig.progress(rule)).state != "OK"
+    assert await sql(rig, "SELECT FROM events WHERE kind = 'file.reinstated' AND detail LIKE '%t:set'")
 
 
-async def test_a_stores_silence_permits_no_write_off_until_it_is_declared_dead(rig, audit):
-    await rig.upload("f", "A")
-    await lost_long_ago(rig, audit, "A")
-    await rig.set("verify.patience", "0s")
+async def test_good_bytes_survive_a_write_off_and_bring_the_file_back(rig):
+    rule = await written_off(rig)
+    assert not spare(await rig.file("f"))
+    await comes_back(rig, rule, "A")
+    async with rig.running():
+        await rig.until_state(rule)
+    assert "B" in rig.on_disk("f")
+
+
+@pytest.mark.parametrize("forgotten", [False, True])
+async def test_good_bytes_come_back_from_a_store_that_was_wrongly_declared_dead(rig, audit, forgotten):
+    rule = await written_off(rig)
     set_fault(rig.sites["A"].state, "down")
-    assert "does not answer" in await refusal(rig)
     await drain(rig, "A", dead=True)
+    if forgotten:
+        await draining.advance(rig.db)
+        assert not (await rig.file("f")).replicas and await rig.breaches() == []
     set_fault(rig.sites["A"].state, "ok")
-    assert "has its bytes" in await refusal(rig)
-    set_fault(rig.sites["A"].state, "down")
+    if forgotten:
+        await audit.judge("A")
+        await audit.clean("A")
+    await comes_back(rig, rule, "A")
+
+
+@pytest.mark.parametrize("case", ["bare dump", "dead store", "restore by 0.1", "other name"])
+async def test_a_copy_that_a_restored_catalogue_does_not_list_brings_the_file_back(rig, audit, case):
+    if case == "bare dump":
+        await audit.judge("B", b"", hours_ago=6, name="dumps/bare")
+    elif case == "restore by 0.1":
+        await rig.set("deletion.restored_at", "2020-01-01T00:00:00Z")
+    rule = await written_off(rig)
+    rig.on_disk("f")["A"].unlink()
+    file = await rig.file("f")
+    rig.sites["B"].plant("moved/bytes" if case == "other name" else replica_path(*file.did, file.id, 7), b"physics")
+    if case == "dead store":
+        await drain(rig, "B", dead=True)
+    await audit.sql("DELETE FROM losses")  # As time does.
+    await audit.twice("B")
+    await comes_back(rig, rule, "B")
+
+
+async def test_an_upload_brings_it_back_and_no_copy_goes_before_its_rules_have_had_their_say(rig):
+    await written_off(rig)
+    for store in "AB":
+        file = await rig.upload("f", store)
+    assert len(file.available) == 2 and not spare(file)
+    await expire(rig)
+    assert (await rig.file("f")).datasets
+
+
+async def test_a_file_that_is_lost_again_before_it_is_put_back_stays_written_off(rig):
+    await written_off(rig)
+    await step(rig, Verifier(rig.context).rescue, "A")
+    await declare_bad(rig, "A")
+    await expire(rig)
+    assert (await rig.file("f")).forsaken and await listed(rig) == []
+
+
+async def test_a_written_off_file_that_is_wanted_again_shows_as_lost(rig):
+    rule = await written_off(rig)
+    await rig.create("other")
+    await rig.attach("other", "f")
+    assert await listed(rig) == ["t:f"] and await counted_lost(rig) == 1 and await rig.breaches() == []
     assert not await refusal(rig)
+    assert await listed(rig) == [] and not await counted_lost(rig)
+    await comes_back(rig, rule, "A")
+    assert len((await rig.file("f")).datasets) == 2
 
 
-@pytest.mark.parametrize("dead", [False, True])
-async def test_a_write_off_waits_for_no_turn_of_its_account_before_it_writes(rig, monkeypatch, dead):
-    """Each wait is as long as another write's only one, and a try that runs out loses those that it has made."""
-    monkeypatch.setattr(merging, "SHARED_FOR", None)
+async def test_simultaneous_write_offs_of_one_file_all_succeed(rig):
     await rig.upload("f", "A")
     await declare_bad(rig, "A")
-    if dead:
-        await drain(rig, "A", dead=True)
-        set_fault(rig.sites["A"].state, "down")
-    steps, call = [], Call(rig.context, {}, Mock(), Mock())
-    call.caller = Mock(id=rig.author.account, admin=rig.author.admin, person=rig.author.person)
-    call.write_once = lambda work: steps.append("write") or rig.db.run(work)
-    token = BORROWER.set(lambda _: steps.append("turn") or nullcontext(Loan()))
-    [outcome] = await write_off(call, WritingOff([str(did("f"))]))
-    BORROWER.reset(token)
-    assert steps[:2] == ["write", "turn"]
-    assert (outcome.error is None) == dead
+
+    async def first(tx):
+        outcome = await write_offs.write_off(tx, [did("f")], rig.author)
+        others.extend(asyncio.create_task(rig.write_off("f")) for _ in range(2))
+        await eventually(lambda: tx.value("SELECT count(*) = 2 FROM pg_locks WHERE NOT granted AND objid = $1", id_))
+        return outcome
+
+    others, id_ = [], (await rig.file("f")).id
+    assert [await rig.db.run(first), *await asyncio.gather(*others)] == [[None]] * 3
+    assert await sql(rig, "SELECT count(*) FROM events WHERE kind = 'file.written_off'") == [(1,)]
 
 
-async def test_write_offs_that_share_a_read_each_get_only_their_own_lost_files(rig):
-    for name in "fg":
-        await rig.upload(name, "A")
-    await declare_bad(rig, "A")
-    f, g, stranger = did("f"), did("g"), Author(rig.author.account + 1000)
-    asked = [([f, g, f, did("unknown")], rig.author), ([f], stranger), ([g], rig.author), ([], rig.author)]
-    found = await rig.db.read(lambda tx: as_listed(tx, asked))
-    assert [[file.did for file in listed.lost] for listed in found] == [[f], [], [], []]
+async def test_only_an_erasure_deletes_what_is_left(rig):
+    await written_off(rig)
+    rot(rig.on_disk("f")["A"])
+    async with rig.running():
+        await eventually(lambda: sql(rig, "SELECT FROM tasks WHERE error = 'It is written off.'"))
+        assert "A" in rig.on_disk("f")
+        await rig.set("erasure.window", "1s")
+        await rig.db.run(lambda tx: erasures.erase(tx, did("f"), rig.author))
+        await rig.until_on_disk("f", "")
+    assert not await sql(rig, "SELECT FROM write_offs")
 
 
-async def test_a_tape_file_that_its_store_vouches_for_is_not_written_off(rig, audit):
-    await rig.upload("f", "T")
-    os.utime(rig.on_disk("f")["T"], (1, 1))
-    await step(rig, Verifier(rig.context).confirm_on_tape, "T")
-    await lost_long_ago(rig, audit, "T")
-    set_fault(rig.sites["T"].state, "tape-api-down")
-    assert "may not be lost" in await refusal(rig)
+@pytest.mark.parametrize("fault", ["ok", "unmounted"])
+async def test_the_rescue_of_a_written_off_file_rests_and_is_no_problem(rig, fault):
+    await written_off(rig)
+    rig.on_disk("f")["A"].unlink()
+    set_fault(rig.sites["A"].state, fault)
+    task = Doubts(rig).task("rescue", "A", file := await rig.file("f"))
+    with pytest.raises(Kept) as rest:
+        await Verifier(rig.context).rescue(replace(task, since=file.seen_at - timedelta(days=9)), file.id)
+    assert rest.value.delay == WRITTEN_OFF_REST
 
 
-async def test_a_large_file_is_written_off_only_once_these_bytes_have_been_read(rig, audit):
-    await rig.upload("f", "A", LARGE)
-    rot(path := rig.on_disk("f")["A"])
-    await lost_long_ago(rig, audit, "A")
-    assert "yet to read" in await refusal(rig)
-    await step(rig, Verifier(rig.context).rescue, "A")
-    os.utime(path, (1, 1))  # The site has put something back.
-    assert "yet to read" in await refusal(rig)
-    await step(rig, Verifier(rig.context).rescue, "A")
-    assert not await refusal(rig)
+async def is_forgotten(rig):
+    await draining.advance(rig.db)
+    return not (await step(rig, Verifier(rig.context).rescue, "A")).replicas
 
 
-@pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])
-async def test_a_file_that_is_listed_and_never_served_can_be_written_off_in_the_end(rig, data):
-    await Doubts(rig).state_kind("A", "dcache")
-    await rig.upload("f", "A", data)
-    set_fault(rig.sites["A"].state, "dead-disks")
-    await declare_bad(rig, "A")
-    await step(rig, Verifier(rig.context).rescue, "A")
-    assert "may not be lost" in await refusal(rig)
+@pytest.mark.parametrize(
+    ("kind", "fault"),
+    [("other", "server-away"), ("xrootd", "server-away"), ("dcache", "dead-disks"), (None, "corrupt")],
+)
+async def test_a_drain_forgets_the_remains_only_once_a_passing_trouble_has_lasted_and_deletes_nothing(rig, kind, fault):
+    await Doubts(rig).state_kind("A", kind or "standin")
+    await written_off(rig)
+    set_fault(rig.sites["A"].state, fault)
+    await drain(rig, "A", dead=False)
+    assert not await is_forgotten(rig)
     await rig.set("verify.patience", "0s")
-    await step(rig, Verifier(rig.context).rescue, "A")
-    assert not await refusal(rig)
+    assert await is_forgotten(rig)
+    set_fault(rig.sites["A"].state, "ok")
+    assert "A" in rig.on_disk("f")
+
+
+@pytest.mark.parametrize("trouble", ["down", "unmounted", "bare server"])
+async def test_a_drain_never_forgets_the_remains_at_a_store_that_cannot_tell(rig, audit, trouble):
+    await written_off(rig)
+    await rig.set("verify.patience", "0s")
+    await drain(rig, "A", dead=False)
+    if trouble == "bare server":
+        await Doubts(rig).state_kind("A", "xrootd-cluster")
+        rig.on_disk("f")["A"].unlink()
+        await audit.sql("UPDATE stores SET marked_at = '{a/m}', unmarked = '{a/m}'")
+        await rig.db.refresh_grid()
+    else:
+        set_fault(rig.sites["A"].state, trouble)
+    with suppress(StorageError):
+        await is_forgotten(rig)
+    assert (await rig.file("f")).replicas
+
+
+async def test_a_drain_does_not_wait_for_a_rescue_that_rests(rig):
+    await written_off(rig)
+    rig.on_disk("f")["A"].unlink()
+    await sql(rig, "UPDATE tasks SET due = due + '1 day' WHERE job = 'rescue'")
+    await drain(rig, "A", dead=False)
+    async with rig.running():
+        await eventually(lambda: sql(rig, "SELECT FROM drains WHERE emptied"))
 
 
 @pytest.mark.parametrize(("trouble", "copies"), [("rotten", 0), ("corrupt", 2)])
@@ -252,20 +332,6 @@ async def test_a_dcache_that_says_tape_is_believed_only_of_a_file_that_is_online
         assert bool((await step(rig, verifier.confirm_on_tape, "T")).available) == (answer is Locality.DISK_AND_TAPE)
 
 
-async def test_the_last_file_of_a_store_with_no_marker_can_be_written_off_in_the_end(rig, audit):
-    await rig.upload("f", "A")
-    await audit.sql("UPDATE stores SET marker = NULL WHERE name = 'A'")
-    await rig.db.refresh_grid()
-    rig.on_disk("f")["A"].unlink()
-    await declare_bad(rig, "A")
-    assert "may not be lost" in await refusal(rig)
-    await rig.set("verify.patience", "0s")
-    set_fault(rig.sites["A"].state, "unmounted")
-    assert "may not be lost" in await refusal(rig)
-    set_fault(rig.sites["A"].state, "ok")
-    assert not await refusal(rig)
-
-
 @pytest.mark.parametrize("online", [Locality.DISK, Locality.DISK_AND_TAPE])
 async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online_and_on_tape(
     rig, audit, monkeypatch, online
@@ -300,15 +366,6 @@ async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online
     assert bool((await rig.file("f")).at(rig.store("T").id, ReplicaState.BAD)) == (online is Locality.DISK)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KL5-write-off-at-silent-store")
-async def test_good_bytes_are_not_written_off_at_a_store_that_was_wrongly_declared_dead(rig, audit):
-    await rig.upload("f", "A")
-    await lost_long_ago(rig, audit, "A")
-    await drain(rig, "A", dead=True)
-    set_fault(rig.sites["A"].state, "down")
-    assert await refusal(rig)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-KL1-rotten-large-witnesses")
 async def test_a_tape_copy_that_has_rotted_behind_its_checksum_is_no_witness(rig):
     doubts = Doubts(rig)
@@ -322,57 +379,6 @@ async def test_a_tape_copy_that_has_rotted_behind_its_checksum_is_no_witness(rig
     with suppress(Later):
         await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
     assert "A" in rig.on_disk("f")
-
-
-@pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])
-async def test_a_reading_that_belies_the_stores_checksum_permits_a_write_off_only_once_it_has_lasted(rig, audit, data):
-    await rig.upload("f", "A", data)
-    await lost_long_ago(rig, audit, "A")
-    set_fault(rig.sites["A"].state, "corrupt")
-    await step(rig, Verifier(rig.context).rescue, "A")
-    assert "may not be lost" in (await refusal(rig) or "")
-    await audit.sql("UPDATE absences SET rotten_since = rotten_since - interval '25 hours'")
-    assert not await refusal(rig)
-
-
-@pytest.mark.parametrize("dead", [False, True])
-async def test_a_file_on_a_server_without_its_marker_is_never_written_off(rig, audit, monkeypatch, dead):
-    await rig.upload("f", "A")
-    await lost_long_ago(rig, audit, "A")
-    if dead:
-        await drain(rig, "A", dead=True)
-    await rig.set("verify.patience", "0s")
-    unmarked = OffMarker("It lacks its marker.", store=rig.store("A").id, kind=Failure.OTHER)
-    monkeypatch.setattr(WebDav, "require_own_mount", AsyncMock(side_effect=unmarked))
-    assert "a store still shows it" in (await refusal(rig) or "")
-
-
-@pytest.mark.parametrize(("had_it", "kind"), [(True, "xrootd-cluster"), (False, "xrootd-cluster"), (True, "xrootd")])
-async def test_nothing_is_written_off_while_a_server_has_lost_its_marker(rig, audit, had_it, kind):
-    """Unless the store is no longer a cluster, so that nobody asks that server again."""
-    await rig.upload("f", "A")
-    await lost_long_ago(rig, audit, "A")
-    await Doubts(rig).state_kind("A", kind)
-    rig.on_disk("f")["A"].unlink()
-    await rig.set("verify.patience", "0s")
-    await audit.sql(f"UPDATE stores SET marked_at = '{{a/m}}', unmarked = '{{{'a' if had_it else 'b'}/m}}'")
-    await rig.db.refresh_grid()
-    assert bool(await refusal(rig)) == (had_it and kind == "xrootd-cluster")
-
-
-async def test_nothing_is_written_off_at_a_failing_server_until_the_store_is_accepted(rig, audit, monkeypatch):
-    await rig.upload("f", "A")
-    await lost_long_ago(rig, audit, "A")
-    await Doubts(rig).state_kind("A", "xrootd-cluster")
-    await rig.set("verify.patience", "0s")
-    await audit.sql("UPDATE stores SET marked_at = '{a/m}', unmarked = '{a/m}'")
-    await rig.db.refresh_grid()
-    failure = StorageError("It answered 500.", store=rig.store("A").id, kind=Failure.OTHER)
-    monkeypatch.setattr(WebDav, "stat", AsyncMock(side_effect=failure))
-    assert "may not be lost" in (await refusal(rig) or "")
-    await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, rig.store("A")))
-    await rig.db.refresh_grid()
-    assert not await refusal(rig)
 
 
 async def test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_brings_them_back(rig, audit):

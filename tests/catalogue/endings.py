@@ -16,6 +16,7 @@ class Thing:
     parents: set[str] = field(default_factory=set)
     monotonic: bool = False
     lost: bool = False
+    written_off: bool = False
     inherited: int = 0  # A moment.
     released: int = -WINDOW  # When it last left a dataset, or a rule of its own was removed.
     loosened: int = -WINDOW  # The same, or when it lost a dataset or a rule of its own in any other way.
@@ -207,6 +208,17 @@ class Model:
                 elif not (late and name in self.orders and self.orders[name].begun):
                     assert not (rights and all(rights)), f"{name} outlived its datasets"
         self.forget(gone)
+
+    def write_off(self, name):
+        """It leaves its datasets and its own rules end. Nothing else does."""
+        thing, own = self.things[name], [uuid for uuid, rule in self.rules.items() if rule.on == name]
+        if thing.parents or own or not thing.written_off:
+            thing.parents, thing.written_off, thing.loosened = set(), True, self.now
+            thing.released = self.now
+            if name in self.orders:
+                self.orders[name].clear_since = None
+        for uuid in own:
+            del self.rules[uuid]
 
     def forget(self, gone):
         self.things = {name: thing for name, thing in self.things.items() if name not in gone}

@@ -35,9 +35,9 @@ async def test_an_owner_cannot_write_off_a_file_that_another_account_has_a_rule_
     rig.on_disk("f")["A"].write_bytes(b"rotten")
     with pytest.raises(AccessDenied, match="of raj"):
         only(await rig.write_off("f"))
-    assert await is_live(rig, "f")
+    assert (await rig.file("f")).datasets
     only(await rig.write_off("f", author=Author(1, admin=True)))
-    assert not await is_live(rig, "f")
+    assert (await rig.file("f")).forsaken
 
 
 @pytest.mark.parametrize("ending", ["removed", "detached"])

@@ -242,7 +242,7 @@ class History:
         assert (refusal is None) == self.model.may_write_off(name, account), refusal
         if refusal:
             raise refusal
-        self.model.forget({name})
+        self.model.write_off(name)
 
     async def give_scope(self):
         scope, account = self.pick(self.model.scopes), self.someone()

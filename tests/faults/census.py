@@ -18,6 +18,7 @@ async def take_census(user, lines, patience):
     collections = [call.about["did"] for call in calls if call.op == "create"]
     damaged = [line for line in lines if isinstance(line, Damage) and line.how != "dark"]
     mortal = {call.about["rule"] for call in calls if call.op == "add rule" and call.about["lifetime"]}
+    intact = {call.about["file"] for call in calls if call.op == "write off" and call.about["intact"]}
     drains = any(call.op == "drain" for call in calls)
     batches = [rules[start : start + BATCH] for start in range(0, len(rules), BATCH)]
 
@@ -32,10 +33,13 @@ async def take_census(user, lines, patience):
             for call in answers
         )
         settled = settled and (not drains or await user.drained())
+        settled = settled and not (intact and intact & await _written_off(user))
         quiet = quiet + 1 if settled and await _idle(user.session) else 0
         await asyncio.sleep(2)
 
     await each(lambda batch: user.progress(batch, final=True), batches)
+    if intact:
+        await _written_off(user, final=True)
     if drains:
         await user.drained(final=True)
     await each(lambda name: user.list_files(name, final=True), collections)
@@ -49,6 +53,11 @@ async def take_census(user, lines, patience):
     for reader, cursor in {call.about["reader"]: call.answer["cursor"] for call in pages}.items():
         await _finish_feed(user, reader, cursor, time.monotonic() + patience)
     await user.session.call("check", "POST", "/v1/check")
+
+
+async def _written_off(user, **about):
+    call = await user.session.call("written off", "GET", "/v1/lost?written_off=true", **about)
+    return {row["did"].partition(":")[2] for row in call.answer or []} if call.done else set()
 
 
 async def _finish_feed(user, reader, cursor, deadline):

@@ -59,19 +59,25 @@ def _written_off(call):
     return call.done and not call.answer[0]["error"]
 
 
-def write_offs_take_only_lost_files(h):
-    """A store that has lost its mount, or sends wrong bytes for a while, is no excuse."""
+def write_offs_destroy_nothing(h):
+    """Good bytes stay, and their file is back at the end.
+
+    A store that has lost its mount, or sends wrong bytes for a while, is no excuse.
+    """
     sound = {(file_of(c.path), c.on_disk.bytes, c.on_disk.adler32) for c in h.copies.values() if c.on_disk}
     tries, listings = defaultdict(list), defaultdict(list)
     for call in h.calls["write off"]:
         tries[call.about["file"]].append(call)
     for call in (call for call in h.calls["lost files"] if call.done):
         listings[call.about["file"]].append(call)
+    final = [call for call in h.calls["written off"] if call.done and call.about.get("final")]
     for name, calls in tries.items():
         last = calls[-1]
         if last.about["intact"]:
-            ended = _written_off(last) or (name, *last.about["facts"]) not in sound
-            yield "P4 a file with good bytes is not written off", ended and f"{last}"
+            gone = (name, *last.about["facts"]) not in sound
+            yield "P4 a write-off leaves good bytes", gone and f"{last}"
+            back = final and f"{SCOPE}:{name}" not in {row["did"] for row in final[-1].answer or []}
+            yield "P4 a written-off file with good bytes comes back", not back and f"{last}"
         elif _written_off(last):
             for call in (call for call in listings[name] if last.answered <= call.sent):
                 listed = f"{SCOPE}:{name}" in {row["did"] for row in call.answer or []}
@@ -95,4 +101,4 @@ def downtimes_are_kept(h):
             yield "Downtimes keep new files from a store", written and f"{written[0]}, after {downtime}"
 
 
-CHECKS = [write_offs_take_only_lost_files, downtimes_are_kept]
+CHECKS = [write_offs_destroy_nothing, downtimes_are_kept]

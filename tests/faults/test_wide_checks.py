@@ -74,11 +74,17 @@ def new_file(written):
     return [started, at_store(written, "put", "A", "run/0/g.2-a")]
 
 
-def written_off(*, intact, refused=False, kept=True, listed=False):
+def written_off(*, intact, refused=False, kept=True, listed=False, back=False):
     about = {"file": "sole", "store": "A", "intact": intact, "facts": [SIZE, SUM]}
     tried = call(8, "write off", [{"error": {"ExceptionClass": "No"} if refused else None}], **about)
     on_disk = [OnDisk("A", "run/0/sole.3-a", SIZE, SUM, 0)] * (intact and kept)
-    return [tried, *on_disk, call(9, "lost files", [{"did": "run:sole"}] * listed, file="sole")]
+    still = [{"did": "run:sole"}] * (not refused and not back)
+    return [
+        tried,
+        *on_disk,
+        call(49, "written off", still, final=True),
+        call(9, "lost files", [{"did": "run:sole"}] * listed, file="sole"),
+    ]
 
 
 def restored(listed, kept, status=200):
@@ -129,6 +135,7 @@ def clients_path(path, *events):
         downtime(*new_file(31)),
         written_off(intact=True, refused=True),
         written_off(intact=False),
+        written_off(intact=True, back=True),
         restored("A", "A"),
         [call(58, "lost changes", {"OLD": {"draining": True}})],
         not_recovered("sole-1"),
@@ -167,6 +174,7 @@ def test_what_the_promises_allow_is_no_breach(extra):
         ("P2", downtime(listing(31, "B"))),
         ("P2", downtime(listing(25), store="B")),
         ("P4", written_off(intact=True)),
+        ("P4", written_off(intact=True, back=True, kept=False)),
         ("P4", written_off(intact=True, refused=True, kept=False)),
         ("P4", [*written_off(intact=True), Fault("bare", "store", "host", 7, 2, "A")]),
         ("P4", [*written_off(intact=True, kept=False), Fault("corrupt", "store", "host", 7, 2, "A")]),

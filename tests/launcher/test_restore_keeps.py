@@ -2,9 +2,7 @@
 
 import csv
 import json
-import socket
 import zlib
-from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -151,9 +149,7 @@ def test_a_store_that_was_dead_at_the_backup_is_not_believed_to_be_so_now(cluste
         cluster.cli("backup", tmp_path / "backup")
         cluster.cli("store", "drain", "A", "--cancel")
         notes = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
-        cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
-        refused = cluster.cli("audit", "write-off", "demo:one", "--yes", check=False)
-    assert refused.returncode and "may not be lost" in refused.stderr
+        assert not cluster.sql("SELECT FROM drains WHERE dead")
     assert any(note.startswith("A ") and "--dead" in note for note in notes)
 
 
@@ -173,50 +169,7 @@ def restore_after_a_move_there_and_back(cluster, tmp_path):  # noqa: F811
     restore(cluster, tmp_path / "backup")
 
 
-def test_a_newer_copy_is_named_while_the_listed_one_is_gone(cluster, tmp_path):  # noqa: F811
-    restore_after_a_move_there_and_back(cluster, tmp_path)
-    [note] = cluster.json("recover")["notes"]
-    assert note.startswith("No store shows a listed copy of demo:one")
-    cluster.cli("replica", "suspect", "demo:one", "--at", "A")
-    cluster.wait_until(lambda: not cluster.sql("SELECT FROM replicas WHERE state = 'available'"))
-    assert cluster.json("recover")["replicas"] == 1
-    cluster.client.download("demo:one", to=tmp_path / "back")
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="recover-skips-remade-replica")
 def test_a_copy_that_was_made_anew_at_its_store_is_recovered_at_once(cluster, tmp_path):  # noqa: F811
     restore_after_a_move_there_and_back(cluster, tmp_path)
     assert cluster.json("recover")["replicas"] == 1
-
-
-@pytest.fixture
-def refusing_port():
-    with socket.socket() as held:
-        held.bind(("127.0.0.1", 0))
-        yield held.getsockname()[1]
-
-
-def test_a_write_off_waits_for_dumps_and_for_a_store_that_the_backup_lacks(cluster, tmp_path, refusing_port):  # noqa: F811
-    def write_off():
-        return cluster.cli("audit", "write-off", "demo:one", "--yes", check=False)
-
-    def add_store():
-        cluster.cli("store", "add", "NEW", "--url", f"https://127.0.0.1:{refusing_port}/new/")
-
-    upload(cluster.client, tmp_path, "demo:run", "one")
-    [path] = cluster.store_root("A").rglob("one.*")
-    cluster.cli("backup", tmp_path / "backup")
-    add_store()
-    restore(cluster, tmp_path / "backup")
-    path.unlink()
-    cluster.cli("audit", "declare-lost", "A", "--all", "--reason", "gone", "--yes")
-    cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
-    cluster.wait_until(lambda: "no whole dump of A, B, TAPE" in write_off().stderr)
-    (empty := tmp_path / "empty").touch()
-    for store in ("A", "B", "TAPE"):
-        cluster.cli("audit", "submit", store, empty, "--taken-at", datetime.now(UTC).isoformat())
-    cluster.wait_until(lambda: "the restored backup lacks: NEW" in write_off().stderr)
-    add_store()
-    cluster.wait_until(lambda: "no whole dump of NEW" in write_off().stderr)
-    cluster.cli("store", "remove", "NEW")
-    cluster.wait_until(lambda: write_off().returncode == 0)
+    cluster.client.download("demo:one", to=tmp_path / "back")

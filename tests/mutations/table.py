@@ -143,10 +143,22 @@ MUTATIONS = {
         "]",
         "transfers/test_last_copy_and_caches.py::test_the_cache_gives_its_copy_up_and_the_other_stays",
     ),
-    "sound-bytes-written-off": skipping(
-        ENDING,
-        "subject.remains is Remains.SOUND",
-        "unit/test_ending.py::test_bytes_that_may_be_good_are_not_written_off",
+    "written-off-copies-stay": Mutation(
+        "decisions/sparing.py",
+        " or file.written_off:",
+        ":",
+        "audit/test_write_offs.py::test_an_upload_brings_it_back_and_no_copy_goes_before_its_rules_have_had_their_say",
+    ),
+    "written-off-file-returns": skipping(
+        "catalogue/copies/files.py",
+        "before.lost and not file.lost",
+        "audit/test_write_offs.py::test_good_bytes_survive_a_write_off_and_bring_the_file_back",
+    ),
+    "remains-forgotten-in-doubt": skipping(
+        "daemons/verifier.py",
+        "not sound and file.written_off and not fault_in(file, facts)",
+        "audit/test_write_offs.py::"
+        "test_a_drain_forgets_the_remains_only_once_a_passing_trouble_has_lasted_and_deletes_nothing",
     ),
     # Deleting a replica.
     "witness-age": Mutation(DOOMING, " or stale", "", f"{OF_DOOMING}each_deletion_rests_on_recent_witnesses_that_stay"),
@@ -586,12 +598,6 @@ MUTATIONS = {
         "queued_at",
         "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
     ),
-    "write-off-unlooked": Mutation(
-        "catalogue/lifecycle/lost_files.py",
-        "remains.get(replica, Remains.UNSEEN)",
-        "remains.get(replica, Remains.NONE_SOUND)",
-        "audit/test_write_offs.py::test_a_file_that_is_unlisted_after_the_look_is_not_written_off",
-    ),
     "access-after-turn": Mutation(
         "api/loans.py",
         "await call.confirm_access()",
@@ -712,7 +718,7 @@ MUTATIONS = {
         "verification/looks.py",
         "self._context.db.grid.stores[replica.store].lost_markers",
         "set()",
-        "audit/test_write_offs.py::test_nothing_is_written_off_while_a_server_has_lost_its_marker",
+        "audit/test_write_offs.py::test_a_drain_never_forgets_the_remains_at_a_store_that_cannot_tell",
     ),
     "write-to-unmarked-server": Mutation(
         "storage/webdav/driver.py",

@@ -41,39 +41,21 @@ def test_a_lifetime_of_0_at_creation_means_never_as_in_rucio(site, lifetime, era
     assert len(site.client.get("/v1/erasures", did=f"demo:for{lifetime}")) == erasures
 
 
-@pytest.mark.parametrize(("bytes_are", "refusal"), [("sound", "is not lost"), ("rotten", None), ("missing", None)])
-def test_not_even_an_administrator_writes_off_a_file_whose_bytes_are_sound(site, upload, bytes_are, refusal):
-    [name] = upload("HOME", 1).files
-    [path] = site.store_root("HOME").rglob(f"{name.partition(':')[2]}*")
-    if bytes_are == "rotten":
-        with path.open("r+b") as file:
-            file.write(b"rot" * 10)
-    elif bytes_are == "missing":
-        path.unlink()
-    site.client.post(route("v1", "audit", "HOME", "declare-lost"), {"names": [name], "reason": "a slip"})
-    [answer] = site.client.post("/v1/lost/write-off", {"dids": [name]})
-    assert refusal in answer["error"]["ExceptionMessage"] if refusal else answer["error"] is None
-    site.wait_until(lambda: path.exists() == bool(refusal))
-
-
 @pytest.mark.parametrize("fault", ["down", "unmounted"])
-def test_a_file_is_not_written_off_while_its_store_cannot_be_asked(site, upload, fault):
-    [name] = upload("HOME", 1).files
+def test_a_file_that_is_written_off_while_its_store_is_away_comes_back(site, upload, fault):
+    data = upload("HOME", 1)
+    [name] = data.files
+
+    def listed(*options):
+        return name in {one["did"] for one in site.json("audit", "lost", *options)}
+
     with site.faulty("HOME", fault):
         site.client.post(route("v1", "audit", "HOME", "declare-lost"), {"names": [name], "reason": "it is away"})
-        [answer] = site.client.post("/v1/lost/write-off", {"dids": [name]})
-    assert answer["error"] and "does not answer" in answer["error"]["ExceptionMessage"]
-
-
-def test_a_large_file_that_its_store_still_shows_is_not_written_off_unread(site, upload):
-    [name] = upload("HOME", 1).files
-    site.cli("settings", "set", "verify.read_directly=1B")
-    try:
-        site.client.post(route("v1", "audit", "HOME", "declare-lost"), {"names": [name], "reason": "a slip"})
-        [answer] = site.client.post("/v1/lost/write-off", {"dids": [name]})
-    finally:
-        site.cli("settings", "set", "verify.read_directly=1MB")
-    assert "cannot be written off" in answer["error"]["ExceptionMessage"]
+        assert listed() and not listed("--written-off")
+        site.cli("audit", "write-off", name, "--yes")
+        assert listed("--written-off") and not listed() and not list(site.client.files(data.did))
+    site.wait_until(lambda: list(site.client.files(data.did)))
+    assert not listed("--written-off") and "has a good copy again" in site.cli("history", name).stdout
 
 
 def test_the_list_of_all_erasures_has_those_that_a_rule_will_begin(site, upload):

@@ -16,7 +16,7 @@ from kestrel.api.merging import without_refusals
 from kestrel.catalogue.audit import check
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.grid import settings
-from kestrel.catalogue.lifecycle import collections, lost_files, uploads
+from kestrel.catalogue.lifecycle import collections, uploads, write_offs
 from kestrel.catalogue.names import dids
 from kestrel.catalogue.names.dids import Author
 from kestrel.catalogue.policy import evaluation, limits, progress, rules
@@ -29,7 +29,6 @@ from kestrel.model.rules import Clause, RuleRequest, Terms
 from kestrel.runner.context import Context
 from kestrel.runner.process import attend
 from kestrel.verification.markers import mark_new_stores
-from kestrel.verification.remains import as_listed, remains_of
 from kestrel.verification.uploads import UploadChecker
 from tests.support.database import migrate_quickly
 from tests.support.standins import Issuer, Standins
@@ -194,11 +193,9 @@ class Rig:
         await self.db.run(lambda tx: rules.remove(tx, uuid, self.author))
 
     async def write_off(self, *names, author=author):
-        """As the API does it. Returns each file's refusal, or None."""
+        """Returns each file's refusal, or None."""
         wanted = [did(name) if isinstance(name, str) else name for name in names]
-        [listed] = await self.db.read(lambda tx: as_listed(tx, [(wanted, author)]))
-        remains = await remains_of(self.context, listed)
-        return await self.db.run(lambda tx: lost_files.write_off(tx, wanted, author, remains))
+        return await self.db.run(lambda tx: write_offs.write_off(tx, wanted, author))
 
     async def progress(self, uuid):
         async def read(tx):

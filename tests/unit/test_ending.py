@@ -6,13 +6,13 @@ from uuid import uuid4
 import pytest
 
 from kestrel.decisions import ending
-from kestrel.decisions.ending import Cause, Cover, Giver, Order, Parent, Remains, Subject, Tenure
+from kestrel.decisions.ending import Cause, Cover, Giver, Order, Parent, Subject, Tenure
 from kestrel.model.files import DidKind, DidState, File, Replica, ReplicaState
 
 ME, YOU, ADMIN = 1, 2, 3
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
 ERASURES = (Cause.ERASE, Cause.LIFETIME, Cause.DELETE_AFTER, Cause.HELD)
-MINE = Subject(7, "t:f", DidKind.FILE, frozenset({Tenure(ME)}), remains=Remains.NONE_SOUND)
+MINE = Subject(7, "t:f", DidKind.FILE, frozenset({Tenure(ME)}))
 
 
 def rule(account=ME, **marks):
@@ -28,8 +28,11 @@ def file_with(state, registration=DidState.REGISTERED):
 
 
 def ends(subject, cause, giver=None):
-    file = file_with(ReplicaState.BAD if cause is Cause.WRITE_OFF else ReplicaState.AVAILABLE)
-    ended = ending.end(file, subject, Order(cause, ME, giver or Giver(ME)))
+    order = Order(cause, ME, giver or Giver(ME))
+    if cause is Cause.WRITE_OFF:
+        return ending.judge(subject._replace(file=file_with(ReplicaState.BAD)), order).clear
+    file = file_with(ReplicaState.AVAILABLE)
+    ended = ending.end(file, subject, order)
     assert ended == (file.state is DidState.ERASED)
     return ended
 
@@ -68,12 +71,6 @@ def test_no_order_outlives_the_right_to_give_it(cause):
 def test_only_an_ownership_that_is_older_than_the_order_counts(giver, since, counts):
     subject = MINE._replace(tenures=frozenset(Tenure(ME, serial) for serial in since))
     assert ending.judge(subject, Order(Cause.ERASE, ME, giver, serial=5)).clear == counts
-
-
-@pytest.mark.parametrize("remains", list(Remains))
-def test_bytes_that_may_be_good_are_not_written_off(remains):
-    allowed = remains is Remains.NONE_SOUND
-    assert ends(MINE._replace(remains=remains), Cause.WRITE_OFF, Giver(ADMIN, admin=True)) == allowed
 
 
 @pytest.mark.parametrize("state", list(ReplicaState))

@@ -15,6 +15,7 @@ from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasing
+from kestrel.catalogue.lifecycle import write_offs
 from kestrel.catalogue.policy import former_locks, keepers, revision, rules
 from kestrel.catalogue.queues import steps
 from kestrel.catalogue.queues.aside import WHOLE, Kind, Share
@@ -43,6 +44,7 @@ STEPS = (
     unless_paused("Making an erasure final", "did", erasing.make_final),
     unless_paused("Emptying an erased dataset", "did", erasing.empty_datasets),
     unless_paused("Deciding who pays for a file", "did", keepers.review),
+    steps.in_transaction("Putting back a file that was written off", "did", write_offs.reinstate),
     unless_paused("Forgetting former locks", "did", lambda tx, _: former_locks.forget(tx)),  # It only deletes.
 )
 

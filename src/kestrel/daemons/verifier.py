@@ -12,7 +12,7 @@ from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
-from kestrel.model.tasks import LONGEST_RETRY, Job, Later, Obstructed, Task, Urgency
+from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Task, Urgency
 from kestrel.model.units import format_duration
 from kestrel.net.clock import clock
 from kestrel.runner.batcher import batched_reads, batched_writes
@@ -36,6 +36,7 @@ from kestrel.verification.uploads import UploadChecker
 # Large files of one store that are being read for the scrubber or on a mass of reports. Other room stays free.
 UNHURRIED_READINGS = 8
 FAILED_WRITES = 2  # Of a sole copy at a tape store, after which its wait is a problem.
+WRITTEN_OFF_REST = 86400.0  # Seconds, at most, between two looks at what is left of a written-off file.
 REWRITE_REST, LONGEST_REWRITE_REST = 1.0, 86400.0  # Seconds from one write of a file within a store until the next.
 
 
@@ -215,8 +216,14 @@ class Verifier:
                     return
             except (Later, StorageError) as doubt:  # It must not hide good bytes beside it.
                 doubts.append(doubt)
+        draining = self._context.db.grid.stores[task.store].draining
+        if remains and file.written_off and not draining:  # Nobody waits for it, so no failure is a problem.
+            raise Kept("It is written off.", delay=_patience(task, file, WRITTEN_OFF_REST))
         if doubts:
             raise doubts[-1]
+        if file.written_off:
+            for replica in remains:
+                await self._record(Observation(file.id, replica, Verdict.WORTHLESS, "its file is written off"))
         if remains:
             raise Later("No good bytes are left here.", delay=_patience(task, file))
 
@@ -233,10 +240,12 @@ class Verifier:
                     await self._record(Observation(file.id, replica, verdict, "it was found on tape"))
                     return True
             await self.recalls.require_on_disk(file, replica, locality)
-        if sound := await self._sifter.is_sound(file, replica, facts):
+        if sound := await self._sifter.is_sound(file, replica):
             found = await self._moved(file, replica) if unsafe else replica
             await self._record(Observation(file.id, found, verdict, "its bytes were found and verified"))
         await self.recalls.end(replica)
+        if not sound and file.written_off and not fault_in(file, facts):  # They may be spoilt only on their way.
+            await self._looks.outlast(file, replica, "The store gives the right checksum, and serves other bytes.")
         return sound
 
     async def _moved(self, file: File, replica: Replica) -> Replica:
@@ -286,9 +295,9 @@ def _fault_at(locality: Locality) -> str | None:
     return "its tape is lost" if locality is Locality.LOST else None
 
 
-def _patience(task: Task, file: File) -> float:
+def _patience(task: Task, file: File, longest: float = LONGEST_RETRY) -> float:
     """What has taken long is looked at less often."""
-    return min(LONGEST_RETRY, max(0.2, (file.seen_at - task.since).total_seconds() / 4))
+    return min(longest, max(0.2, (file.seen_at - task.since).total_seconds() / 4))
 
 
 async def main(context: Context) -> None:

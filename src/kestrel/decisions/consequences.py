@@ -49,7 +49,7 @@ def pattern(before: File, file: File) -> Hashable:
                 for r in file.replicas
             ]
         )
-    payers = file.owner, before.keeper, file.keeper
+    payers = file.owner, before.keeper, file.keeper, before.written_off, file.written_off
     return payers, before.state, file.state, before.locks, file.locks, before.datasets, file.datasets, new, *old
 
 
@@ -69,7 +69,7 @@ def tallies(file: File) -> list[CounterKey]:
         else:
             keys.append((Counter.RULE, lock.rule, LockStatus.OK if lock.store in supplied else unmet))
             keys += (Counter.USAGE, lock.account, lock.store), (Counter.CHARGED, lock.account, Charge.LOCKED)
-    if lost:
+    if lost and not file.forsaken:
         keys.append((Counter.LOST, file.owner, 0))
     held, fresh = unlocked(file)
     if held is not None:

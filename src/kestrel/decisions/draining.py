@@ -172,8 +172,9 @@ def kept_unlocked(file: File, store: int) -> list[Replica]:
 
 
 def forgettable(file: File, store: int) -> list[Replica]:
-    """What is unlisted there and only awaits deletion. The remains of a lost file are not."""
-    return [replica for replica in spare(file) if replica.store == store and replica.state in DISCARDED]
+    """What is unlisted there and only awaits deletion. The remains of a lost file are not, until it is written off."""
+    unneeded = file.replicas if file.written_off else spare(file)
+    return [replica for replica in unneeded if replica.store == store and replica.state in DISCARDED]
 
 
 def unfinished(file: File, store: int) -> list[Replica]:

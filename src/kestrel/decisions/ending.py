@@ -6,7 +6,7 @@ facts. journal/ending.md has the reasons for them.
 
 import math
 from collections.abc import Collection, Mapping
-from enum import IntEnum, StrEnum, auto
+from enum import StrEnum
 from typing import NamedTuple
 from uuid import UUID
 
@@ -21,7 +21,7 @@ class Cause(StrEnum):
     DELETE_AFTER = "delete after"
     HELD = "held"
     WITH_DATASET = "with its dataset"
-    WRITE_OFF = "write-off"
+    WRITE_OFF = "write-off"  # It ends only the file's place in datasets and rules.
     NEVER_ARRIVED = "never arrived"
 
 
@@ -74,15 +74,6 @@ class Parent(NamedTuple):
     monotonic: bool = False
 
 
-class Remains(IntEnum):
-    """What the stores have of a file that is listed as lost."""
-
-    NONE_SOUND = auto()
-    UNREAD = auto()  # A store shows bytes of the right size, which could not be read at once.
-    UNSEEN = auto()  # Nobody looked, or a store left it in doubt and nobody has said that it is dead.
-    SOUND = auto()
-
-
 class Subject(NamedTuple):
     id: int
     name: str
@@ -91,8 +82,6 @@ class Subject(NamedTuple):
     rules: tuple[Cover, ...] = ()
     parents: tuple[Parent, ...] = ()
     file: File | None = None  # Needed to write it off or to give it up.
-    remains: Remains = Remains.UNSEEN
-    elsewhere: str | None = None  # Why it may have a copy that is not among its replicas.
     withdrawn: frozenset[int] = frozenset()  # The serials of orders after which it was uploaded or attached again.
 
     def owners(self, as_of: float = math.inf) -> set[int]:
@@ -127,10 +116,12 @@ def judge_standing(subject: Subject, order: Order) -> Verdict:
 
 def end(file: File, subject: Subject, order: Order) -> bool:
     """Unregisters the held file if it may end. Its replicas then need no witness to be deleted."""
+    assert order.cause is not Cause.WRITE_OFF
     if file.state not in LIVE or not judge(subject._replace(file=file), order).clear:
         return False
     queued = spare(file)  # Their deletion may have been put off. A new date queues it again.
     file.state = DidState.ABANDONED if order.cause is Cause.NEVER_ARRIVED else DidState.ERASED
+    file.written_off = False
     file.datasets = frozenset()
     file.locks = frozenset()
     for replica in file.replicas:
@@ -224,20 +215,7 @@ def _wrong_state(subject: Subject, order: Order) -> str | None:
         return f"{subject.name} is not lost"
     if any(map(was_pending, file.replicas)):
         return f"{subject.name} may not be lost: it has been uploaded again, and that upload is pending"
-    # Anyone who may write a file off may also declare its replicas bad, so the catalogue's word is not enough.
-    if subject.remains is Remains.SOUND:
-        return f"{subject.name} is not lost: a store has its bytes, and they will be listed again"
-    if subject.remains is Remains.UNREAD:
-        return (
-            f"{subject.name} may not be lost: a store still shows it, and the verifier has yet to read it "
-            "or, if the store's checksum is right, to find it wrong for verify.patience"
-        )
-    if subject.remains is Remains.UNSEEN:
-        return (
-            f"{subject.name} may not be lost: a store that had it does not answer or may have a data server away, "
-            "and is not being drained with --dead"
-        )
-    return f"{subject.name} may not be lost: {subject.elsewhere}" if subject.elsewhere else None
+    return None
 
 
 def _rule_keeps(rule: Cover, order: Order) -> bool:

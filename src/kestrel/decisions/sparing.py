@@ -19,9 +19,10 @@ def spare(file: File) -> list[Replica]:
     """The replicas of which any one may go, once its `keep_until` has passed and a witness is found.
 
     Invariant: never a locked replica or the last available one, nor any while the file has locks and none is met.
+    Nothing of a file that is lost or written off.
     A bad replica counts as locked until it has been replaced, since its store may have been wrong about it.
     """
-    if file.state is DidState.PROVISIONAL:
+    if file.state is DidState.PROVISIONAL or file.written_off:
         return []
     discarded = [replica for replica in file.replicas if replica.state in DISCARDED]
     if file.state is not DidState.REGISTERED:

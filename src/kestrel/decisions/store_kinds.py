@@ -21,7 +21,7 @@ class Trust(NamedTuple):
     mounts_as_one: bool = True
     # It says `TAPE` only of a file that is on tape. dCache also does of one in a pool that is closed to readers.
     tape_means_tape: bool = True
-    # A disk of it may be away while the marker shows. That is too rare to hold up repairs for, but not a write-off.
+    # A disk of it may be away while the marker shows. That is too rare to hold up repairs for, but not a drain's end.
     may_hide: bool = False
 
 

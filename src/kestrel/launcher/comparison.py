@@ -45,14 +45,11 @@ async def compare(url: str, directory: Directory) -> Comparison:
             return Comparison([], Counter(), None)
         line = await db.read(witnesses.line_of)
         path, counts = directory.root / f"lost-{restores[-1].at:%Y%m%d_%H%M%S}.csv", Counter[str]()
-        lacked_stores = set[str]()
         with _listing(path, counts) as note:
 
             async def list_losses(restore: Restore, old: Replaced) -> None:
                 async for thing in newer.lost(db, old, restore):
                     note(thing)
-                    if thing.kind == "store":
-                        lacked_stores.add(thing.name)
                 if await old.read(witnesses.line_of) == line:
                     async for thing in differences.lost(db, old):
                         note(thing)
@@ -64,7 +61,7 @@ async def compare(url: str, directory: Directory) -> Comparison:
                     notes += chain(*await sparing.each(lambda _, old: differences.protect(db, old)))
                 async with witnesses.called(url_of, restores) as listing:
                     await listing.each(list_losses)
-        await db.run(partial(ledger.note_compared, restores=restores, lacked_stores=lacked_stores))
+        await db.run(partial(ledger.note_compared, restores=restores))
     notes += [
         f"The replaced catalogue {one.replaced} cannot be read ({error}), so the list of losses may lack some."
         for one, error in (listing.unreadable | sparing.unreadable).items()

@@ -13,6 +13,7 @@ from asyncpg import InvalidCatalogNameError
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.grid import ledger, settings
 from kestrel.catalogue.grid.ledger import Restore
+from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
 from kestrel.catalogue.names import dids
@@ -80,6 +81,7 @@ class _Recovery:
         self._ownerless: set[Did] = set()
         self._writable: set[str] = set()  # Paths that a client can still change.
         self._unfinished = 0
+        self._unshown: list[tuple[int, int]] = []  # Files and stores, yet to be probed.
         self._left_out, self._spared = Counter[Did](), Counter[Did]()
 
     async def from_catalogues(self, old: Witnesses) -> None:
@@ -186,11 +188,10 @@ class _Recovery:
             by_store[one.upload.store].append(one)
         for name, some in by_store.items():
             steady = [one for one in some if one.path not in self._writable]
-            try:
-                outcomes = await adopt(self._context, self._db.grid.store_named(name), steady, self._db.run)
-            except KestrelError as refusal:
-                outcomes = [refusal] * len(steady)
-            outcome_of = {one.path: outcome for one, outcome in zip(steady, outcomes, strict=True)}
+            outcome_of = await self._adopt(name, steady)
+            twice = [one for one in steady if isinstance(outcome_of[one.path], Duplicate)]
+            if in_their_place := await self._unlist_stale(name, twice):
+                outcome_of |= await self._adopt(name, in_their_place)
             safe = await self._db.read(partial(newer.accounted_for, wanted=some))
             passed_over = []
             for upload, path in some:
@@ -207,16 +208,48 @@ class _Recovery:
                 else:
                     self.result.failed[f"{upload.did} at {name}"] = outcome.message
             await asyncio.gather(*(self._note_if_unshown(file, path, name) for file, path in passed_over))
+            if self._unshown:
+                await self._db.run(partial(replicas.suspect, pairs=self._unshown))
+                self._unshown = []
+
+    async def _adopt(self, store: str, wanted: list[Existing]) -> dict[str, bool | KestrelError]:
+        try:
+            outcomes = await adopt(self._context, self._db.grid.store_named(store), wanted, self._db.run)
+        except KestrelError as refusal:
+            outcomes = [refusal] * len(wanted)
+        return {one.path: outcome for one, outcome in zip(wanted, outcomes, strict=True)}
+
+    async def _unlist_stale(self, name: str, refused: list[Existing]) -> list[Existing]:
+        """Returns those whose place was taken by a path of the backup's that the store does not show.
+
+        Unlisting that needs no proof, since its bytes go only once the newer copy has passed as a witness.
+        """
+        store = self._db.grid.store_named(name).id
+        known = await self._db.read(partial(newer.accounted_for, wanted=refused)) if refused else {}
+
+        async def is_stale(file: File, path: str) -> bool:
+            for replica in file.at(store, ReplicaState.AVAILABLE) if path not in map(file.path, file.replicas) else ():
+                with suppress(StorageError):
+                    return bool(await fault_of(self._context, file, replica))
+            return False
+
+        verdicts = await asyncio.gather(*(is_stale(file, path) for path, file in known.items()))
+        if stale := {path: file.id for (path, file), verdict in zip(known.items(), verdicts, strict=True) if verdict}:
+            why = "the restored backup lists it, and the store has a newer copy in its place"
+            pairs = [(id_, store) for id_ in set(stale.values())]
+            await self._db.run(lambda tx: replicas.declare_bad(tx, pairs, why, None))
+        return [one for one in refused if one.path in stale]
 
     async def _note_if_unshown(self, file: File, path: str, store: str) -> None:
-        """The replicas that the backup lists may have been deleted since. Only the verifier may judge that."""
+        """The replicas that the backup lists may have been deleted since. The verifier is asked to judge that."""
         if path in map(file.path, file.replicas):
             return
         for replica in file.available:
             with suppress(StorageError):
                 if not await fault_of(self._context, file, replica):
                     return
+        self._unshown += [(file.id, replica.store) for replica in file.available]
         self.result.notes.append(
             f"No store shows a listed copy of {file.did}, and {path} at {store} was not registered. "
-            "Repeat this once an audit or `kestrel replica suspect` has unlisted those that are gone."
+            "The listed ones are being probed. If the file is found lost, repeat this."
         )

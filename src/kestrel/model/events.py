@@ -17,7 +17,7 @@ _BY_NOUN = {
     "deletion": "paused resumed",
     "dump": "judged refused",
     "erasure": "asked due postponed lapsed undone",
-    "file": "lost recovered erased written_off abandoned billed",
+    "file": "lost recovered erased written_off reinstated abandoned billed",
     "key": "added",
     "member": "added removed",
     "metadata": "changed",

@@ -17,7 +17,7 @@ class DidKind(StrEnum):
 class DidState(StrEnum):
     PROVISIONAL = "provisional"  # No copy has been verified yet.
     REGISTERED = "registered"
-    ERASED = "erased"  # Also a lost file that was written off. The name stays taken.
+    ERASED = "erased"  # The name stays taken.
     ABANDONED = "abandoned"  # An upload that was given up.
 
 
@@ -79,6 +79,7 @@ class File(Struct, array_like=True, gc=False):
     locks: frozenset[Lock] = frozenset()
     datasets: frozenset[int] = frozenset()
     keeper: int | None = None  # Pays for a held copy in the owner's place. See `decisions.payers.keeper_of`.
+    written_off: bool = False  # Until it has a copy again and is back in its datasets, or is erased.
 
     @property
     def did(self) -> Did:
@@ -97,6 +98,11 @@ class File(Struct, array_like=True, gc=False):
     @property
     def lost(self) -> bool:
         return self.state is DidState.REGISTERED and not self.available
+
+    @property
+    def forsaken(self) -> bool:
+        """It is written off, and no dataset or rule has wanted it since. So it does not count among the lost files."""
+        return self.written_off and not self.datasets and not self.locks
 
     def path(self, replica: Replica) -> str:
         return replica.path or replica_path(self.scope, self.name, self.id, replica.incarnation)

@@ -68,7 +68,7 @@ class Looks:
             hidden = trust_in(store).may_hide and replica.state in DISCARDED
             unsure = hidden or not (vouched and trust_in(store).knows_absence)
             if unsure or await self._context.driver.dangles(store, file.path(replica)):
-                await self._outlast(file, replica, MAY_BE_AWAY)
+                await self.outlast(file, replica, MAY_BE_AWAY)
         return None
 
     async def reading(self, file: File, replica: Replica) -> str | None:
@@ -96,7 +96,7 @@ class Looks:
         await self._context.driver.require_mount(grid.stores[replica.store])
         if not (_is_unanswered(replica) or _is_replaceable(file, replica)):
             await self._require_markers(file, replica, "It is not served")
-        await self._outlast(file, replica, f"The store lists a replica and does not serve it: {how}")
+        await self.outlast(file, replica, f"The store lists a replica and does not serve it: {how}")
         return f"the store did not serve it for {format_duration(grid[PATIENCE])}: {how}"
 
     def _require_open(self, file: File, replica: Replica) -> None:
@@ -111,7 +111,7 @@ class Looks:
             await self._note_wait((file.id, replica.store))
             raise Later(f"{trouble}, but {min(bare)} is gone too, so a mount may be away.", delay=30)
 
-    async def _outlast(self, file: File, replica: Replica, trouble: str) -> None:
+    async def outlast(self, file: File, replica: Replica, trouble: str) -> None:
         """For a trouble that may pass. That of a listed replica is timed with its probe, and so shows as a problem."""
         if replica.state is ReplicaState.AVAILABLE:
             lasted = await self._note_failure((file.id, replica.store))

@@ -105,15 +105,16 @@ def no_downtimes():
     stores.Store.in_downtime = lambda *_: False
 
 
-def blind_write_offs():
-    """The catalogue's word that a file is lost is enough."""
-    from kestrel.api.routes.grid import audit
-    from kestrel.decisions.ending import Remains
+def final_write_offs():
+    """A file that is written off stays so, whatever its store has."""
+    from kestrel.daemons.verifier import Verifier
 
-    async def none_sound(_, listed):
-        return {replica: Remains.NONE_SOUND for file in listed.lost for replica in file.replicas}
+    recover = Verifier._recover
 
-    audit.remains_of = none_sound
+    async def unless_written_off(self, file, replica):
+        return not file.written_off and await recover(self, file, replica)
+
+    Verifier._recover = unless_written_off
 
 
 def unanswered_labels():

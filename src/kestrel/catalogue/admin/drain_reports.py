@@ -24,7 +24,10 @@ UNDER_WAY = {
     Cause.WRITING: "They were being written when the drain began.",
     Cause.ERASING: "Their owner is erasing them. They go when that is final.",
 }
-LOST = "These files have no good copy, so what is left of them is kept. See `kestrel audit lost`."
+LOST = (
+    "These files have no good copy, so what is left of them is kept. See `kestrel audit lost`. "
+    "Once written off, they leave when the store has shown that it has no good bytes, or is drained with --dead."
+)
 NEEDED = (
     "The rule has no files here, but no other stores can meet it, or only those of other rules' copies. "
     "See `kestrel rule move`."

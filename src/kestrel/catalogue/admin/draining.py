@@ -84,6 +84,7 @@ async def start(tx: Tx, name: str, destination: str | None, *, move_rules: bool,
     await accounts.save(tx, {ACCOUNT: {"kind": "service", "status": "active"}})
     await limits.set_limits(tx, {(ACCOUNT, "*"): None})
     if await tx.value(SQL.start, store.id, destination, move_rules, dead):
+        await tx.execute(SQL.hasten_rescues, store.id)
         tx.events.append(Event("store.draining", store=store.id, detail=f"to {destination}{', as dead' * dead}"))
 
 
@@ -92,11 +93,6 @@ async def cancel(tx: Tx, name: str) -> None:
     if not tx.grid.store_named(name).draining:
         raise UnsupportedOperation(f"{name} is not being drained.")
     await tx.execute(SQL.cancel, (await stores.change(tx, name, draining=False)).id)
-
-
-async def dead_stores(tx: Tx) -> set[int]:
-    """Those that an administrator has said will never answer again."""
-    return set(await tx.column(SQL.dead))
 
 
 async def doubt_deaths(tx: Tx) -> list[str]:

@@ -8,8 +8,10 @@ WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 -- name: cancel
 DELETE FROM drains WHERE store = $1;
 
--- name: dead
-SELECT store FROM drains WHERE dead;
+-- name: hasten_rescues
+-- Those of written-off files rest for long, and the drain waits for their word.
+UPDATE tasks SET due = now() WHERE id = ANY(ARRAY(
+    SELECT id FROM tasks WHERE job = 'rescue' AND holder IS NULL AND store = $1 FOR NO KEY UPDATE SKIP LOCKED));
 
 -- name: doubt_deaths
 UPDATE drains SET dead = false WHERE dead RETURNING store;

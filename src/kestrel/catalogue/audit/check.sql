@@ -86,7 +86,8 @@ recount (kind, subject, part, files, bytes) AS (
     UNION ALL SELECT kind, owner, store, files, bytes FROM unlocked
     UNION ALL SELECT 'charged', owner, charge, files, bytes FROM unlocked
     UNION ALL SELECT 'spare', owner, store, count(*), sum(bytes) FROM spare GROUP BY owner, store
-    UNION ALL SELECT 'lost', owner, 0, count(*), sum(bytes) FROM summary WHERE lost AND kind = 'file' GROUP BY owner)
+    UNION ALL SELECT 'lost', owner, 0, count(*), sum(bytes) FROM summary WHERE lost AND kind = 'file'
+        AND NOT EXISTS (SELECT FROM write_offs w WHERE w.file = summary.file AND NOT wanted) GROUP BY owner)
 
 -- name: added
 -- To the counters whose subjects are below $2, or else to the others.
@@ -106,6 +107,12 @@ GROUP BY 1, 2, 3 HAVING sum(files) <> 0 OR sum(bytes) <> 0
 -- name: no_last_copy_was_deleted
 SELECT scope, name FROM files f WHERE kind = 'file' AND state = 'registered'
     AND NOT EXISTS (SELECT FROM replicas r WHERE r.file = f.id AND r.state IN ('available', 'archiving', 'bad'))
+    AND NOT EXISTS (SELECT FROM write_offs w WHERE w.file = f.id)
+
+-- name: every_written_off_file_is_lost_or_queued
+SELECT scope, name FROM write_offs w JOIN files f ON f.id = w.file WHERE w.file >= $1 AND w.file < $2 AND f.state <> 'registered'
+UNION SELECT scope, name FROM write_offs w JOIN files f ON f.id = w.file JOIN replicas r USING (file)
+WHERE r.state = 'available' AND NOT EXISTS (SELECT FROM returned_files q WHERE q.file = w.file)
 
 -- name: only_registered_files_are_available
 SELECT file, store FROM replicas r LEFT JOIN files f ON f.id = r.file
@@ -198,6 +205,7 @@ unwanted AS (
 SELECT file, store FROM unwanted r JOIN files f ON f.id = r.file WHERE f.state IN ('erased', 'abandoned')
 UNION SELECT file, store FROM unwanted r WHERE EXISTS (
     SELECT FROM replicas o WHERE o.file = r.file AND o.incarnation <> r.incarnation AND o.state = 'available')
+    AND NOT EXISTS (SELECT FROM write_offs w WHERE w.file = r.file)
 EXCEPT SELECT file, store FROM queued WHERE job = 'reap'
 
 -- name: every_reservation_awaits_pending_work

@@ -13,6 +13,10 @@ LATERAL (
                 SELECT l.file FROM losses l WHERE l.outcome <= 'lost' AND l.bytes = d.bytes
                     AND l.adler32 BETWEEN coalesce(d.adler32, 0) AND coalesce(d.adler32, 4294967295)
                     AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
+                LIMIT 10)
+            UNION ALL (
+                SELECT w.file FROM write_offs w WHERE w.bytes = d.bytes
+                    AND w.adler32 BETWEEN coalesce(d.adler32, 0) AND coalesce(d.adler32, 4294967295)
                 LIMIT 10)))
         AND f.state::text = 'registered' AND f.bytes = d.bytes AND f.adler32 = coalesce(d.adler32, f.adler32)
     ORDER BY lost DESC, f.id IS NOT DISTINCT FROM d.id DESC, f.id = ANY(registered.files) IS TRUE DESC,

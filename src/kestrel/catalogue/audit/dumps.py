@@ -22,7 +22,6 @@ CLOCK_SKEW = timedelta(minutes=5)
 ABANDONED_AFTER = timedelta(days=1)
 MOST_FAILURES = 5
 INCOMPLETE, REPEATED = "It is incomplete", "It is dump"  # How the notes begin on one that may lack files.
-UNMOUNTED = "Its store did not show its marker"
 
 
 class Tally(NamedTuple):

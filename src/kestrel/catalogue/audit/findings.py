@@ -108,9 +108,9 @@ async def losses_page(tx: Tx, store: int, outcome: LossOutcome, after: int) -> d
     return {row["id"]: _loss(row) for row in await tx.rows(SQL.losses_page, store, outcome, after, PAGE)}
 
 
-async def lost_page(tx: Tx, owner: str | None, store: int | None, after: int) -> dict[int, Loss]:
+async def lost_page(tx: Tx, owner: str | None, store: int | None, written_off: bool, after: int) -> dict[int, Loss]:
     """By file: those that have no copy now, each with its latest loss."""
-    return {row["file"]: _loss(row) for row in await tx.rows(SQL.lost_page, owner, store, after, PAGE)}
+    return {row["file"]: _loss(row) for row in await tx.rows(SQL.lost_page, owner, store, after, written_off, PAGE)}
 
 
 def _loss(row: asyncpg.Record) -> Loss:

@@ -38,11 +38,25 @@ FROM losses l LEFT JOIN dids f ON f.id = l.file
 WHERE l.store = $1 AND outcome = $2 AND l.id > $3 ORDER BY l.id LIMIT $4;
 
 -- name: lost_page
-SELECT DISTINCT ON (l.file) l.file, f.did, f.owner, coalesce((SELECT name FROM stores WHERE id = l.store), '') AS store,
-    l.bytes, 'lost' AS outcome, found_at, dump, evidence
-FROM losses l, LATERAL (
-    SELECT scope || ':' || name AS did, (SELECT name FROM accounts WHERE id = owner) AS owner FROM dids
-    WHERE id = l.file AND state::text = 'registered' LIMIT 1) f
-WHERE outcome <= 'lost' AND l.file > $3 AND ($1::text IS NULL OR f.owner = $1) AND ($2::int IS NULL OR l.store = $2)
-    AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
-ORDER BY l.file, l.id DESC LIMIT $4;
+-- With $4, the files that are written off instead. One that a dataset or a rule has wanted since then is in both.
+WITH listed AS (
+    (SELECT DISTINCT ON (l.file) l.file, l.store, l.bytes, found_at, dump, evidence FROM losses l
+     WHERE NOT $4::boolean AND outcome <= 'lost' AND l.file > $3 AND ($2::int IS NULL OR l.store = $2)
+         AND EXISTS (SELECT FROM dids WHERE id = l.file AND state::text = 'registered'
+                     AND ($1::text IS NULL OR owner = (SELECT id FROM accounts WHERE name = $1)) OFFSET 0)
+         AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available')
+         AND NOT EXISTS (SELECT FROM write_offs WHERE file = l.file OFFSET 0)
+     ORDER BY l.file, l.id DESC LIMIT $5)
+    UNION ALL
+    (SELECT w.file, r.store, w.bytes, at, NULL, 'it was written off' || CASE WHEN wanted THEN ', and is wanted again' ELSE '' END
+     FROM (SELECT * FROM write_offs WHERE $4 UNION ALL SELECT * FROM write_offs WHERE NOT $4 AND wanted) w, LATERAL (
+         SELECT min(store) FILTER (WHERE store = coalesce($2, store)) AS store, bool_or(state = 'available') AS back
+         FROM replicas WHERE file = w.file) r
+     WHERE w.file > $3 AND back IS NOT TRUE AND ($2 IS NULL OR r.store IS NOT NULL)
+         AND ($1 IS NULL OR (SELECT owner FROM dids WHERE id = w.file) = (SELECT id FROM accounts WHERE name = $1))
+     ORDER BY w.file LIMIT $5))
+SELECT file, f.did, f.owner, coalesce((SELECT name FROM stores WHERE id = l.store), '') AS store, l.bytes,
+    CASE WHEN $4 THEN 'written_off' ELSE 'lost' END AS outcome, found_at, dump, evidence
+FROM listed l, LATERAL (
+    SELECT scope || ':' || name AS did, (SELECT name FROM accounts WHERE id = owner) AS owner FROM dids WHERE id = l.file LIMIT 1) f
+ORDER BY file LIMIT $5;

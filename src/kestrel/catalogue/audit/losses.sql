@@ -13,6 +13,7 @@ WITH seen AS MATERIALIZED (
     SELECT id, outcome AS was, CASE
         WHEN NOT EXISTS (SELECT FROM dids WHERE id = l.file AND state = 'registered') THEN 'written_off'
         WHEN l.store = ANY(present) THEN 'repaired'
+        WHEN present = '{}' AND sought AND EXISTS (SELECT FROM write_offs WHERE file = l.file) THEN 'written_off'
         WHEN present = '{}' THEN 'lost'
         WHEN EXISTS (SELECT FROM locks k WHERE k.file = l.file AND k.store <> ALL(present)) THEN 'repairing'
         ELSE 'unneeded' END::loss_outcome AS outcome

@@ -1,4 +1,4 @@
-"""What has been seen of unlisted replicas: for how long they have not been found, or that they are rotten."""
+"""What has been seen of unlisted replicas: for how long they have not been found, or not been served whole."""
 
 from datetime import timedelta
 
@@ -23,17 +23,3 @@ async def note(tx: Tx, missing: list[tuple[int, Replica]]) -> list[timedelta]:
     await tx.execute(SQL.forget_old, 2 * len(missing))
     spells = {(file, incarnation): length for file, incarnation, length in rows}
     return [spells[file, replica.incarnation] for file, replica in missing]
-
-
-async def note_rot(tx: Tx, read: list[tuple[int, int, str]]) -> list[None]:
-    """Each is a file, an incarnation whose bytes were read and are wrong, and how its store described it before."""
-    unique = {(file, incarnation): shown for file, incarnation, shown in read}
-    await tx.execute(SQL.note_rot, *zip(*sorted((*key, shown) for key, shown in unique.items()), strict=True))
-    await tx.execute(SQL.forget_old, 2 * len(read))
-    return [None] * len(read)
-
-
-async def known_rotten(tx: Tx, shown: list[tuple[int, int, str]]) -> list[timedelta | None]:
-    """For how long readings have found each wrong, if one did in the last day and its store describes it as then."""
-    spans = {tuple(row[:3]): row[3] for row in await tx.for_all(SQL.known_rotten, shown)}
-    return [spans.get(one) for one in shown]

@@ -10,18 +10,6 @@ ON CONFLICT (file, incarnation) DO UPDATE SET seen_at = now(),
         THEN a.since + greatest(now() - a.seen_at - $4::interval, '0') ELSE now() END
 RETURNING file, incarnation, seen_at - since;
 
--- name: note_rot
-INSERT INTO absences (file, incarnation, rotten_as, read_at, rotten_since)
-SELECT *, now(), now() FROM unnest($1::bigint[], $2::bigint[], $3::text[])
-ON CONFLICT (file, incarnation) DO UPDATE SET seen_at = now(), since = absences.since + (now() - absences.seen_at),
-    rotten_since = CASE WHEN absences.rotten_as = excluded.rotten_as THEN absences.rotten_since ELSE now() END,
-    rotten_as = excluded.rotten_as, read_at = now();
-
--- name: known_rotten
-SELECT file, incarnation, rotten_as, read_at - rotten_since
-FROM unnest($1::bigint[], $2::bigint[], $3::text[]) shown (file, incarnation, rotten_as)
-JOIN absences USING (file, incarnation, rotten_as) WHERE read_at > now() - interval '1 day';
-
 -- name: forget_old
 DELETE FROM absences WHERE (file, incarnation) IN (
     SELECT file, incarnation FROM absences WHERE seen_at < now() - interval '1 day' ORDER BY seen_at LIMIT $1

@@ -13,6 +13,15 @@ UPDATE dids SET keeper = new.keeper FROM unnest($1::bigint[], $2::int[]) new (id
 -- name: doubt_keepers
 INSERT INTO keeper_doubts (file) SELECT unnest($1::bigint[]);
 
+-- name: drop_write_offs
+DELETE FROM write_offs WHERE file = ANY($1::bigint[]);
+
+-- name: want_write_offs
+UPDATE write_offs w SET wanted = new.wanted FROM unnest($1::bigint[], $2::boolean[]) new (file, wanted) WHERE w.file = new.file;
+
+-- name: note_returned
+INSERT INTO returned_files (file) SELECT unnest($1::bigint[]);
+
 -- name: add_rows
 INSERT INTO file_states (file, noted, replicas, locks, datasets)
 SELECT * FROM unnest($1::bigint[], $2::boolean[], $3::bytea[], $4::bytea[], $5::bytea[]);

@@ -13,7 +13,7 @@ ADD = """INSERT INTO restores (replaced, at, since, compared, covered, trusted)
     SELECT * FROM unnest($1::text[], $2::timestamptz[], $3::timestamptz[], $4::bool[], $5::bool[], $6::bool[])
     ON CONFLICT (replaced) DO UPDATE SET covered = excluded.covered"""
 NEWEST_NAME = "SELECT coalesce((SELECT created_at FROM dids ORDER BY id DESC LIMIT 1), 'epoch')"
-COMPARED = "UPDATE restores SET compared = true, lacked_stores = $2 WHERE replaced = ANY($1)"
+COMPARED = "UPDATE restores SET compared = true WHERE replaced = ANY($1)"
 MISSING = " (missing)"  # Ends the name of a catalogue that went on after the backup, and that this server never had.
 
 
@@ -62,5 +62,5 @@ async def begin(tx: Tx, replaced: str, earlier: Iterable[Earlier], *, trusted: b
     await tx.for_all(ADD, [Restore(name, at, since, False, covered, trusted) for name, at, covered in every])
 
 
-async def note_compared(tx: Tx, restores: Iterable[Restore], lacked_stores: Iterable[str]) -> None:
-    await tx.execute(COMPARED, [restore.replaced for restore in restores], sorted(lacked_stores))
+async def note_compared(tx: Tx, restores: Iterable[Restore]) -> None:
+    await tx.execute(COMPARED, [restore.replaced for restore in restores])

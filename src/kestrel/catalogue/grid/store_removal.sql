@@ -31,7 +31,5 @@ charged AS (DELETE FROM counters WHERE kind IN ('usage', 'held', 'fresh', 'spare
 remembered AS (
     UPDATE subscriptions SET former_stores = former_stores
         || (SELECT jsonb_build_object('id', id, 'name', name, 'url', '', 'tape', tape, 'attributes', attributes) FROM stores WHERE id = $1)),
-settled AS (
-    UPDATE restores SET lacked_stores = array_remove(lacked_stores, s.name) FROM stores s WHERE s.id = $1 AND s.name = ANY(lacked_stores)),
 limited AS (DELETE FROM limits WHERE expression = $2)
 DELETE FROM stores WHERE id = $1;

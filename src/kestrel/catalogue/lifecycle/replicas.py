@@ -25,6 +25,7 @@ class Verdict(Enum):
     GONE = auto()  # A discarded replica is no longer at the store.
     NOT_FOUND = auto()  # Its deletion found nothing, at a store where a data server may be away.
     LEFT = auto()  # What lies at a discarded replica's path may not be its own, and is not deleted.
+    WORTHLESS = auto()  # What is left of a written-off file has no good bytes. A draining store need not list it.
 
 
 class Observation(NamedTuple):
@@ -68,6 +69,11 @@ def _apply(tx: Tx, file: File, replica: Replica, verdict: Verdict) -> str | None
     store = tx.grid.stores[replica.store]
     if verdict is Verdict.LEFT:
         assert replica.state is ReplicaState.DELETING
+        file.forget(replica)
+        return "replica.forgotten"
+    if verdict is Verdict.WORTHLESS:
+        if not (file.written_off and store.draining):
+            return None
         file.forget(replica)
         return "replica.forgotten"
     if verdict in (Verdict.GONE, Verdict.NOT_FOUND):

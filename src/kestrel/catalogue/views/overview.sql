@@ -28,8 +28,9 @@ WHERE kind = 'lost' AND files > 0 ORDER BY files DESC;
 -- name: lost_beneath
 WITH datasets AS MATERIALIZED (SELECT did FROM beneath($1))
 SELECT count(*) FROM (
-    SELECT DISTINCT l.file FROM losses l, LATERAL (SELECT dataset FROM contents WHERE file = l.file OFFSET 0) c
-    WHERE l.outcome <= 'lost' AND c.dataset IN (SELECT did FROM datasets)
+    SELECT DISTINCT l.file FROM (SELECT file FROM losses WHERE outcome <= 'lost' UNION ALL SELECT file FROM write_offs WHERE wanted) l,
+        LATERAL (SELECT dataset FROM contents WHERE file = l.file OFFSET 0) c
+    WHERE c.dataset IN (SELECT did FROM datasets)
         AND NOT EXISTS (SELECT FROM replicas WHERE file = l.file AND state = 'available' OFFSET 0) LIMIT $2) lost;
 
 -- name: active

@@ -28,10 +28,11 @@ def _fail_if_any(complaints: Iterable[str]) -> None:
 @audit.command()
 @click.option("--account", help="Only this owner's.")
 @click.option("--store", help="Only those that this store lost.")
-def lost(account: str | None, store: str | None) -> None:
+@click.option("--written-off", is_flag=True, help="List those that are written off instead.")
+def lost(account: str | None, store: str | None, written_off: bool) -> None:
     """List the files that have no copy left. They come back by themselves if their bytes do."""
-    found = streamed(Loss, "/v1/lost", account=account, store=store)
-    output.listing(found, LOSS_HEADINGS, loss_row, empty="No file is lost.")
+    found = streamed(Loss, "/v1/lost", account=account, store=store, written_off=written_off or None)
+    output.listing(found, LOSS_HEADINGS, loss_row, empty=f"No file is {'written off' if written_off else 'lost'}.")
 
 
 @audit.command("write-off")
@@ -39,9 +40,12 @@ def lost(account: str | None, store: str | None) -> None:
 @from_file_option
 @yes_option
 def write_off(dids: tuple[Did, ...], from_file: IO[str] | None, yes: bool) -> None:
-    """Give up lost files for good. They leave their datasets, so that their rules can be satisfied."""
+    """Take lost files out of their datasets, so that those datasets' rules can be satisfied.
+
+    Nothing is deleted. A file whose bytes turn up is put back.
+    """
     names = [str(did) for did in dids_given(dids, from_file)]
-    confirm(f"Write off {output.plural(len(names), 'file')}? This cannot be undone.", yes, final=True)
+    confirm(f"Write off {output.plural(len(names), 'file')}? Rules on the files themselves end.", yes, final=True)
     client = connect()
     answers = [
         answer for some in batches(names, AT_ONCE) for answer in client.post("/v1/lost/write-off", {"dids": some})

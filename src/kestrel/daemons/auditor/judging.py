@@ -8,7 +8,7 @@ so another auditor simply starts again.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -17,20 +17,17 @@ from kestrel.catalogue.audit import dark, dumps, probes
 from kestrel.catalogue.audit.dumps import Tally
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.grid import ledger
 from kestrel.daemons.auditor.comparing import Comparison, Counts
 from kestrel.daemons.auditor.fetching import ReplicaExport, fetch_dump
 from kestrel.daemons.auditor.reading import DumpReader
 from kestrel.daemons.auditor.refusing import refusing_if_unfit
 from kestrel.daemons.auditor.scratch import scratch_folder
-from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.audit import Dump, DumpState, is_data_path
 from kestrel.model.errors import InvalidObject, NotFound
 from kestrel.model.files import ReplicaState
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Job, Urgency
 from kestrel.runner.context import Context
-from kestrel.storage.errors import StorageError
 from kestrel.verification.checks import fault_of
 
 T = TypeVar("T")
@@ -38,7 +35,6 @@ T = TypeVar("T")
 MANY_MISSING = 10_000  # With more, and over a twentieth of the store, a sample is probed first.
 SAMPLE = 300
 MANY_DIFFERING = 100  # With more, and over half of the lines, the column is something else.
-MARKER_TIMEOUT = 30
 
 
 async def judge(context: Context, store: Store) -> None:
@@ -59,9 +55,6 @@ class Judgement:
         self._notes = [dump.note] if dump.note else []
 
     async def make(self, folder: Path) -> None:
-        restores = await self._db.read(ledger.listed)
-        if restores and not self._dump.searched and not await self._shows_markers():
-            self._notes.append(f"{dumps.UNMOUNTED} when it arrived, so it allows no write-off.")
         async with asyncio.TaskGroup() as group:
             reading = group.create_task(self._read_dump(folder / "dump"))
             group.create_task(ReplicaExport(self._db, self._dump, self._comparison, folder).run())
@@ -78,18 +71,6 @@ class Judgement:
             return await self._db.run(lambda tx: dumps.note_search(tx, self._dump, tally, self._notes))
         await self._sight_unlisted(tally, digest)
         await self._db.run(lambda tx: dumps.conclude(tx, self._dump, digest, tally, self._notes), long=True)
-
-    async def _shows_markers(self) -> bool:
-        """After a restore, write-offs rest on dumps, and one of a store without its mount lacks what lies there."""
-        driver, store = self._context.driver, self._store
-        with suppress(StorageError, TimeoutError):
-            async with asyncio.timeout(MARKER_TIMEOUT), driver.mounted(store):
-                if store.lost_markers:
-                    return False
-                if not (is_redirector(store) and store.marked_at):
-                    return True
-                return set(store.marked_at) <= set((await driver.call_roll(store)).shown)
-        return False
 
     async def _read_dump(self, file: Path) -> tuple[str, list[str]]:
         digest = await fetch_dump(self._db, self._dump, file)

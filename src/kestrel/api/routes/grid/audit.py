@@ -9,25 +9,20 @@ import msgspec
 from msgspec import Meta
 
 from kestrel.api.call import Call
-from kestrel.api.merging import Merged
 from kestrel.api.replies import Failure
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.audit import dark, findings
 from kestrel.catalogue.copies.files import MOST_HELD
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.lifecycle import lost_files
-from kestrel.catalogue.names.dids import Author
+from kestrel.catalogue.lifecycle import lost_files, write_offs
 from kestrel.catalogue.people import accounts
 from kestrel.model.audit import DarkState, LossOutcome
 from kestrel.model.errors import Conflict, InvalidObject
 from kestrel.model.findings import DarkFinding, Declaration, Loss, SoleCopy, StoreAudit
-from kestrel.model.names import Did, parse_did
-from kestrel.verification.remains import Listed, as_listed, remains_of
+from kestrel.model.names import parse_did
 
 Names = Annotated[list[Annotated[str, Meta(max_length=5000)]], Meta(max_length=MOST_HELD)]
 Number = Annotated[int, Meta(ge=0, le=2**62)]
-# Merged, so that a write-off waits for its account's turn only once, as other writes do.
-_LISTED: Merged[tuple[list[Did], Author], Listed] = Merged(as_listed, writes=False, weigh=lambda asked: len(asked[0]))
 
 
 class OneStore(Input):
@@ -36,6 +31,7 @@ class OneStore(Input):
 
 class LostFilter(OneStore):
     account: str | None = None
+    written_off: bool = False  # Those instead.
 
 
 class DarkFilter(Input):
@@ -96,18 +92,17 @@ async def list_lost_files(call: Call, query: LostFilter) -> AsyncIterator[list[L
     store = (await call.store(query.store)).id if query.store else None
     if name := query.account:
         await call.read(lambda tx: accounts.named(tx, name))
-    async for page in findings.pages(call.context.db, findings.lost_page, 0, query.account, store):
+    async for page in findings.pages(call.context.db, findings.lost_page, 0, query.account, store, query.written_off):
         yield page
 
 
 @route("POST", "/v1/lost/write-off", Who.OWNER, adds=nothing)
 async def write_off(call: Call, body: WritingOff) -> list[WrittenOff]:
-    """Takes lost files out of their datasets for good, so that their rules can be satisfied."""
+    """Takes lost files out of their datasets, so that their rules can be satisfied. They return if their bytes do."""
     names = [parse_did(did) for did in body.dids]
-    remains = await remains_of(call.context, await _LISTED.one(call, (names, call.author)))
 
     async def work(tx: Tx) -> list[WrittenOff]:
-        outcomes = zip(body.dids, await lost_files.write_off(tx, names, call.author, remains), strict=True)
+        outcomes = zip(body.dids, await write_offs.write_off(tx, names, call.author), strict=True)
         return [WrittenOff(did, Failure.of(error) if error else None) for did, error in outcomes]
 
     return await call.write_once(work)
