@@ -24,7 +24,8 @@ WIDE_GRID = """WITH added AS (
     counted AS (
         INSERT INTO counters SELECT id, 300000, 1e14, 'stored', part, shard
         FROM added, generate_series(0, 2) part, generate_series(0, 15) shard)
-    INSERT INTO link_totals SELECT date_bin('10s', now(), 'epoch') - step * interval '10s', source, id, 1, 1e9, 0
+    INSERT INTO link_totals
+    SELECT date_bin('10s', catalogue_now(), 'epoch') - step * interval '10s', source, id, 1, 1e9, 0
     FROM added, generate_series(0, 6) step, generate_series(1, 30) source"""
 
 

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 import hypothesis
 import pytest
 
+from kestrel.net.clock import clock
 from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
 
@@ -30,6 +31,13 @@ def pytest_collection():
         return (yield)
     finally:
         os.umask(mask)
+
+
+@pytest.fixture(autouse=True)
+def own_clock():
+    """This process's clock follows the catalogue that it last read, and the next test may have none."""
+    yield
+    clock.__init__()
 
 
 @pytest.fixture(scope="session")

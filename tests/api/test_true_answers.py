@@ -101,7 +101,9 @@ def test_a_subscription_is_listed_as_inactive_while_it_has_expired(root, catalog
     order = {"filter": {"scope": ["none"]}, "replication_rules": [{"copies": 1, "rse_expression": "A"}]}
     assert root("POST", path, {"options": order}).ok
     with psycopg.connect(catalogue_url) as connection:
-        connection.execute("UPDATE subscriptions SET expires_at = now() - interval '1 day' WHERE name = 'brief'")
+        connection.execute(
+            "UPDATE subscriptions SET expires_at = catalogue_now() - interval '1 day' WHERE name = 'brief'"
+        )
     assert json.loads(root("GET", path).text)["state"] == "INACTIVE"
     assert root("PUT", path, {"options": {"lifetime": 1}}).ok
     assert json.loads(root("GET", path).text)["state"] == "ACTIVE"

@@ -35,7 +35,7 @@ async def test_a_probed_replica_stays_listed(rig, unmount_briefly):
 async def test_an_upload_whose_time_is_over_is_accepted(rig, unmount_briefly):
     file, replica = await rig.start_upload("f", "A", b"physics")
     rig.sites["A"].plant(file.path(replica), b"physics")
-    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET keep_until = now() - interval '1 day'"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET keep_until = catalogue_now() - interval '1 day'"))
     unmount_briefly()
     await rig.checker.unclaimed(task(rig, "upload", file), file.id)
     assert len((await rig.file("f")).available) == 1

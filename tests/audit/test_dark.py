@@ -13,9 +13,9 @@ from kestrel.catalogue.erasure import restore
 from kestrel.catalogue.lifecycle import adoption, early_paths
 from kestrel.daemons import verifier
 from kestrel.daemons.auditor import comparing
+from kestrel.daemons.auditor.judging import judge
 from kestrel.model.audit import DarkState
 from kestrel.model.errors import KestrelError, UnsupportedOperation
-from kestrel.net.clock import clock
 from kestrel.standin.faults import set_fault
 from kestrel.storage.errors import StorageError
 from tests.support.rig import did, eventually, only
@@ -51,24 +51,24 @@ async def test_dumps_that_are_repeated_close_together_or_young_delete_nothing(au
     assert stray.exists()
 
 
-async def test_a_leap_ahead_of_the_catalogues_clock_ends_no_grace_period(audit, stray, monkeypatch):
-    monkeypatch.setattr(clock, "surely_reached", lambda: datetime.now(UTC) - timedelta(hours=1.5))
-    await audit.twice("A")
-    assert stray.exists() and await audit.sql("SELECT state::text FROM dumps ORDER BY id") == [
-        ("judged",),
-        ("waiting",),
-    ]
+async def test_a_leap_ahead_of_the_time_of_day_ends_no_grace_period(rig, audit, stray):
+    await audit.judge("A", hours_ago=4)
+    await audit.judge("A", hours_ago=2, waited=0.5)
+    await rig.leap(timedelta(days=2))
+    await judge(rig.context, rig.store("A"))
+    await audit.clean("A")
+    assert stray.exists()
+    assert await audit.sql("SELECT state::text FROM dumps ORDER BY id") == [("judged",), ("waiting",)]
 
 
-async def test_a_dump_that_a_fast_clock_had_judged_deletes_nothing_before_its_time(audit, stray):
-    for hours_ago in (4, 2):
-        await audit.judge("A", hours_ago=hours_ago)
-    moved = "UPDATE dumps SET latest = latest + $1, judged_at = judged_at + $1"
-    await audit.sql(moved, timedelta(hours=1.5))  # As the clock sees them once it has been put right.
-    with pytest.raises(UnsupportedOperation, match="grace period"):
+async def test_grace_runs_from_a_dumps_arrival_whatever_number_is_in_its_name(rig, audit, stray):
+    for hours_ago in (50, 25):
+        await audit.judge("A", hours_ago=None, name=f"job-{int(time.time()) - hours_ago * 3600}.txt")
         await audit.clean("A")
     assert stray.exists()
-    await audit.sql(moved, timedelta(hours=-0.6))
+    await rig.advance(timedelta(hours=1))
+    await judge(rig.context, rig.store("A"))
+    await judge(rig.context, rig.store("A"))
     await audit.clean("A")
     assert not stray.exists()
 
@@ -76,7 +76,7 @@ async def test_a_dump_that_a_fast_clock_had_judged_deletes_nothing_before_its_ti
 async def test_a_dump_that_gives_its_own_time_cannot_be_passed_off_as_a_later_one(audit, stray):
     data = b"# taken-at: 2020-01-01T00:00:00Z\n" + audit.listing("A")
     for hours_ago in (None, 2):
-        assert (await audit.judge("A", data, hours_ago)).state == "judged"
+        assert (await audit.judge("A", data, hours_ago, waited=2)).state == "judged"
         await audit.clean("A")
     assert stray.exists()
 

@@ -158,7 +158,7 @@ async def test_a_verified_copy_is_a_reading_of_its_source(rig):
 
 async def test_a_reading_does_not_excuse_a_checksum_that_went_wrong_after_it(rig, doubts, audit):
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
-    await audit.sql("UPDATE replicas SET read_at = now()")  # As by a copy from it, or by the scrubber.
+    await audit.sql("UPDATE replicas SET read_at = catalogue_now()")  # As by a copy from it, or by the scrubber.
     rig.on_disk("f")["B"].write_bytes(bytes(len(LARGE)))
     one = reaper.Reaper(rig.context)
     for _ in range(2):
@@ -187,7 +187,7 @@ async def test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago(rig, doubts, 
         await eventually(lambda: audit.sql("SELECT FROM replicas HAVING count(*) = 2"))  # The scratch copy has gone.
     elif state == "bad":
         await rig.db.run(lambda tx: replicas.declare_bad(tx, [(file.id, rig.store("A").id)], "a slip", None))
-    await audit.sql("UPDATE replicas SET read_at = now() - interval '1h'")
+    await audit.sql("UPDATE replicas SET read_at = catalogue_now() - interval '1h'")
     rot(rig.on_disk("f")["B"])
     task = replace(doubts.task("reap", "A", file), since=file.seen_at - timedelta(hours=2))
     with pytest.raises(Later, match="must be read"):
@@ -200,7 +200,7 @@ async def test_a_deletion_that_keeps_being_refused_is_tried_ever_less_often(rig,
         raise StorageError("403", store=store.id, kind=Failure.DENIED)
 
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
-    await audit.sql("UPDATE replicas SET read_at = now()")
+    await audit.sql("UPDATE replicas SET read_at = catalogue_now()")
     monkeypatch.setattr(rig.context.driver, "delete", refuse)
     task = replace(doubts.task("reap", "A", file), since=file.seen_at - timedelta(days=1), attempts=9)
     with pytest.raises(Later, match="403") as put_off:

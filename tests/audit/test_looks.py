@@ -215,7 +215,9 @@ async def test_hours_in_which_nobody_looked_do_not_use_up_the_patience(rig, doub
     for _ in range(2):
         with pytest.raises(Later, match="may be away"):
             await rig.checker.unclaimed(doubts.task("upload", "A", file), file.id)
-        await audit.sql("UPDATE absences SET since = now() - interval '25h', seen_at = now() - interval '8h'")
+        await audit.sql(
+            "UPDATE absences SET since = catalogue_now() - interval '25h', seen_at = catalogue_now() - interval '8h'"
+        )
 
 
 async def test_a_store_that_is_closed_to_readers_ends_only_uploads_that_were_never_answered(rig, doubts):

@@ -187,8 +187,8 @@ async def test_the_scrubber_finds_loss_and_rot_with_no_dump(rig, audit):
     await dataset_at(rig, "AB")
     rot(rig.on_disk("f0")["A"])
     rig.on_disk("f1")["A"].unlink()
-    await audit.sql("UPDATE replicas SET read_at = now() - '20d'::interval")
-    await audit.sql("UPDATE scrubber SET moved_at = now() - '31d'::interval")
+    await audit.sql("UPDATE replicas SET read_at = catalogue_now() - '20d'::interval")
+    await audit.sql("UPDATE scrubber SET moved_at = catalogue_now() - '31d'::interval")
     async with rig.running():
         await audit.until_losses("A", repaired=2)
 
@@ -197,8 +197,8 @@ async def test_the_scrubber_keeps_to_its_budget(rig, audit):
     await dataset_at(rig, "A", 10)
     for key, value in {"every": "1d", "files_per_day": "6", "bytes_per_day": "18B"}.items():
         await rig.set(f"scrub.{key}", value)
-    await audit.sql("UPDATE replicas SET read_at = now() - file * '1d'::interval")
-    await audit.sql("UPDATE scrubber SET moved_at = now() - $1::interval", timedelta(days=5))
+    await audit.sql("UPDATE replicas SET read_at = catalogue_now() - file * '1d'::interval")
+    await audit.sql("UPDATE scrubber SET moved_at = catalogue_now() - $1::interval", timedelta(days=5))
     await rig.db.run(scrubbing.step)
     await rig.db.run(scrubbing.step)
     (_, checked), (_, read) = await audit.sql("SELECT job::text, files FROM tasks WHERE urgency = 2 ORDER BY 1")

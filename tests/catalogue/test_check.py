@@ -13,8 +13,13 @@ from tests.support.rule_steps import sql
 F = "(SELECT id FROM dids WHERE name = 'f')"
 LOOSE = "(SELECT id FROM dids WHERE name = 'loose')"
 RULE_ON = "(SELECT r.id FROM rules r JOIN dids d ON d.id = r.did WHERE name = '{}')"
-NEW_REPLICA = "INSERT INTO replicas (file, incarnation, store, state, verified_at) VALUES ({}, 1, {}, '{}', now())"
-NEW_ORDER = "INSERT INTO erasures (did, account, giver, cause, stage, due) SELECT {}, {}, {}, 'erase', 'window', now()"
+NEW_REPLICA = (
+    "INSERT INTO replicas (file, incarnation, store, state, verified_at) VALUES ({}, 1, {}, '{}', catalogue_now())"
+)
+NEW_ORDER = (
+    "INSERT INTO erasures (did, account, giver, cause, stage, due) SELECT {}, "
+    "{}, {}, 'erase', 'window', catalogue_now()"
+)
 COUNTERS = "every counter equals a recount"
 DAMAGE = [
     *(

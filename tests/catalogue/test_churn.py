@@ -29,7 +29,7 @@ from kestrel.catalogue.copies import files
 from kestrel.model.node import NodeConfig
 from kestrel.runner.process import run
 if os.environ.get("WITHOUT_HOLD"):
-    files.SQL.hold = "SELECT NULL, clock_timestamp(), * FROM look_at($1::bigint[] || $2::bigint[])"
+    files.SQL.hold = "SELECT NULL, catalogue_clock(), * FROM look_at($1::bigint[] || $2::bigint[])"
 role = sys.argv[1]
 run(role, importlib.import_module("kestrel.daemons." + role).main, NodeConfig.from_environment(os.environ))
 """
@@ -143,7 +143,7 @@ async def test_churn_breaks_no_promise(rig, tmp_path, seed, seconds):
 
     with (tmp_path / "daemons.log").open("w") as log, contextlib.closing(Daemons(rig.config, log)) as daemons:
         await rig.until_state(await rig.add_rule("f0", "*", 3, lifetime=None))
-        await rig.db.run(lambda tx: tx.execute("UPDATE rules SET expires_at = now()"))
+        await rig.db.run(lambda tx: tx.execute("UPDATE rules SET expires_at = catalogue_now()"))
         until, stated = time.monotonic() + seconds, []
         await asyncio.gather(
             daemons.torment(random.Random(seed), until),

@@ -83,7 +83,7 @@ async def test_a_drain_that_runs_across_the_upgrade_knows_the_ended_rules_copies
     await as_of_the_last_release(rig)
     await migrate_again(rig, *UPGRADE)
     for _ in range(2):
-        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await sql(rig, "UPDATE drains SET pass_from = catalogue_now()")
         await draining.advance(rig.db)
     await drain(rig, world, "T")
     await undo(rig, "set")

@@ -52,7 +52,7 @@ async def test_a_rule_that_comes_and_goes_within_the_window_starts_it_anew(rig, 
     await sql(rig, END_WINDOWS)
     await expire(rig)
     assert await is_live(rig, "set")
-    assert await sql(rig, "SELECT due - now() BETWEEN '55 min' AND '1h' FROM erasures") == [(True,)]
+    assert await sql(rig, "SELECT due - catalogue_now() BETWEEN '55 min' AND '1h' FROM erasures") == [(True,)]
     await sql(rig, "UPDATE event_batches SET at = at - '1h'::interval")
     await sql(rig, END_WINDOWS)
     await expire(rig)

@@ -174,7 +174,9 @@ async def test_a_replica_that_cannot_be_read_is_a_problem_before_it_is_lost(rig,
 async def test_a_file_that_a_store_never_puts_on_tape_is_a_problem(rig):
     await rig.upload("f", "SLOW")
     await sql(
-        rig, "UPDATE tasks SET since = since - $1::interval, due = now() WHERE job = 'archive'", timedelta(days=2)
+        rig,
+        "UPDATE tasks SET since = since - $1::interval, due = catalogue_now() WHERE job = 'archive'",
+        timedelta(days=2),
     )
     async with rig.running(verifier):
         assert "waiting for tape" in await Doubts(rig).obstacle("archive", "f")

@@ -126,7 +126,7 @@ async def test_the_window_holds_the_last_copy_and_undo_states_the_rules_again(ri
         await erase(rig)
         assert (await undo(rig)).restored_rules == [rule.hex]
         assert not (await undo(rig)).cancelled
-    assert await sql(rig, "SELECT expires_at < now() + '1000s' FROM rules WHERE NOT ended") == [(True,)]
+    assert await sql(rig, "SELECT expires_at < catalogue_now() + '1000s' FROM rules WHERE NOT ended") == [(True,)]
 
 
 async def test_a_late_repeat_of_the_request_does_not_override_an_undo(rig):
@@ -168,7 +168,7 @@ async def test_changing_the_rule_moves_or_cancels_its_erasure(rig, change):
         await rig.remove_rule(rule)
     await expire(rig)
     assert await live(rig) == {"set", "f"}
-    await sql(rig, "UPDATE rules SET expires_at = now()")
+    await sql(rig, "UPDATE rules SET expires_at = catalogue_now()")
     await expire(rig)
     assert await live(rig) == (set() if change == "extend" else {"set", "f"})
 
@@ -338,19 +338,13 @@ async def test_failure_2_the_reaper_does_not_outrun_a_stalled_evaluator(rig):
 
 
 async def test_a_clock_that_jumps_ahead_does_not_end_an_undo_window(rig):
-    async def jump(span):
-        await sql(rig, f"UPDATE erasures SET due = due - interval '{span}', asked_at = asked_at - interval '{span}'")
-        await sql(rig, f"UPDATE erasures SET window_from = window_from - interval '{span}'")
-        await sql(rig, f"UPDATE event_batches SET at = at - interval '{span}'")
-        await sql(rig, f"UPDATE clock SET reading = reading - interval '{span}'")
-
     await rig.set("erasure.window", "90s")
     await erase(rig)
-    await jump("1 year")
+    await rig.leap(timedelta(days=365))
     await expire(rig)
     assert await live(rig) == {"set", "f"}
 
-    for _ in range(2):  # Time that an expirer sees pass.
-        await jump("50 seconds")
+    for _ in range(2):
+        await rig.advance(timedelta(seconds=50))
         await expire(rig)
     assert await live(rig) == set()

@@ -9,7 +9,10 @@ async def test_only_an_upload_that_is_still_open_is_looked_at(rig, monkeypatch):
     done = [(await rig.upload(name, store)).id for name, store in ("fA", "gB")]
     file, replica = await rig.start_upload("silent", "A", b"physics")
     rig.sites["A"].plant(file.path(replica), b"physics")
-    shared = "UPDATE tasks SET due = now(), files = CASE WHEN $2 = ANY(files) THEN files || $1::bigint ELSE files END"
+    shared = (
+        "UPDATE tasks SET due = catalogue_now(), files = CASE WHEN $2 = ANY(files) "
+        "THEN files || $1::bigint ELSE files END"
+    )
     await rig.db.run(lambda tx: tx.execute(f"{shared} WHERE job = 'upload'", done[0], file.id))
     looked_at, unclaimed = [], UploadChecker.unclaimed
 

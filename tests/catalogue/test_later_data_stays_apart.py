@@ -33,7 +33,7 @@ async def drain(world, name, to="D|E", move_rules=True):
     await rig.db.refresh_grid()
     await settle(rig)
     for _ in range(2):
-        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await sql(rig, "UPDATE drains SET pass_from = catalogue_now()")
         await draining.advance(rig.db)
     await world.copy()
     await world.reap()
@@ -357,7 +357,7 @@ async def test_reworded_rules_keep_later_datasets_apart_after_a_clause_has_ended
     await world.copy()
     for name in "BC":
         await drain(world, name)
-    await sql(rig, "UPDATE rules SET clause_ends = ARRAY[NULL, now() - interval '1 day'] WHERE redirected")
+    await sql(rig, "UPDATE rules SET clause_ends = ARRAY[NULL, catalogue_now() - interval '1 day'] WHERE redirected")
     assert [await rig.db.run(revision.end_clauses) for _ in range(3)] == [True, True, False]
     await settle(rig)
     assert await copies_of_later_files(world, await join(rig, "later")) == {2}

@@ -169,7 +169,7 @@ async def test_a_deletion_that_comes_due_too_early_is_not_forgotten(rig):
     """As when the clock is set back between the claim of its task and the look at its file."""
     await rig.upload("f", "A")
     await rig.upload("f", "B")
-    await sql(rig, "UPDATE tasks SET due = now() WHERE job = 'reap'")
+    await sql(rig, "UPDATE tasks SET due = catalogue_now() WHERE job = 'reap'")
     async with rig.running():
-        await eventually(lambda: sql(rig, "SELECT WHERE NOT EXISTS (SELECT FROM tasks WHERE due <= now())"))
+        await eventually(lambda: sql(rig, "SELECT WHERE NOT EXISTS (SELECT FROM tasks WHERE due <= catalogue_now())"))
     assert await sql(rig, "SELECT count(DISTINCT store) FROM tasks WHERE job = 'reap'") == [(2,)]

@@ -27,7 +27,7 @@ async def test_the_first_subscription_sees_a_dataset_that_was_being_made(rig):
     assert list(await ruled(rig)) == ["raw1"]
 
 
-@pytest.mark.parametrize("change", ["active = false", "expires_at = now()"])
+@pytest.mark.parametrize("change", ["active = false", "expires_at = catalogue_now()"])
 async def test_matches_wait_while_their_subscription_is_inactive(rig, change):
     await rig.set_quota("B", 1)
     await subscribe(rig)
@@ -37,7 +37,7 @@ async def test_matches_wait_while_their_subscription_is_inactive(rig, change):
     await rig.set_quota("B", 7)
     for state, rules in ((change, 0), ("active = true, expires_at = NULL", 1)):
         await sql(rig, f"UPDATE subscriptions SET {state}")
-        await sql(rig, "UPDATE matches SET due = now()")
+        await sql(rig, "UPDATE matches SET due = catalogue_now()")
         assert len(await ruled(rig)) == rules
 
 
@@ -127,11 +127,11 @@ async def test_a_match_that_waited_at_the_upgrade_does_not_remake_a_removed_rule
     await rig.remove_rule((await ruled(rig))["raw1"])
     await sql(rig, "UPDATE matches SET made = '{}'")
     await sql(rig, "ALTER TABLE matches DROP stated")
-    await sql(rig, "UPDATE migrations SET applied_at = now()")
+    await sql(rig, "UPDATE migrations SET applied_at = catalogue_now()")
     [script] = [one.read_text() for one in MIGRATIONS if one.stem == "0220_matches_from_before"]
     await rig.db.run(lambda tx: tx.connection.execute(script))
     await rig.set_quota("C", 7)
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     if asked_anew:
         await sql(rig, "INSERT INTO unmatched (did, anew) SELECT did, true FROM matches")
     await ruled(rig)
@@ -191,7 +191,7 @@ async def test_a_waiting_match_is_dropped_if_the_filter_no_longer_takes_it(rig):
     assert await ruled(rig) == {}
     await update(rig, filter={"pattern": "raw2"})
     await rig.set_quota("B", 100)
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     assert list(await ruled(rig)) == ["raw2"]
     assert [one.waiting for one in await rig.db.read(subscriptions.listed)] == [0]
     await update(rig, filter={"pattern": "raw"})
@@ -231,7 +231,7 @@ async def test_a_subscription_takes_what_was_made_before_it_became_inactive(rig)
     await rig.create("raw2")
     assert await ruled(rig) == {}
     await update(rig, active=True)
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     assert list(await ruled(rig)) == ["raw1"]
 
 
@@ -252,7 +252,7 @@ async def upgrade(rig):
 
 async def with_quota(rig):
     await rig.set_quota("B", 100)
-    await sql(rig, "UPDATE matches SET due = now() WHERE due IS NOT NULL")
+    await sql(rig, "UPDATE matches SET due = catalogue_now() WHERE due IS NOT NULL")
     return [where for where, _ in await rules_of(rig)]
 
 
@@ -282,7 +282,7 @@ async def test_a_waiting_match_stands_if_the_new_filter_took_it_while_it_rested(
     await waiting_for_quota(rig, filter={"stage": "valid"})
     await describe(rig, stage="valid")
     assert await ruled(rig) == {}
-    await sql(rig, "UPDATE matches SET due = now() + '1 minute'")
+    await sql(rig, "UPDATE matches SET due = catalogue_now() + '1 minute'")
     await update(rig, filter={"stage": "checked"})
     for stage in ("checked", "published"):
         await describe(rig, stage=stage)
@@ -331,7 +331,7 @@ async def test_a_filter_that_is_narrowed_during_apply_brings_no_removed_rule_bac
 async def test_a_subscription_that_expired_and_is_extended_brings_no_removed_rule_back(rig):
     await waiting_for_quota(rig, rules=[Template(copies=1, rse_expression=store) for store in "BC"])
     await rig.remove_rule((await ruled(rig))["raw1"])
-    await sql(rig, "UPDATE subscriptions SET expires_at = now()")
+    await sql(rig, "UPDATE subscriptions SET expires_at = catalogue_now()")
     assert await with_quota(rig) == []
     await update(rig, lifetime=timedelta(days=1))
     await describe(rig, stage="raw")
@@ -345,7 +345,7 @@ async def test_a_waiting_match_remembers_the_value_of_a_key_that_the_filter_gain
     assert await ruled(rig) == {}
     await update(rig, filter={"pattern": "raw", "stage": "valid"})
     if tried_between:
-        await sql(rig, "UPDATE matches SET due = now()")
+        await sql(rig, "UPDATE matches SET due = catalogue_now()")
         assert await ruled(rig) == {}
     await describe(rig, stage="published")
     await update(rig, filter={"pattern": "raw|reco", "stage": "valid"})
@@ -385,7 +385,7 @@ async def test_a_change_of_metadata_is_queued_once_for_all_the_matches_that_wait
     await sql(rig, """UPDATE subscriptions SET filter = '{"stage": "valid"}', filter_version = filter_version + 1""")
     await describe(rig, stage="published")
     assert await sql(rig, "SELECT metadata ->> 'stage' FROM unmatched ORDER BY id") == [("valid",), ("published",)]
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     assert await ruled(rig) == {}
     assert [one.waiting for one in await rig.db.read(subscriptions.listed)] == [1, 1, 1]
 
@@ -402,7 +402,7 @@ async def test_a_waiting_match_remembers_a_gained_key_though_an_older_one_has_mo
     for stream in ("muon", "merged"):
         await describe(rig, stream=stream, stage="valid")
         await ruled(rig)
-    await sql(rig, "UPDATE matches SET due = now() + '1 hour'")
+    await sql(rig, "UPDATE matches SET due = catalogue_now() + '1 hour'")
     await update(rig, filter={"stream": "muon", "stage": "valid"})
     await describe(rig, stage="published")
     assert await with_quota(rig) == ["B"]

@@ -104,7 +104,7 @@ async def test_two_reapers_do_not_each_rely_on_the_others_copy(rig):
 
 
 async def test_without_the_hold_two_reapers_doom_the_last_copy(rig, monkeypatch):
-    only_look = "SELECT NULL, clock_timestamp(), * FROM look_at($1::bigint[] || $2::bigint[])"
+    only_look = "SELECT NULL, catalogue_clock(), * FROM look_at($1::bigint[] || $2::bigint[])"
     monkeypatch.setattr(files.SQL, "hold", only_look)
     assert await two_reapers(rig) == [True, True]
     # The second also writes over the first's change to the file's row, so that is the breach which shows.

@@ -33,8 +33,7 @@ WITHOUT_ITEMS = {
     "process.<lambda>": "the heartbeat",
     "retrying.look_for_retries": "a part of the mechanism",
     "worker._claim": "each file of a task fails alone, and its batches are halved",
-    "setbacks.recover": "a few statements",
-    "erasing.watch_clock": "one statement",
+    "erasing.forget_restarts": "one statement",
     "by_store.fold": "one statement, whose rows must go in order",
     "following.end_if_unused": "one statement",
     "expirer.trim_events": "one statement",
@@ -151,7 +150,7 @@ async def ending_clauses(rig, bad):
     copy = "INSERT INTO rules (uuid, did, account, clauses, grouping, activity, priority, locked, purge, stores, "
     copy += "clause_ends) "
     copy += "SELECT gen_random_uuid(), d.id, account, clauses, grouping, activity, priority, locked, purge, stores, "
-    copy += "ARRAY[now() - interval '1 day' / d.id, NULL] FROM rules, dids d WHERE d.name IN ('bad', 'good')"
+    copy += "ARRAY[catalogue_now() - interval '1 day' / d.id, NULL] FROM rules, dids d WHERE d.name IN ('bad', 'good')"
     await sql(rig, copy)
     await rig.remove_rule(rule)
     return expirer, "UPDATE ON rules", f"NEW.did = {bad}", named("rules", "clause_ends IS NOT NULL AND NOT ended")
@@ -325,10 +324,10 @@ async def test_a_loop_that_keeps_failing_is_shown_until_it_succeeds(rig, monkeyp
     monkeypatch.setattr(context, "SHOWN_AFTER", 1)
     broken = True
 
-    async def watch_clock(tx):
+    async def forget_restarts(tx):
         assert not broken
 
-    monkeypatch.setattr(erasing, "watch_clock", watch_clock)
+    monkeypatch.setattr(erasing, "forget_restarts", forget_restarts)
     async with rig.running(expirer):
         assert "AssertionError" in "".join((await eventually(partial(shown, rig))).values())
         broken = False

@@ -1,6 +1,7 @@
 """A young copy is no witness, since its store may yet lose it."""
 
 import asyncio
+from datetime import timedelta
 
 import pytest
 
@@ -8,8 +9,8 @@ from kestrel.daemons.reaper import Reaper
 from kestrel.model.tasks import Later, Task
 
 
-@pytest.mark.parametrize("stamp", ["now()", "now() + interval '2 hours'"], ids=["right clock", "clock put back since"])
-async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, stamp):
+@pytest.mark.parametrize("hours", [0, -2], ids=["right clock", "clock put back since"])
+async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, hours):
     await rig.set("upload.keep", "0s")
     await rig.upload("f", "A")
     await rig.add_rule("f", "A")
@@ -21,7 +22,8 @@ async def test_a_spare_copy_goes_once_its_witness_has_settled(rig, stamp):
     async def settle_for(seconds):
         await rig.db.run(lambda tx: tx.execute(f"UPDATE stores SET settling = '{seconds}s'"))
 
-    await rig.db.run(lambda tx: tx.execute(f"UPDATE replicas SET verified_at = {stamp}"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET verified_at = catalogue_now()"))
+    await rig.leap(timedelta(hours=hours))
     await settle_for(600)
     for _ in range(2):
         with pytest.raises(Later, match="still settling"):

@@ -39,7 +39,7 @@ async def test_a_refused_rule_is_reported_and_made_once_there_is_room(rig):
     [standing] = await rig.db.read(subscriptions.listed)
     assert standing.waiting == 1 and "t:raw1: Not enough quota" in standing.error
     await rig.set_quota("B", 7)
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     assert list(await ruled(rig)) == ["raw1"]
 
 
@@ -88,7 +88,10 @@ async def test_a_wrong_clock_does_not_decide_what_is_new(rig):
     await rig.create("raw1")
     await subscribe(rig)
     await rig.create("raw2")
-    await sql(rig, "UPDATE dids SET created_at = now() + CASE name WHEN 'raw1' THEN 2 ELSE -2 END * interval '1 hour'")
+    await sql(
+        rig,
+        "UPDATE dids SET created_at = catalogue_now() + CASE name WHEN 'raw1' THEN 2 ELSE -2 END * interval '1 hour'",
+    )
     assert list(await ruled(rig)) == ["raw2"]
 
 
@@ -137,10 +140,10 @@ async def test_a_removed_rule_stays_removed_while_another_of_its_subscription_is
     await rig.create("raw1")
     await rig.upload("f", "A", dataset="raw1")
     await rig.remove_rule((await ruled(rig))["raw1"])
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     assert await ruled(rig) == {}
     await rig.set_quota("C", 7)
-    await sql(rig, "UPDATE matches SET due = now()")
+    await sql(rig, "UPDATE matches SET due = catalogue_now()")
     await ruled(rig)
     await rig.evaluate()
     assert await locked_at(rig, "f") == "C"

@@ -37,7 +37,7 @@ async def until_looked_at(rig):
     """Runs the reaper until it has done or put off each deletion."""
 
     async def looked_at():
-        return not await sql(rig, "SELECT FROM tasks WHERE job = 'reap' AND (error IS NULL OR due <= now())")
+        return not await sql(rig, "SELECT FROM tasks WHERE job = 'reap' AND (error IS NULL OR due <= catalogue_now())")
 
     async with rig.running(reaper):
         await eventually(looked_at)
@@ -87,7 +87,9 @@ async def test_a_deletion_that_is_put_off_for_an_undo_no_longer_counts_as_failin
     await settle(rig)
     await sql(rig, "UPDATE tasks SET attempts = 5, error = 'It answered 503.', blamed = store WHERE job = 'reap'")
     await reap(rig)
-    assert set(await sql(rig, "SELECT attempts, blamed FROM tasks WHERE job = 'reap' AND due > now()")) == {(0, None)}
+    assert set(await sql(rig, "SELECT attempts, blamed FROM tasks WHERE job = 'reap' AND due > catalogue_now()")) == {
+        (0, None)
+    }
     assert set(rig.on_disk("f")) == {"T", "U"}
 
 
@@ -116,7 +118,7 @@ async def test_the_name_of_a_file_that_was_erased_in_a_tape_buffer_is_not_used_a
 async def undo_and_let_the_reaper_look(rig, name):
     await undo(rig, name)
     await settle(rig)
-    await sql(rig, "UPDATE tasks SET due = now(), error = NULL WHERE job = 'reap'")
+    await sql(rig, "UPDATE tasks SET due = catalogue_now(), error = NULL WHERE job = 'reap'")
     await until_looked_at(rig)
 
 
@@ -140,7 +142,7 @@ async def test_a_rule_that_was_moving_keeps_its_old_copy_until_it_has_the_new_on
     assert "T" in rig.on_disk("f")
     async with rig.running():
         await rig.until_state(rule)
-        await sql(rig, "UPDATE tasks SET due = now() WHERE job = 'reap'")
+        await sql(rig, "UPDATE tasks SET due = catalogue_now() WHERE job = 'reap'")
         await rig.until_on_disk("f", "AU")
 
 

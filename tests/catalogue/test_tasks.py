@@ -31,8 +31,8 @@ async def test_a_task_rests_once_five_workers_in_a_row_have_ended_with_it(rig):
     for _ in range(10):  # Its own worker's letting go is no death.
         [task] = await rig.db.run(lambda tx: take_over(tx, 1))
     assert [len(await rig.db.run(partial(take_over, worker=worker))) for worker in range(2, 7)] == [1, 1, 1, 1, 0]
-    assert await sql(rig, "SELECT FROM tasks WHERE error LIKE 'Several%' AND due < now() + '11 s'")
-    await sql(rig, "UPDATE tasks SET due = now()")
+    assert await sql(rig, "SELECT FROM tasks WHERE error LIKE 'Several%' AND due < catalogue_now() + '11 s'")
+    await sql(rig, "UPDATE tasks SET due = catalogue_now()")
     assert await rig.db.run(lambda tx: take_over(tx, 7))
     await rig.db.run(lambda tx: tasks.settle(tx, 7, [tasks.Remainder(task.id, task.files)]))
     assert all([await rig.db.run(partial(take_over, worker=worker)) for worker in (8, 9)])

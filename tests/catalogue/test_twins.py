@@ -117,7 +117,7 @@ async def test_a_drain_moves_rules_that_become_twins_and_each_stays_the_uploads(
     await settle(rig)
     await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
     for _ in both:
-        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await sql(rig, "UPDATE drains SET pass_from = catalogue_now()")
         await draining.advance(rig.db)
         await settle(rig)
     assert await locked_at(rig, "f") == "BB"
@@ -231,7 +231,7 @@ async def test_a_drain_moves_an_uploads_rule_and_its_twin_from_an_empty_dataset(
     await settle(rig)
     await rig.db.run(lambda tx: draining.start(tx, "A", "B", move_rules=True, dead=False))
     for _ in range(3):
-        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await sql(rig, "UPDATE drains SET pass_from = catalogue_now()")
         await draining.advance(rig.db)
         await settle(rig)
     assert await sql(rig, "SELECT DISTINCT redirected FROM rules") == [(True,)]

@@ -170,7 +170,7 @@ async def drain(rig, world, name):
     await rig.db.refresh_grid()
     await settle(rig)
     for _ in range(2):
-        await sql(rig, "UPDATE drains SET pass_from = now()")
+        await sql(rig, "UPDATE drains SET pass_from = catalogue_now()")
         await draining.advance(rig.db)
     await world.copy()
     await world.reap()

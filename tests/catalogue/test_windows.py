@@ -1,6 +1,6 @@
 """Data ends only after a whole undo window, which an expirer watched, and in which nothing kept it."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import pytest
 
@@ -9,7 +9,6 @@ from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.people import scopes
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
-from kestrel.net.clock import clock
 from tests.support.orders import DAY, attach_as, erase, give_lifetime, second_account, under_way
 from tests.support.rig import did, only
 from tests.support.rule_steps import END_WINDOWS, add_as, expire, new_account, pass_time, retire, sql
@@ -33,8 +32,7 @@ async def after(rig, minutes):
 
 async def go_unwatched(rig, minutes):
     """As after an outage, or a jump of the clock in either direction."""
-    await pass_time(rig, minutes)
-    await sql(rig, "UPDATE clock SET reading = reading - $1::interval", timedelta(minutes=minutes))
+    await rig.leap(timedelta(minutes=minutes))
 
 
 async def put_in_bobs_dataset(rig, bob):
@@ -54,7 +52,7 @@ async def test_unwatched_time_does_not_count_for_a_file_that_was_released_late(r
     await go_unwatched(rig, gap)
     assert await after(rig, DAY - 10) == {"early", "late"}
     assert await after(rig, 20) == {"late"}
-    left = only(await under_way(rig)).due - only(await sql(rig, "SELECT now()"))[0]
+    left = only(await under_way(rig)).due - only(await sql(rig, "SELECT catalogue_now()"))[0]
     assert timedelta(days=2, minutes=-12) < left < timedelta(days=2)
     assert await after(rig, 2 * DAY - 20) == {"late"}
     assert await after(rig, 20) == set()
@@ -135,32 +133,23 @@ async def test_an_open_window_grows_with_the_setting_and_ends_when_it_is_shown_t
     await rig.upload("f", "A")
     await erase(rig, "f", rig.author)
     await rig.set("erasure.window", window)
-    left = only(await under_way(rig)).due - only(await sql(rig, "SELECT now()"))[0]
+    left = only(await under_way(rig)).due - only(await sql(rig, "SELECT catalogue_now()"))[0]
     assert abs(left - timedelta(days=days)) < timedelta(minutes=5)
     assert await after(rig, days * DAY - 10) == {"f"}
     assert await after(rig, 20) == set()
 
 
 @pytest.mark.parametrize("order", ["lifetime", "delete after"])
-async def test_an_erasure_that_a_fast_clock_began_is_not_final_before_its_date(rig, order, monkeypatch):
+async def test_a_fast_clock_begins_no_erasure(rig, order):
     await rig.create("set")
     if order == "lifetime":
         await give_lifetime(rig, "set", rig.author)
     else:
         await add_as(rig, 1, "set", "A", lifetime=30 * 86400, erases=True)
-
-    async def a_year_ahead(tx):
-        await tx.execute("SET LOCAL search_path = fast, pg_catalog, public")
-        await erasing.expire_rules(tx)
-        await erasing.begin_due(tx)
-
-    await sql(rig, "CREATE SCHEMA fast")
-    await sql(rig, "CREATE FUNCTION fast.now() RETURNS timestamptz RETURN pg_catalog.now() + interval '1 year'")
-    with monkeypatch.context() as patch:
-        patch.setattr(clock, "surely_reached", lambda: datetime.max.replace(tzinfo=UTC))
-        await rig.db.run(a_year_ahead)
-    assert await sql(rig, "SELECT stage::text FROM erasures") == [("window",)]
-    await pass_time(rig, 4 * DAY)
+    await rig.leap(timedelta(days=365))
+    await rig.advance(timedelta(days=4))
     await expire(rig)
-    [erasure] = await under_way(rig)
-    assert erasure.due > clock.now() + timedelta(days=25)
+    assert await sql(rig, "SELECT FROM erasures WHERE stage <> 'scheduled'") == []
+    await rig.advance(timedelta(days=26))
+    await expire(rig)
+    assert await sql(rig, "SELECT stage::text FROM erasures") == [("window",)]

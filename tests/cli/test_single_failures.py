@@ -206,7 +206,10 @@ def test_cancelling_a_downtime_exits_75_only_if_a_repeat_cannot_cancel_another(c
 def test_an_upload_outlasts_a_store_that_is_down_for_some_seconds(cluster, run, count):
     files = [path for path in run.folder.rglob("*") if path.is_file()][:count]
     cluster.fault("SPARE", "down")
-    cluster.sql("UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'SPARE'")
+    cluster.sql(
+        "UPDATE stores SET sick_reading_since = catalogue_now(), sick_writing_since "
+        "= catalogue_now() WHERE name = 'SPARE'"
+    )
     back = threading.Timer(3, cluster.fault, ["SPARE", "ok"])
     back.start()
     done = cluster.client.upload(files, to="SPARE", dataset=run.did)

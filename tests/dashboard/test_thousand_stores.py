@@ -15,7 +15,7 @@ TRAFFIC = """
     INSERT INTO link_totals
     SELECT bucket, s.id, d.id, 1 + 50 / step, 1000, CASE WHEN (n, step) = (0, 1) THEN 90 ELSE 0 END,
         CASE WHEN (n, step) = (0, 1) THEN 'the door is <b>shut</b>' END
-    FROM generate_series(date_bin('10s', now() - %s::interval, 'epoch'), now(), '10s') bucket
+    FROM generate_series(date_bin('10s', catalogue_now() - %s::interval, 'epoch'), catalogue_now(), '10s') bucket
     CROSS JOIN generate_series(0, 999) n CROSS JOIN generate_series(1, 10) step
     JOIN stores d ON d.name = 'S' || n JOIN stores s ON s.name = 'S' || (n + 7 * step * step) %% 1000"""
 

@@ -20,7 +20,7 @@ CLUSTER = {"grid": '[stores.HOME]\n[stores.BACK]\n[accounts.root]\nscopes = ["de
 EVENTS = """SELECT e.kind FROM events e JOIN dids d ON d.id = e.did JOIN stores s ON s.id = e.store
     WHERE d.name = %s AND s.name = 'SPACES'"""
 PUT_OFF = "SELECT FROM tasks WHERE error LIKE '%may be away%'"
-NOT_FOUND = "SELECT FROM replicas WHERE state = 'deleting' AND keep_until > now() + '1h'"
+NOT_FOUND = "SELECT FROM replicas WHERE state = 'deleting' AND keep_until > catalogue_now() + '1h'"
 
 
 @pytest.fixture

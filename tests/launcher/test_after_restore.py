@@ -79,12 +79,12 @@ def test_files_that_were_saved_from_an_erasure_outlive_a_restore(cluster, tmp_pa
         cluster.client.add_rule(did, where="A")
     if finished:
         cluster.cli("settings", "set", "erasure.window=0s")
-        cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
+        cluster.sql("UPDATE erasures SET due = catalogue_now(), window_from = catalogue_now()")
         cluster.wait_until(lambda: not on_disk(cluster, "unwanted"))
 
     [note] = cluster.json("restore", tmp_path / "backup", "--yes")["notes"]
     cluster.cli("settings", "set", "erasure.window=0s")
-    cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
+    cluster.sql("UPDATE erasures SET due = catalogue_now(), window_from = catalogue_now()")
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM erasures") and not on_disk(cluster, "unwanted"))
 
@@ -273,7 +273,7 @@ def test_a_recovered_file_that_its_own_rule_had_saved_outlives_its_dataset(clust
     cluster.cli("restore", tmp_path / "backup", "--yes")
     notes = cluster.json("recover")["notes"]
     cluster.cli("settings", "set", "erasure.window=0s")
-    cluster.sql("UPDATE erasures SET due = watched_now(), window_from = watched_now()")
+    cluster.sql("UPDATE erasures SET due = catalogue_now(), window_from = catalogue_now()")
     cluster.wait_until(lambda: resume(cluster).returncode == 0, every=1)
     cluster.wait_until(lambda: not cluster.sql("SELECT FROM erasures") and not on_disk(cluster, "unwanted"))
 
@@ -303,7 +303,7 @@ def test_a_reservation_that_a_backup_holds_pays_for_its_files(cluster, tmp_path)
     cluster.sql(
         "CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "
         "INSERT INTO set_aside (step, item, kind, not_before) "
-        "VALUES ('Evaluation', ARRAY[NEW.id], 'pending', now() + '10 min'); RETURN NEW; END $$"
+        "VALUES ('Evaluation', ARRAY[NEW.id], 'pending', catalogue_now() + '10 min'); RETURN NEW; END $$"
     )
     cluster.sql("CREATE TRIGGER slow BEFORE INSERT ON pending FOR EACH ROW EXECUTE FUNCTION slow()")
     with cluster.client_as("ada", "first") as ada:

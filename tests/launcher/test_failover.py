@@ -41,7 +41,7 @@ def probe(cluster, nodes):
         probe.wait_for_writes()
         nodes.settle()
     assert not probe.lost() and not probe.stale_reads
-    fresh = "SELECT pid FROM workers WHERE seen_at > now() - interval '2s'"
+    fresh = "SELECT pid FROM workers WHERE seen_at > catalogue_now() - interval '2s'"
     cluster.wait_until(
         lambda: services <= {row["pid"] for row in cluster.sql(fresh)}, what="the same processes carry on"
     )

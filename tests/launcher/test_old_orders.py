@@ -40,7 +40,7 @@ def test_an_administrators_old_orders_lapse_with_that_account_and_the_owners_do_
             erasing = {rule.did for rule in cluster.client.rules(account="ada") if rule.erases}
             return erasing | {one["did"] for one in cluster.json("erase", "--list", "--account", "ada")}
 
-        cluster.wait_until(lambda: not cluster.sql("SELECT FROM order_reviews WHERE due <= now()"))
+        cluster.wait_until(lambda: not cluster.sql("SELECT FROM order_reviews WHERE due <= catalogue_now()"))
         assert len(threatened()) == 4
         cluster.cli("account", "suspend", "adam")
         cluster.wait_until(lambda: threatened() == {"ada:erased.ada", "ada:dated.ada"})
@@ -62,7 +62,7 @@ def test_an_inherited_delete_after_lapses_and_a_file_that_was_released_late_gets
         cluster.upgrade()
         cluster.wait_until(lambda: [one["did"] for one in cluster.json("erase", "--list")] == ["demo:set"])
         cluster.sql("DELETE FROM window_restarts WHERE did IN (SELECT did FROM erasures)")  # Its own rule's end.
-        cluster.sql("UPDATE erasures SET due = watched_now(), window_from = window_from - interval '3 days'")
+        cluster.sql("UPDATE erasures SET due = catalogue_now(), window_from = window_from - interval '3 days'")
         cluster.wait_until(lambda: "demo:set" not in [one["did"] for one in cluster.json("erase", "--list")])
         assert [(one["did"], one["cause"]) for one in cluster.json("erase", "--list")] == [
             ("demo:late", "with its dataset")
@@ -77,7 +77,7 @@ def test_a_lifetime_does_not_end_a_rule_that_was_inherited_before_the_upgrade(tm
         cluster.cli("dataset", "lifetime", "demo:set", "30d")
         cluster.cli("account", "retire", "ada", "--heir", "root")
         cluster.upgrade()
-        cluster.sql("UPDATE erasures SET due = now()")
+        cluster.sql("UPDATE erasures SET due = catalogue_now()")
         cluster.wait_until(lambda: cluster.json("erase", "--list")[0]["stage"] != "scheduled")
         assert [one.id for one in cluster.client.rules("demo:set")] == [rule.id]
 
@@ -92,5 +92,5 @@ def test_a_delete_after_lapses_for_a_suspension_after_it_and_not_for_one_before(
             for status in ("SUSPENDED", "ACTIVE") if name == "before" else ():
                 cluster.client.put("/accounts/ada", {"status": status})
         cluster.upgrade()
-        cluster.wait_until(lambda: not cluster.sql("SELECT FROM order_reviews WHERE due <= now()"))
+        cluster.wait_until(lambda: not cluster.sql("SELECT FROM order_reviews WHERE due <= catalogue_now()"))
         assert [rule.did for rule in cluster.client.rules(account="ada") if rule.erases] == ["ada:after"]

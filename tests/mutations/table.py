@@ -99,12 +99,6 @@ MUTATIONS = {
         "replica.store in wants.leaving",
         "catalogue/test_undo_model.py::test_a_rule_that_is_a_file_short_at_a_closed_store_keeps_its_copies_there",
     ),
-    "not-final-before-its-date": Mutation(
-        "catalogue/erasure/erasures.sql",
-        "WHEN 'lifetime' THEN due",
-        "WHEN 'lifetime' THEN NULL",
-        "catalogue/test_windows.py::test_an_erasure_that_a_fast_clock_began_is_not_final_before_its_date",
-    ),
     "wanted-again": skipping(
         ENDING,
         "order.serial in subject.withdrawn",
@@ -117,9 +111,9 @@ MUTATIONS = {
         "catalogue/test_standing_orders.py::test_delete_after_takes_no_file_that_was_inherited_since",
     ),
     "unwatched-time": Mutation(
-        "catalogue/migrations/0090_watched_time.sql",
-        "abs(gap) > 60",
-        "false",
+        "catalogue/migrations/0420_one_clock.sql",
+        "least(greatest(step, '0'), '10 seconds')",
+        "step",
         "catalogue/test_windows.py::test_unwatched_time_does_not_count_for_a_file_that_was_released_late",
     ),
     "tape-for-undo": Mutation(
@@ -199,15 +193,9 @@ MUTATIONS = {
     ),
     "settling": Mutation(
         "daemons/reaper.py",
-        "self._least_age(file, witness)) > 0:",
-        "self._least_age(file, witness)) > 1e9:",
+        "self._age(file, witness)) > 0:",
+        "self._age(file, witness)) > 1e9:",
         "catalogue/test_settling.py::test_a_spare_copy_goes_once_its_witness_has_settled",
-    ),
-    "settling-after-leap": Mutation(
-        "net/clock.py",
-        "if not stamp <= reached < now:",
-        "if True:",
-        "transfers/test_pending_uploads.py::test_a_leap_of_the_clock_makes_no_witness_of_a_young_copy",
     ),
     "witness-copy-checked": Mutation(
         "verification/scratch.py",
@@ -684,18 +672,6 @@ MUTATIONS = {
         "storage/webdav/driver.py",
         "clock.seconds() > not_after",
         "transfers/test_loose_paths.py::test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_its_path",
-    ),
-    "grace-under-fast-clock": Mutation(
-        "catalogue/audit/dark_verdicts.py",
-        "await dumps.require_grace(tx, store)",
-        "pass",
-        "audit/test_dark.py::test_a_dump_that_a_fast_clock_had_judged_deletes_nothing_before_its_time",
-    ),
-    "upload-under-fast-clock": Mutation(
-        "verification/uploads.py",
-        "min(file.seen_at, clock.surely_reached())",
-        "file.seen_at",
-        "faults/test_clock.py::test_a_leap_ahead_gives_up_no_upload",
     ),
     "token-without-tls": Mutation(
         "net/client.py",

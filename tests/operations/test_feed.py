@@ -15,7 +15,7 @@ from kestrel.model.events import Event
 from tests.support.rig import eventually
 
 ADD = r"""INSERT INTO event_batches (dids, codes, words, at)
-    VALUES ('{NULL}', '\x0001010200', jsonb_build_array('test', NULL, $1::text), now() - $2::interval)"""
+    VALUES ('{NULL}', '\x0001010200', jsonb_build_array('test', NULL, $1::text), catalogue_now() - $2::interval)"""
 DAY = timedelta(days=1)
 
 
@@ -135,20 +135,20 @@ async def test_only_old_and_settled_findings_are_forgotten(rig):
         for state, days in (("repaired", 100), ("repaired", 5), ("lost", 100)):
             await tx.execute(
                 "INSERT INTO losses (file, bytes, adler32, store, evidence, outcome, found_at) "
-                "VALUES (1, 1, 1, 1, '', $1, now() - $2::interval)",
+                "VALUES (1, 1, 1, 1, '', $1, catalogue_now() - $2::interval)",
                 *(state, days * DAY),
             )
         for state, days in (("deleted", 100), ("deleted", 5), ("held", 100)):
             await tx.execute(
                 "INSERT INTO dark_files (key, first_dump, second_dump, last_dump, store, path, state, changed_at) "
-                "VALUES (gen_random_uuid(), 1, 2, 2, 1, '', $1, now() - $2::interval)",
+                "VALUES (gen_random_uuid(), 1, 2, 2, 1, '', $1, catalogue_now() - $2::interval)",
                 *(state, days * DAY),
             )
 
     async def left(tx):
         return await tx.column(
-            "SELECT outcome::text || date_trunc('day', now() - found_at) FROM losses "
-            "UNION ALL SELECT state::text || date_trunc('day', now() - changed_at) FROM dark_files ORDER BY 1"
+            "SELECT outcome::text || date_trunc('day', catalogue_now() - found_at) FROM losses "
+            "UNION ALL SELECT state::text || date_trunc('day', catalogue_now() - changed_at) FROM dark_files ORDER BY 1"
         )
 
     await rig.db.run(work)

@@ -134,7 +134,7 @@ def test_p4_spare_copies_go_while_locked_and_last_copies_stay(cluster, new_datas
         return [path for store in cluster.stores for path in paths(cluster, store, name)]
 
     wait_until(lambda: all(len(copies(name)) <= 1 for name in dataset.contents))
-    wait_until(lambda: not cluster.sql("SELECT FROM tasks WHERE job = 'reap' AND due < now() + '1s' LIMIT 1"))
+    wait_until(lambda: not cluster.sql("SELECT FROM tasks WHERE job = 'reap' AND due < catalogue_now() + '1s' LIMIT 1"))
     assert {name: copies(name)[0].read_bytes() for name in dataset.contents} == dataset.contents
 
 

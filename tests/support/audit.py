@@ -13,6 +13,8 @@ from kestrel.daemons.auditor.judging import judge
 from kestrel.verification.adoption import adopt
 from tests.support.rig import did, eventually, only
 
+_ARRIVED = "UPDATE dumps SET received_at = received_at - $2::interval WHERE id = $1"
+
 
 class Audit:
     def __init__(self, rig):
@@ -32,8 +34,11 @@ class Audit:
     def listing(self, store):
         return "".join(f"{path}\n" for path in self.paths(store)).encode()
 
-    async def submit(self, store, data=None, hours_ago=2, name="dump", prefix=None, *, quiet=False):
-        """Returns the dump once it has been inspected. Unless `quiet`, it counts as showing a replica of just now."""
+    async def submit(self, store, data=None, hours_ago=2, name="dump", prefix=None, *, quiet=False, waited=None):
+        """Returns the dump once it has been inspected. Unless `quiet`, it counts as showing a replica of just now.
+
+        It arrived as soon as it was taken, or else it has `waited` that many hours.
+        """
         stream = io.BytesIO(self.listing(store) if data is None else data)
         taken_at = None if hours_ago is None else self._start - timedelta(hours=hours_ago)
 
@@ -43,8 +48,10 @@ class Audit:
             for number, part in enumerate(parts):
                 await dumps.add_part(tx, id_, number, part)
             if not quiet:
-                await tx.execute("UPDATE dumps SET shows_until = now() WHERE id = $1", id_)
-            return (await dumps.finish(tx, id_, len(parts))).id
+                await tx.execute("UPDATE dumps SET shows_until = wall_now() WHERE id = $1", id_)
+            await dumps.finish(tx, id_, len(parts))
+            await tx.execute(_ARRIVED, id_, timedelta(hours=max(0, (hours_ago or 0) if waited is None else waited)))
+            return id_
 
         id_ = await self.db.run(send)
         await inspect(self.rig.context, self.rig.store(store))

@@ -13,7 +13,7 @@ from tests.support.cluster import wait_until
 
 
 def now(cluster):
-    return cluster.sql("SELECT now()")[0]["now"]
+    return cluster.sql("SELECT catalogue_now()")[0]["now"]
 
 
 def backup_problems(cluster):

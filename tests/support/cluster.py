@@ -26,18 +26,19 @@ from kestrel.launcher.listing import list_processes
 from kestrel.launcher.plan import Plan
 from kestrel.standin.faults import set_fault
 from kestrel.standin.log import read_log
+from tests.support import clocks
 
 _CLIENTS_PATHS = """
     SELECT FROM replicas r JOIN replicas copy USING (file, store) JOIN stores s ON s.id = store
     WHERE file = ANY(%s::bigint[]) AND s.name = %s AND r.incarnation & 1048575 = 1048575
         AND r.state IN ('leftover', 'deleting') AND r.read_at IS NOT NULL AND copy.state = 'available'
-        AND (r.keep_until IS NULL OR r.keep_until < now() + '30s')
+        AND (r.keep_until IS NULL OR r.keep_until < catalogue_now() + '30s')
 """
 # The test has done nothing to stop their deletion.
 _UNHINDERED = """
     AND s.can_delete AND s.settling = '0' AND s.sick_reading_since IS NULL AND cardinality(s.downtimes) = 0
     AND NOT EXISTS (SELECT FROM settings WHERE key = 'deletion.paused' AND value <> 'false')
-    AND EXISTS (SELECT FROM workers WHERE role = 'reaper' AND seen_at > now() - interval '3s')
+    AND EXISTS (SELECT FROM workers WHERE role = 'reaper' AND seen_at > catalogue_now() - interval '3s')
     AND NOT EXISTS (SELECT FROM tasks WHERE job = 'reap' AND r.file = ANY(files) AND blamed IS NOT NULL)
 """
 
@@ -63,6 +64,7 @@ class Cluster:
     """
 
     wait_until = staticmethod(wait_until)
+    ahead = None  # By how much its catalogue's clock is advanced at the start.
 
     def __init__(self, folder, settings=None, *, grid=None, ha=False, database_url=None):
         self.dir = Path(folder).resolve()
@@ -81,6 +83,8 @@ class Cluster:
             self._grid = self.dir / "grid.toml"
         options = [*self._options, *(["--grid", self._grid] if self._grid else [])]
         self.start(*options, settings=self._settings, env=self.environment | self._variables)
+        if self.ahead and self.sql("SELECT FROM pg_class WHERE relname = 'clock_gaps'"):  # Not an earlier release's.
+            self.advance(self.ahead)
         return self
 
     def __exit__(self, *_):
@@ -156,6 +160,12 @@ class Cluster:
         with psycopg.connect(self.database_url, **options) as connection:
             cursor = connection.execute(statement, parameters)
             return cursor.fetchall() if cursor.description is not None else []
+
+    def advance(self, by):
+        """That much time passes in the catalogue."""
+        self.sql(clocks.advancing(by))
+        # A heartbeat that was on its way has the time from before.
+        wait_until(lambda: not self.sql("SELECT FROM workers WHERE seen_at < catalogue_now() - interval '3 s'"))
 
     # Its stores.
 

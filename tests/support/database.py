@@ -87,7 +87,7 @@ async def migrate_quickly(url):
 async def _renewal(url):
     """Statements that move on every time in this database by its age, so that a copy seems just migrated."""
     async with postgres.connected(url) as connection:
-        age = f"(now() - '{await connection.fetchval('SELECT now()::text')}')"
+        age = f"(wall_now() - '{await connection.fetchval('SELECT wall_now()::text')}')"
         statements = [
             f"UPDATE {table} SET {column} = {column} + {age}"
             for table, column in await connection.fetch(_TIMES)

@@ -30,6 +30,7 @@ from kestrel.runner.context import Context
 from kestrel.runner.process import attend
 from kestrel.verification.markers import mark_new_stores
 from kestrel.verification.uploads import UploadChecker
+from tests.support import clocks
 from tests.support.database import migrate_quickly
 from tests.support.standins import Issuer, Standins
 
@@ -154,6 +155,16 @@ class Rig:
         await self.db.run(lambda tx: settings.change(tx, {key: value}))
         await self.db.refresh_grid()
 
+    async def advance(self, by):
+        """That much time passes in the catalogue."""
+        await self.db.run(lambda tx: tx.connection.execute(clocks.advancing(by)))
+        await self.db.refresh_grid()
+
+    async def leap(self, by):
+        """The time of day jumps, or the cluster has been stopped for that long."""
+        await self.db.run(lambda tx: tx.connection.execute(clocks.leaping(by)))
+        await self.db.refresh_grid()
+
     async def create(self, name, kind=DidKind.DATASET):
         return await self.db.run(lambda tx: collections.create(tx, did(name), kind, self.author))
 
@@ -241,7 +252,8 @@ class Rig:
             return await self.db.read(
                 lambda tx: tx.value(
                     "SELECT NOT EXISTS (SELECT FROM pending UNION ALL SELECT FROM stirred UNION ALL "
-                    "SELECT FROM tasks WHERE job IN ('copy', 'reap', 'probe', 'archive') AND due < now() + '20s')"
+                    "SELECT FROM tasks WHERE job IN ('copy', 'reap', 'probe', 'archive') "
+                    "AND due < catalogue_now() + '20s')"
                 )
             )
 

@@ -83,7 +83,7 @@ async def pass_time(rig, minutes):
 # Makes every erasure due, as if its undo window had begun long ago. What has restarted one since then still counts.
 END_WINDOWS = """
 WITH earlier AS (DELETE FROM window_restarts WHERE at <= (SELECT max(window_from) FROM erasures))
-UPDATE erasures SET due = watched_now(), window_from = window_from - interval '1 year'
+UPDATE erasures SET due = catalogue_now(), window_from = window_from - interval '1 year'
 """
 
 

@@ -35,7 +35,7 @@ class Doubts:
 
     async def obstacle(self, job, name):
         """Why the file's task was put off, once it has been tried. Empty if it was done instead."""
-        statement = "SELECT error FROM tasks WHERE job = $1 AND $2 = ANY(files) AND due < now() + '1d'"
+        statement = "SELECT error FROM tasks WHERE job = $1 AND $2 = ANY(files) AND due < catalogue_now() + '1d'"
         file = await self.rig.file(name)
 
         async def tried():

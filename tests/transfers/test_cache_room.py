@@ -66,7 +66,10 @@ async def test_a_cache_keeps_the_source_of_a_waiting_copy_and_gives_up_others(st
             await keep(rig, "old", "B")
         await cache(rig, "newer", "A", 2)
     rig.fault("C", "down")
-    await sql(rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = 'C'")
+    await sql(
+        rig,
+        "UPDATE stores SET sick_reading_since = catalogue_now(), sick_writing_since = catalogue_now() WHERE name = 'C'",
+    )
     await rig.add_rule("old", "C", source_expression=source)
     await rig.fill("wanted", "A", 2)
     async with rig.running():
@@ -143,7 +146,8 @@ async def test_a_deletion_that_is_not_yet_due_is_no_room(start):
     async with rig.running(evaluator, mover):
         await cache(rig, "old", "A", 2)
     later = (
-        "INSERT INTO tasks (job, store, urgency, files, bytes, due) VALUES ('reap', $1, 1, '{0}', 100, now() + '30min')"
+        "INSERT INTO tasks (job, store, urgency, files, bytes, due) VALUES ('reap', $1, "
+        "1, '{0}', 100, catalogue_now() + '30min')"
     )
     await sql(rig, later, rig.store("B").id)
     assert await make_room(rig, 100)

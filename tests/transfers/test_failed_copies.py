@@ -155,7 +155,12 @@ async def test_a_copy_that_outages_have_cut_is_tried_again_once_its_source_is_ba
         assert not rig.events("B")
         rig.fault(source, "down")
         await sql(
-            rig, "UPDATE stores SET sick_reading_since = now(), sick_writing_since = now() WHERE name = $1", source
+            rig,
+            (
+                "UPDATE stores SET sick_reading_since = catalogue_now(), "
+                "sick_writing_since = catalogue_now() WHERE name = $1"
+            ),
+            source,
         )
         await asyncio.sleep(2)
         rig.fault(source, "ok")

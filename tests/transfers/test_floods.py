@@ -25,7 +25,7 @@ async def test_a_newcomers_rule_is_evaluated_before_the_rest_of_a_flood(start, t
     ben = await new_account(rig, "ben", {"*": None})
 
     async def in_one_instant(tx):
-        """Turns are counted from `now()`, which stands still in a transaction however slow the machine is."""
+        """Turns are counted from `catalogue_now()`, which stands still in a transaction however slow the machine is."""
         for store in STORES:
             await rules.add(tx, [rig.request(target, store)])
         assert await evaluation.evaluate(tx, bulk=False) < pending.SMALL_AT_ONCE + pending.SMALL

@@ -26,7 +26,10 @@ from tests.support.rule_steps import locked_at, sql
 
 TAPE = {"tape": TapeSpec(archive_delay=3600)}
 MOVES = "SELECT count(*) FROM events WHERE kind = 'rule.replaced'"
-FAIL = "UPDATE tasks SET attempts = $1, blamed = store, error = $2, since = now() - $3::interval WHERE job = 'copy'"
+FAIL = (
+    "UPDATE tasks SET attempts = $1, blamed = store, error = $2, since = "
+    "catalogue_now() - $3::interval WHERE job = 'copy'"
+)
 
 
 async def chosen(rig, top, other, where, **terms):
@@ -175,12 +178,14 @@ async def test_what_a_store_holds_includes_the_copies_that_were_in_flight_when_i
         await rig.until("SELECT full_with = 200 FROM stores WHERE name = 'B'")
 
 
-@pytest.mark.parametrize("change", ["full_until = now() - interval '25 hours'", "capacity = 1000", "full_with = 600"])
+@pytest.mark.parametrize(
+    "change", ["full_until = catalogue_now() - interval '25 hours'", "capacity = 1000", "full_with = 600"]
+)
 async def test_a_store_that_had_no_room_gets_another_chance(start, change):
     rig = await start()
     await rig.fill("set", "A", 6)
     rule = await chosen(rig, "set", "C", "B|C")
-    await edit(rig, "C", "full_until = now(), full_with = 400")
+    await edit(rig, "C", "full_until = catalogue_now(), full_with = 400")
     await leave(rig, rule, "B")
     assert await locked_at(rig, "set-0") == "B"
     await edit(rig, "C", change)
@@ -194,7 +199,7 @@ async def test_a_rule_leaves_a_full_store_only_for_one_that_can_be_written_now(s
     rig = await start()
     await rig.fill("set", "A", 2)
     rule = await chosen(rig, "set", "C", "B|C", grouping=grouping)
-    await (downtime(rig, "C") if closed == "downtime" else edit(rig, "C", "sick_writing_since = now()"))
+    await (downtime(rig, "C") if closed == "downtime" else edit(rig, "C", "sick_writing_since = catalogue_now()"))
     await leave(rig, rule, "B")
     assert await locked_at(rig, "set-0") == "B"
 
@@ -219,7 +224,14 @@ async def test_nothing_leaves_a_sick_store_in_a_downtime_and_its_time_runs_from_
     await rig.fill("set", "A", 2)
     rule = await chosen(rig, "set", "C", "B|C")
     rig.fault("B", "down")
-    await edit(rig, "B", "sick_writing_since = now() - interval '1 day', sick_reading_since = now(), sickness = 'gone'")
+    await edit(
+        rig,
+        "B",
+        (
+            "sick_writing_since = catalogue_now() - interval '1 day', "
+            "sick_reading_since = catalogue_now(), sickness = 'gone'"
+        ),
+    )
     await downtime(rig, "B")
     await sql(rig, FAIL, 1000, "No.", timedelta(days=1))
     async with rig.running():
@@ -239,7 +251,14 @@ async def test_a_rule_that_could_not_leave_a_dead_store_does_so_as_soon_as_anoth
     rule = await chosen(rig, "set", "C", "B|C")
     await downtime(rig, "C")
     rig.fault("B", "down")
-    await edit(rig, "B", "sick_writing_since = now() - interval '1 day', sick_reading_since = now(), sickness = 'gone'")
+    await edit(
+        rig,
+        "B",
+        (
+            "sick_writing_since = catalogue_now() - interval '1 day', "
+            "sick_reading_since = catalogue_now(), sickness = 'gone'"
+        ),
+    )
     async with rig.running():
         await asyncio.sleep(3)
         assert await rig.value(MOVES) == 0

@@ -27,7 +27,7 @@ from tests.support.trust import Doubts
 
 
 async def sweep_now(rig, *, tokens_over=False):
-    statement = "UPDATE loose_paths SET due = now(), until = CASE WHEN $1 THEN now() ELSE until END"
+    statement = "UPDATE loose_paths SET due = catalogue_now(), until = CASE WHEN $1 THEN catalogue_now() ELSE until END"
     await rig.db.run(lambda tx: tx.execute(statement, tokens_over))
     await sweep(rig.context)
 
@@ -86,7 +86,7 @@ async def test_what_is_written_early_and_never_registered_goes_when_its_record_e
         planted.append(rig.sites["A"].plant(path + beneath, bytes(1000)))
     await sweep_now(rig)
     assert all(path.exists() for path in planted)
-    await rig.db.run(lambda tx: tx.execute("UPDATE early_paths SET expires_at = now()"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE early_paths SET expires_at = catalogue_now()"))
     await rig.set("deletion.paused", "true")
     await sweep_now(rig, tokens_over=True)
     assert all(path.exists() for path in planted)
@@ -97,7 +97,11 @@ async def test_what_is_written_early_and_never_registered_goes_when_its_record_e
 
 async def test_a_store_without_its_mount_does_not_end_the_watch(start):
     rig = await start()
-    await rig.db.run(lambda tx: tx.execute("INSERT INTO loose_paths VALUES (1, 't/0/f.1-ab', now(), now(), now())"))
+    await rig.db.run(
+        lambda tx: tx.execute(
+            "INSERT INTO loose_paths VALUES (1, 't/0/f.1-ab', catalogue_now(), catalogue_now(), catalogue_now())"
+        )
+    )
     rig.fault("A", "unmounted")
     await asyncio.sleep(1)
     await sweep_now(rig, tokens_over=True)
@@ -113,7 +117,11 @@ async def lose_a_servers_mount(rig, lost=True):
 
 async def test_nor_does_a_cluster_with_a_server_that_has_lost_its_mount(start):
     rig = await start()
-    await rig.db.run(lambda tx: tx.execute("INSERT INTO loose_paths VALUES (1, 't/0/f.1-ab', now(), now(), now())"))
+    await rig.db.run(
+        lambda tx: tx.execute(
+            "INSERT INTO loose_paths VALUES (1, 't/0/f.1-ab', catalogue_now(), catalogue_now(), catalogue_now())"
+        )
+    )
     for lost in (True, False):
         await lose_a_servers_mount(rig, lost)
         await sweep_now(rig, tokens_over=True)
@@ -151,7 +159,7 @@ async def test_a_mover_sends_no_copy_whose_token_would_outlast_the_record_of_its
 
     async def paused(*arguments):
         await rig.db.run(give_up)
-        pause = (await rig.value("SELECT until - now() FROM loose_paths")).total_seconds() - TOKEN_LIFE + 30
+        pause = (await rig.value("SELECT until - catalogue_now() FROM loose_paths")).total_seconds() - TOKEN_LIFE + 30
         await sweep_now(rig, tokens_over=True)
         monkeypatch.setattr(third_party, "clock", Mock(seconds=lambda: clock.seconds() + pause))
         with suppress(StorageError):
@@ -184,7 +192,11 @@ async def test_no_scratch_copy_is_sent_whose_token_would_outlast_the_record_of_i
 
     async def paused(file, upload, copy):
         await rig.db.run(partial(forget, copy))
-        pause = (await rig.value("SELECT until - now() FROM loose_paths") + LEASE).total_seconds() - TOKEN_LIFE + 1
+        pause = (
+            (await rig.value("SELECT until - catalogue_now() FROM loose_paths") + LEASE).total_seconds()
+            - TOKEN_LIFE
+            + 1
+        )
         for module in (third_party, driver):
             monkeypatch.setattr(module, "clock", Mock(seconds=lambda: clock.seconds() + pause), raising=False)
         await write(file, upload, copy)

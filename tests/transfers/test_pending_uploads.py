@@ -14,7 +14,6 @@ from kestrel.daemons.reaper import Reaper
 from kestrel.decisions import problems
 from kestrel.decisions.transitions import is_safe
 from kestrel.model.tasks import Later
-from kestrel.net.clock import Trust, clock, steady
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 from kestrel.verification.tape import Localities
@@ -25,30 +24,24 @@ from tests.transfers.test_upload_copies import DATA, answered_pending, rot, writ
 SETTLING = timedelta(minutes=10)
 
 
-async def leap(rig, monkeypatch, written_ago):
-    """As if the clock had leapt two hours ahead a moment ago."""
-    monkeypatch.setattr(clock, "trust", Trust(clock.seconds() - steady() - 7200, steady()))
-    older = "UPDATE replicas SET read_at = read_at - $1::interval, verified_at = verified_at - $1::interval"
-    await rig.db.run(lambda tx: tx.execute(older, written_ago))
-
-
 @pytest.mark.parametrize("store", ["A", "T"])
+@pytest.mark.parametrize("hours", [2, -2])
 @pytest.mark.parametrize(
-    ("minutes", "settled"),
-    [(120, False), (129.5, False), (131, True), (9, False), (11, True)],
-    ids=["just before", "nearly settled", "long before", "since, unsettled", "since, settled"],
+    ("before", "since", "settled"), [(0, 0, False), (9.5, 0, False), (11, 0, True), (0, 9, False), (0, 11, True)]
 )
-async def test_a_leap_of_the_clock_neither_shortens_nor_stops_a_settling(start, monkeypatch, store, minutes, settled):
+async def test_a_leap_of_the_clock_neither_shortens_nor_stops_a_settling(start, store, hours, before, since, settled):
     rig = await start(T={"tape": TapeSpec(archive_delay=600)})
     await rig.change(store, settling=SETTLING)
     file = await rig.upload("f", store, DATA)
-    await leap(rig, monkeypatch, timedelta(minutes=minutes))
+    await rig.advance(timedelta(minutes=before))
+    await rig.leap(timedelta(hours=hours))
+    await rig.advance(timedelta(minutes=since))
     task = Mock(store=rig.store(store).id, since=file.seen_at)
     await asyncio.gather(verifier.Verifier(rig.context).confirm_on_tape(task, file.id), return_exceptions=True)
     assert is_safe(await rig.file("f"), rig.store(store)) == settled
 
 
-async def test_a_leap_of_the_clock_makes_no_witness_of_a_young_copy(start, monkeypatch):
+async def test_a_leap_of_the_clock_makes_no_witness_of_a_young_copy(start):
     rig = await start()
     await rig.set("upload.keep", "0s")
     await rig.upload("f", "A")
@@ -56,7 +49,7 @@ async def test_a_leap_of_the_clock_makes_no_witness_of_a_young_copy(start, monke
     await rig.evaluate()
     file = await rig.upload("f", "B")
     await rig.change("A", settling=SETTLING)
-    await leap(rig, monkeypatch, timedelta(hours=2))
+    await rig.leap(timedelta(hours=2))
     with pytest.raises(Later, match="still settling"):
         await Reaper(rig.context).reap(Mock(store=rig.store("B").id, since=file.seen_at, attempts=0), file.id)
 
@@ -111,7 +104,7 @@ async def test_an_upload_that_cannot_be_recalled_shows_as_failing_and_then_as_lo
     await only_on_tape(rig, copied)
 
     async def is_lost():
-        await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = now() WHERE holder IS NULL"))
+        await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = catalogue_now() WHERE holder IS NULL"))
         return (await rig.file("f")).lost
 
     async def shows():
@@ -193,6 +186,6 @@ async def test_the_queue_of_uploads_counts_each_that_is_open_once(start, finishe
     file, replica, _ = await written(rig)
     file, replica = await answered_pending(rig, file, replica)
     await rig.upload("g", "A", DATA) if finished else None
-    await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = now()"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = catalogue_now()"))
     [queue] = (one for one in (await measured(rig)).queues if one.job == "upload")
     assert (queue.files, queue.bytes) == (1, len(DATA))

@@ -176,7 +176,7 @@ async def test_copies_do_not_leave_a_dead_store_for_one_without_quota(start):
     async with rig.running():
         await rig.place("set", "A")
         rule = await rig.add_rule("set", "B|C")
-        await rig.until("SELECT sick_writing_since < now() - interval '4 s' FROM stores WHERE name = 'B'")
+        await rig.until("SELECT sick_writing_since < catalogue_now() - interval '4 s' FROM stores WHERE name = 'B'")
         assert (await rig.progress(rule)).state == "STUCK"
         rig.fault("B", "ok")
         await rig.until_state(rule)

@@ -54,7 +54,7 @@ async def test_an_upload_lies_once_at_a_store_that_allows_no_deletion(start):
     await rig.change("A", can_delete=False)
     file, replica, _ = await written(rig)
     await rig.checker.claimed(file, replica, None)
-    await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = now()"))
+    await rig.db.run(lambda tx: tx.execute("UPDATE tasks SET due = catalogue_now()"))
 
     async def lies_once():
         return bytes_at(rig, "A") == len(DATA)

@@ -15,7 +15,6 @@ from kestrel.decisions.transitions import left_to_settle
 from kestrel.model.errors import InsufficientAccountLimit, UnsupportedOperation
 from kestrel.model.files import ReplicaState
 from kestrel.model.tasks import Later
-from kestrel.net.clock import clock
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.tape import Locality
 from kestrel.verification.tape import Localities
@@ -50,7 +49,7 @@ async def test_an_upload_that_reaches_tape_early_is_read_back_after_its_settling
     await eventually(left_the_buffer)
     with pytest.raises(Later, match="settling"):
         await verifier.Verifier(rig.context).confirm_on_tape(Mock(store=copy.store, since=file.seen_at), file.id)
-    assert left_to_settle(file, copy, rig.store("T"), clock.leap_since) > timedelta(minutes=59)
+    assert left_to_settle(file, copy, rig.store("T")) > timedelta(minutes=59)
     await rig.change("T", settling=timedelta(seconds=1))
     async with rig.running(verifier):
         await eventually(judged)

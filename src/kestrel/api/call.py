@@ -154,7 +154,7 @@ async def require_awaited(tx: Tx, calls: Collection[Call]) -> None:
     # The end of a connection may never reach a frozen machine, or one behind a proxy. A client that is there repeats.
     if unnumbered := [call for call in calls if not call.numbered_try]:
         oldest = min(unnumbered, key=lambda call: call.read_at)
-        if oldest.context.presence.may_have_slept_on(oldest.read_at, await tx.now()):
+        if oldest.context.presence.may_have_slept_on(oldest.read_at, await tx.wall()):
             raise ServiceUnavailable("This server has been away, so the call may be stale. It is safe to try again.")
     if any(call.request.hung_up for call in calls):
         raise Conflict(HUNG_UP)

@@ -103,7 +103,7 @@ def _stores(now: Measures) -> Iterator[Metric]:
     held = {audit.store: audit.dark.get(DarkState.HELD, 0) for audit in now.survey.audits}
     yield _by("store", "store_dark_files_held", "Dark files whose clean-up waits for an operator.", held)
     judged = {
-        audit.store: audit.last_judged.judged_at.timestamp()
+        audit.store: now.grid.timeline.to_wall(audit.last_judged.judged_at).timestamp()
         for audit in now.survey.audits
         if audit.last_judged and audit.last_judged.judged_at
     }

@@ -9,10 +9,16 @@ import msgspec
 from kestrel.api.inputs import MANY
 from kestrel.api.table import Input
 from kestrel.model.names import Did
+from kestrel.model.timeline import WallTime
+from kestrel.net.clock import clock
 
 
 def rucio_date(moment: datetime | None) -> str | None:
-    return None if moment is None else format_datetime(moment.astimezone(UTC)).replace("+0000", "UTC")
+    return None if moment is None else rucio_wall_date(clock.timeline.to_wall(moment))
+
+
+def rucio_wall_date(date: WallTime) -> str:
+    return format_datetime(date.astimezone(UTC)).replace("+0000", "UTC")
 
 
 def rucio_value(text: str) -> str | bool:

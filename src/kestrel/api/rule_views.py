@@ -10,6 +10,7 @@ from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import progress, rule_listings
 from kestrel.model.names import Did
 from kestrel.model.rules import Progress, Rule
+from kestrel.net.clock import clock
 
 
 class RuleInfo(msgspec.Struct, kw_only=True):
@@ -91,7 +92,7 @@ def _info(rule: Rule, now: Progress, account: str, did: Did, did_type: str) -> R
         expires_at=rucio_date(rule.expires_at),
         created_at=rucio_date(rule.created_at),
         updated_at=rucio_date(rule.updated_at),
-        wish=rule.wish,
+        wish=rule.wish(clock.timeline),
         erases=rule.erases,
         stuck_at=rucio_date(rule.stuck_since),
     )

@@ -14,7 +14,7 @@ from kestrel.net.clock import clock
 
 
 async def understood(tx: Tx, request: RuleRequest) -> list[str]:
-    lines, now = [], clock.caught_up(clock.now())
+    lines, now = [], clock.wall()
     for one, lifetime in zip(request.terms.clauses, request.clause_lifetimes or repeat(None), strict=False):
         copies = f"{one.copies} {'copy' if one.copies == 1 else 'copies'} at {one.expression}"
         ends = "" if lifetime is None else f"for {format_duration(lifetime)}, until {now + lifetime:%F %R} UTC"

@@ -1,6 +1,6 @@
 """The expirer: ends the rules whose time has come, carries out erasures and drains, and trims history.
 
-It also brings queued work forward when the catalogue's clock has been set back, and folds the stores' lists of files.
+It also folds the stores' lists of files.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ from typing import Any
 
 from kestrel.catalogue.admin import draining
 from kestrel.catalogue.audit import following
-from kestrel.catalogue.copies import by_store, setbacks
+from kestrel.catalogue.copies import by_store
 from kestrel.catalogue.db import tries
 from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.transaction import Tx
@@ -85,8 +85,7 @@ async def main(context: Context) -> None:
         retry_set_aside(context, *STEPS, *draining.STEPS, ENDING_MOVES),
         poll(partial(draining.advance, context.db), every=1),
         poll(partial(steps.attempt, context.db, ENDING_MOVES), every=1),
-        poll(partial(setbacks.recover, context.db), every=2),
-        poll(partial(context.db.run, erasing.watch_clock), every=10),  # Also while deletion is paused.
+        poll(partial(context.db.run, erasing.forget_restarts), every=10),
         poll(partial(by_store.fold, context.db), every=3),
         poll(partial(following.end_if_unused, context.db), every=10),
         poll(partial(trim_events, context.db), every=1),

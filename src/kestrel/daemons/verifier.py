@@ -14,7 +14,6 @@ from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
 from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Task, Urgency
 from kestrel.model.units import format_duration
-from kestrel.net.clock import clock
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
@@ -104,7 +103,7 @@ class Verifier:
 
     def _require_settled(self, task: Task, file: File, replica: Replica) -> None:
         store = self._context.db.grid.stores[replica.store]
-        if left := left_to_settle(file, replica, store, clock.leap_since).total_seconds():
+        if left := left_to_settle(file, replica, store).total_seconds():
             raise Later("It is settling.", delay=min(left, _patience(task, file)))
 
     async def _fault_when_read_back(self, task: Task, file: File, replica: Replica, locality: Locality) -> str | None:
@@ -132,7 +131,7 @@ class Verifier:
         """Reads a sole copy once it has settled, and records the outcome. One that is not served waits for tape."""
         if not buffer_reading_due(file, replica, store := self._context.db.grid.stores[replica.store]):
             return False
-        if left := left_to_settle(file, replica, store, clock.leap_since).total_seconds():
+        if left := left_to_settle(file, replica, store).total_seconds():
             raise Later("It is in the buffer, waiting for tape.", delay=min(left, _patience(task, file)))
         facts = await self._looks.facts(file, replica)
         fault = fault_in(file, facts)

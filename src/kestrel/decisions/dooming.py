@@ -10,6 +10,7 @@ from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
 from kestrel.model.settings import DELETE_TOKEN_LIFE
 from kestrel.model.tasks import LONGEST_RETRY, Kept, Later
+from kestrel.model.timeline import WallTime
 
 WITNESS_VALIDITY = timedelta(seconds=30)
 LEAVING_RETRY = 20.0
@@ -31,7 +32,7 @@ class Intent(NamedTuple):
 
 class Warrant(NamedTuple):
     replica: Replica
-    expires: datetime  # The end of the delete token's life.
+    expires: WallTime  # The end of the delete token's life.
     scratch: Replica | None = None
 
 
@@ -109,9 +110,9 @@ def _decide(
             witness.incarnation != replica.incarnation and file.still(witness) for witness in intent.witnesses
         )
         closed = any(not can_be_asked(file, witness, replica, grid) for witness in intent.witnesses)
-        stale = file.seen_at - intent.file.seen_at > WITNESS_VALIDITY
+        stale = grid.timeline.age(intent.file.seen_at, file.seen_at) > WITNESS_VALIDITY
         if not vouched or stale or closed or (file.id, replica.incarnation) in witnessing:
             return Unvouched("Its witness must be checked again.", delay=0.2)
         witnessing.update((file.id, witness.incarnation) for witness in intent.witnesses)
     doomed = file.change(replica, state=ReplicaState.DELETING)
-    return Warrant(doomed, file.seen_at + grid[DELETE_TOKEN_LIFE])
+    return Warrant(doomed, grid.timeline.to_wall(file.seen_at) + grid[DELETE_TOKEN_LIFE])

@@ -151,13 +151,16 @@ def vacuum_held_back(now: Measures) -> Iterator[Case]:
 
 
 def _backup_is_late(one: Backup, now: Measures) -> bool:
-    return now.time - (one.reached or one.since) > BACKUP_LAG
+    return now.grid.timeline.to_wall(now.time) - (one.reached or one.since) > BACKUP_LAG
 
 
 def _backup_case(one: Backup, now: Measures) -> Case:
     state = "Nothing can be restored from it yet."
     if one.reached and one.base_at:
-        lag, age = (_span(max(0, (now.time - moment).total_seconds())) for moment in (one.reached, one.base_at))
+        lag, age = (
+            _span(max(0, (now.grid.timeline.to_wall(now.time) - moment).total_seconds()))
+            for moment in (one.reached, one.base_at)
+        )
         state = f"It is {lag} behind, and its last base is {age} old."
     return Case(f"{one.folder} on {one.writer}", f"{state} {one.error or ''}".strip())
 
@@ -173,7 +176,7 @@ def backup_failing(now: Measures) -> Iterator[Case]:
     """Little is at risk yet: the failure is new, or only of the bases, or another machine keeps up."""
     if not any(backup_behind(now)):
         for one in now.backups:
-            overdue = one.base_at and now.time - one.base_at > 2 * one.every + BACKUP_LAG
+            overdue = one.base_at and now.grid.timeline.to_wall(now.time) - one.base_at > 2 * one.every + BACKUP_LAG
             if one.error or overdue or _backup_is_late(one, now):
                 yield _backup_case(one, now)
 

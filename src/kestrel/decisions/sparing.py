@@ -168,7 +168,9 @@ def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: dateti
     since = file.seen_at - grid[WITNESS_FRESHNESS]
     if doomed.verified_at or file.was_adopted(doomed):
         since = max(since, max(queued_at, file.seen_at - LATELY) - grid[EARLIER_READING])
-    return witness.read_at is not None and since <= witness.read_at <= file.seen_at
+    if witness.read_at is None:
+        return False
+    return timedelta() <= grid.timeline.age(witness.read_at, file.seen_at) <= file.seen_at - since
 
 
 def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> bool:

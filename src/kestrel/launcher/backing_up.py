@@ -50,7 +50,7 @@ async def wait_for_first_cut(plan: Plan, directory: Directory) -> None:
         return
     deadline = time.monotonic() + _FIRST_CUT
     with closing(Database(mine.url, "launcher", size=1)) as db:
-        began = await db.read(lambda tx: tx.now())
+        began = await db.read(lambda tx: tx.wall())
         while time.monotonic() < deadline:
             for one in await db.read(reports.listed):
                 if one.writer == mine.writer and one.error:

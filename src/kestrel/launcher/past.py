@@ -8,6 +8,7 @@ from functools import partial
 
 import asyncpg
 
+from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Earlier
@@ -16,6 +17,7 @@ from kestrel.catalogue.restoring import doubts, downtimes, replaced
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
+from kestrel.model.timeline import Timeline, WallTime
 from kestrel.storage.tokens import new_signing_key
 
 _NEWEST_NAME = "SELECT id, created_at FROM dids WHERE state = 'registered' ORDER BY id DESC LIMIT 1"
@@ -38,6 +40,7 @@ class Past:
         # By line of catalogues: the newest word on each store, and the dumps that it has been as far as.
         self._downtimes: dict[datetime | None, downtimes.Planned] = {}
         self._marks: dict[datetime | None, list[datetime]] = defaultdict(list)
+        self._clocks: dict[datetime | None, timekeeping.Reading] = {}
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
         self._fresh: doubts.Keys = []
 
@@ -53,7 +56,7 @@ class Past:
         """Those that were replaced since the backup. They can no longer change, so the cluster need not wait."""
         async with replaced.opened(staged_url) as backup:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
-            horizon, unknown = await backup.read(ledger.horizon), await backup.read(_newest)
+            horizon, unknown = await backup.read(_horizon), await backup.read(_newest)
         found = {one.name: one for one in self._on_server if one.at > horizon}
         live_answers, at_backups_end = False, dict(self._downtimes)
         with suppress(Unreadable):
@@ -88,13 +91,22 @@ class Past:
         self._keys = await attempt(live, doubts.keys) or []
         if not self._unseen:
             await attempt(live, self._read_downtimes)
+            await attempt(live, self._read_clock)
 
     async def _read_downtimes(self, tx: Tx) -> None:
         line = await line_of(tx)
         self._downtimes[line] = {**self._downtimes.get(line, {}), **await downtimes.read(tx)}
 
+    async def _read_clock(self, tx: Tx) -> None:
+        self._clocks[await line_of(tx)] = await timekeeping.read(tx.connection)
+
     async def _read_marks(self, tx: Tx) -> None:
         self._marks[await line_of(tx)] += await tx.column(_MARKS)
+
+    async def hand_on_clock(self, tx: Tx) -> None:
+        """In the backup that has been loaded, before anything is stamped. Time that has passed stays passed."""
+        if not self._unseen and (reading := self._clocks.get(await line_of(tx))):
+            await timekeeping.take_over(tx.connection, reading)
 
     async def hand_on(self, tx: Tx) -> list[str]:
         """In the backup that has been loaded. Returns what people have lost by it."""
@@ -105,7 +117,7 @@ class Past:
         missing = self._unseen or (self._live_is_read and not served)
         earlier = list(self._earlier.values())
         if missing:
-            earlier.append(Earlier(self._retired + MISSING, await tx.now(), covered=False))
+            earlier.append(Earlier(self._retired + MISSING, await tx.wall(), covered=False))
         await ledger.begin(tx, self._retired, earlier, trusted=self._trusted)
         await tx.execute(_HAND_ON_MARKS, self._marks[line])  # With their access, so that they may be dropped.
         notes = []
@@ -117,6 +129,10 @@ class Past:
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
         notes += await downtimes.take_over(tx, self._downtimes.get(line, {}))
         return list(dict.fromkeys(notes))
+
+
+async def _horizon(tx: Tx) -> WallTime:
+    return Timeline((await timekeeping.read(tx.connection)).gaps).to_wall(await ledger.horizon(tx))
 
 
 async def _newest(tx: Tx) -> dict[str, asyncpg.Record]:

@@ -192,6 +192,8 @@ async def _take_over(
         return notes + await draining.doubt_deaths(tx) + await past.hand_on(tx)
 
     with closing(Database(staged_url, "restore", size=1)) as database:
+        await database.run(past.hand_on_clock)
+    with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
         return await database.run(work, long=True)
 
 

@@ -13,7 +13,6 @@ import psutil
 
 from kestrel.client.private_files import NO_ROOM, write_private
 from kestrel.launcher.directory import Directory
-from kestrel.net.clock import boot
 
 
 class Running(msgspec.Struct, frozen=True):
@@ -46,7 +45,8 @@ def _born(pid: int) -> float:
 @cache
 def _boot() -> str:
     """A container's ids begin again with each of its starts."""
-    return f"{boot()} {os.readlink('/proc/self/ns/pid')}"
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return f"{boot} {os.readlink('/proc/self/ns/pid')}"
 
 
 class Entry(msgspec.Struct):

@@ -7,6 +7,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from kestrel.model.names import INCARNATION_SUFFIX, Did, incarnation_of, sealed
+from kestrel.model.timeline import WallTime
 
 DUMPS_FOLDER = "dumps"
 LARGEST_PART = 8 << 20  # Of a dump, in one request and one row.
@@ -53,8 +54,8 @@ class Dump(Struct, frozen=True):
     state: DumpState
     received_at: datetime
     parts: int
-    earliest: datetime | None
-    latest: datetime | None
+    earliest: WallTime | None
+    latest: WallTime | None
     prefix: str | None
     judged_at: datetime | None
     digest: str | None

@@ -25,14 +25,12 @@ class EndedRule(msgspec.Struct):
     ended_at: datetime | None = None  # None if version 0.2 ended it.
     unrecorded: bool = True  # As in `CameBack`.
     redirected: bool = False
-    end_given_at: datetime | None = None
-    clause_ends_given_at: datetime | None = None
 
     @classmethod
-    def of(cls, rule: Rule, now: datetime, given_at: tuple[datetime, datetime], *, by_upload: bool) -> "EndedRule":
+    def of(cls, rule: Rule, now: datetime, *, by_upload: bool) -> "EndedRule":
         kept = rule.expires_at, rule.subscription, by_upload, rule.clause_ends, rule.stores, now
         unrecorded = bool(rule.came_back and rule.came_back.unrecorded)
-        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, rule.redirected, *given_at)
+        return cls(rule.uuid, rule.account, rule.terms, *kept, unrecorded, rule.redirected)
 
 
 class Undoable(NamedTuple):

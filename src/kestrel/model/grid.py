@@ -9,6 +9,7 @@ from kestrel.model.expressions import StoreIndex
 from kestrel.model.settings import SETTINGS, Setting
 from kestrel.model.spelling import LONGEST, suggestion
 from kestrel.model.stores import Store
+from kestrel.model.timeline import LEVEL, Timeline
 
 T = TypeVar("T")
 
@@ -26,8 +27,10 @@ class Grid:
         settings: Mapping[str, str] | None = None,
         keys: Sequence[KeyRecord] = (),
         version: int = 0,
+        timeline: Timeline = LEVEL,
     ) -> None:
         self.version = version
+        self.timeline = timeline
         self.keys = keys  # Oldest first.
         self.stores = {store.id: store for store in stores}
         self.down = [store.id for store in self.stores.values() if store.down]

@@ -7,6 +7,7 @@ from typing import Literal, NamedTuple
 
 from kestrel.model.findings import StoreAudit
 from kestrel.model.grid import Grid
+from kestrel.model.timeline import WallTime
 
 Cause = Literal["failing", "unplaced", "lost"]
 
@@ -81,9 +82,9 @@ class Backup(NamedTuple):
     writer: str
     folder: str
     every: timedelta  # Between bases.
-    since: datetime
-    reached: datetime | None = None  # The last moment that can be restored.
-    base_at: datetime | None = None
+    since: WallTime
+    reached: WallTime | None = None  # The last moment that can be restored.
+    base_at: WallTime | None = None
     error: str | None = None
 
 

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from kestrel.model.names import Did
 from kestrel.model.stores import Store
+from kestrel.model.timeline import Timeline
 
 DEFAULT_ACTIVITY = "User Subscriptions"
 DEFAULT_PRIORITY = 3
@@ -155,9 +156,8 @@ class Rule:
     in_parts: str | None = None  # Set if the evaluator places its datasets again, as it meets them.
     by_upload: bool = False
 
-    @property
-    def wish(self) -> str:
-        ends = (f" until {end:%F %R} UTC" if end else "" for end in self.clause_ends or repeat(None))
+    def wish(self, timeline: Timeline) -> str:
+        ends = (f" until {timeline.to_wall(end):%F %R} UTC" if end else "" for end in self.clause_ends or repeat(None))
         return ", ".join(clause.wish + end for clause, end in zip(self.terms.clauses, ends, strict=False))
 
     def ends_before(self, request: RuleRequest, now: datetime) -> bool:

@@ -6,6 +6,8 @@ from datetime import datetime, timedelta
 from enum import StrEnum
 from typing import NamedTuple
 
+from kestrel.model.timeline import LEVEL, Timeline, WallTime
+
 
 class StoreKind(StrEnum):
     """The storage system. `decisions.store_kinds` says how far each is believed."""
@@ -36,13 +38,13 @@ class FreeSpace(NamedTuple):
 
 
 class Downtime(NamedTuple):
-    start: datetime
-    end: datetime | None = None  # None until it is cancelled.
+    start: WallTime
+    end: WallTime | None = None  # None until it is cancelled.
 
-    def over(self, now: datetime) -> bool:
+    def over(self, now: WallTime) -> bool:
         return self.end is not None and self.end <= now
 
-    def covers(self, now: datetime) -> bool:
+    def covers(self, now: WallTime) -> bool:
         return self.start <= now and not self.over(now)
 
 
@@ -86,6 +88,7 @@ class Store:
     seal: Seal | None = None  # The operator's choice. See `decisions.store_habits.seal_of`.
     moves_safely: bool = False  # It has passed the test of sealing by a move.
     fresh_sums: bool = False  # It reads the file for each checksum that it gives.
+    timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:
         """The catalogue gives plain lists and text."""
@@ -136,16 +139,18 @@ class Store:
         return self.full_until is not None and now < self.full_until
 
     def in_downtime(self, now: datetime) -> bool:
-        return bool(self.downtimes) and any(one.covers(now) for one in self.downtimes)
+        return bool(self.downtimes) and any(one.covers(self.timeline.to_wall(now)) for one in self.downtimes)
 
-    def down_until(self, now: datetime) -> datetime | None:
+    def down_until(self, now: datetime) -> WallTime | None:
         """The end of the downtime that it is in, if there is one and that has an end."""
-        ends = [one.end for one in self.downtimes if one.covers(now)]
+        ends = [one.end for one in self.downtimes if one.covers(self.timeline.to_wall(now))]
         return max(filter(None, ends)) if ends and all(ends) else None
 
     def last_reopened(self, now: datetime) -> datetime | None:
         """When it last came out of a downtime. That is now, if it is in one."""
-        ends = (min(one.end or now, now) for one in self.downtimes if one.start <= now)
+        wall = self.timeline.to_wall(now)
+        begun = (one for one in self.downtimes if one.start <= wall)
+        ends = (self.timeline.from_wall(one.end) if one.end and one.over(wall) else now for one in begun)
         return max(filter(None, (self.reopened_at, *ends)), default=None)
 
     def is_unwell(self, now: datetime) -> bool:

@@ -45,7 +45,9 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     def _wish(self, grid: Grid, now: datetime) -> Sentence:
         if self.sentence is not None and (self.copies, self.rse_expression, self.lifetime) == (None, None, None):
-            sentence = parse_sentence(self.sentence, grid.index, now, or_binds_first=self.or_binds_first)
+            sentence = parse_sentence(
+                self.sentence, grid.index, grid.timeline.to_wall(now), or_binds_first=self.or_binds_first
+            )
             if sentence.erases:
                 raise InvalidObject('A subscription never erases. Say "for 180 days" in place of "delete after".')
             return sentence

@@ -108,9 +108,10 @@ async def _relieve_the_dead(tx: Tx, role: str) -> None:
 
 async def _beat(context: Context) -> None:
     who = context.worker, context.role, socket.gethostname(), os.getpid(), context.arrears, context.sightings.own()
+    await context.db.keep_time()
     pulse = await context.db.peek(lambda tx: workers.beat(tx, *who, pressure.measure(), context.failing))
     context.worst_arrears = pulse.worst_arrears
-    context.presence.note_beat(pulse.now)
+    context.presence.note_beat(pulse.wall)
     context.sightings.note(pulse.reports)
     pressure.note(pulse.cores)
     await context.db.refresh_grid()

@@ -2,7 +2,7 @@
 -- New orders start a new pass, with nothing to show from the old ones.
 INSERT INTO drains AS d (store, destination, move_rules, dead) VALUES ($1, $2, $3, $4)
 ON CONFLICT (store) DO UPDATE SET destination = $2, move_rules = $3, dead = $4, after_file = 0, pass = d.pass + 2,
-    pass_from = now(), emptied = false
+    pass_from = catalogue_now(), emptied = false
 WHERE (d.destination, d.move_rules, d.dead) <> ($2, $3, $4) RETURNING true;
 
 -- name: cancel
@@ -10,7 +10,7 @@ DELETE FROM drains WHERE store = $1;
 
 -- name: hasten_rescues
 -- Those of written-off files rest for long, and the drain waits for their word.
-UPDATE tasks SET due = now() WHERE id = ANY(ARRAY(
+UPDATE tasks SET due = catalogue_now() WHERE id = ANY(ARRAY(
     SELECT id FROM tasks WHERE job = 'rescue' AND holder IS NULL AND store = $1 FOR NO KEY UPDATE SKIP LOCKED));
 
 -- name: doubt_deaths
@@ -18,14 +18,14 @@ UPDATE drains SET dead = false WHERE dead RETURNING store;
 
 -- name: end_rests
 -- The rest after a long pass ends early once the store is empty.
-UPDATE drains d SET pass_from = now() WHERE pass_from > now() + '1 second' AND NOT emptied
+UPDATE drains d SET pass_from = catalogue_now() WHERE pass_from > catalogue_now() + '1 second' AND NOT emptied
     AND (SELECT coalesce(sum(files), 0) FROM counters WHERE kind = 'stored' AND subject = d.store) = 0;
 
 -- name: due
-SELECT store FROM drains WHERE pass_from <= now();
+SELECT store FROM drains WHERE pass_from <= catalogue_now();
 
 -- name: take
-SELECT * FROM drains WHERE store = $1 AND pass_from <= now() FOR UPDATE SKIP LOCKED;
+SELECT * FROM drains WHERE store = $1 AND pass_from <= catalogue_now() FOR UPDATE SKIP LOCKED;
 
 -- name: get
 SELECT * FROM drains WHERE store = $1 FOR UPDATE;
@@ -37,7 +37,7 @@ UPDATE drains SET after_file = $2 WHERE store = $1;
 -- It rests for as long as the pass took, so that a drain which is held up costs little.
 WITH superseded AS (DELETE FROM drain_remains WHERE store = $1 AND pass < $2)
 UPDATE drains SET pass = $2 + 1, after_file = 0, emptied = $3,
-    pass_from = now() + greatest(least(now() - pass_from, '10 minutes'), '1 second') WHERE store = $1;
+    pass_from = catalogue_now() + greatest(least(catalogue_now() - pass_from, '10 minutes'), '1 second') WHERE store = $1;
 
 -- name: note_remains
 INSERT INTO drain_remains AS r (store, pass, cause, rule, files, bytes, example)
@@ -88,7 +88,7 @@ SELECT coalesce(sum(redirects), 0)::bigint FROM drains WHERE store <> $1;
 UPDATE drains SET redirects = redirects + 1 WHERE store = $1;
 
 -- name: hasten_deletions
-UPDATE tasks SET due = now() WHERE id = ANY(ARRAY(
+UPDATE tasks SET due = catalogue_now() WHERE id = ANY(ARRAY(
     SELECT id FROM tasks WHERE job = 'reap' AND holder IS NULL AND store = $1 AND error = $2 FOR NO KEY UPDATE SKIP LOCKED));
 
 -- name: uuid

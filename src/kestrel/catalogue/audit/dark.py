@@ -48,7 +48,7 @@ async def sight(tx: Tx, dump: Dump, paths: list[str], *, newest: bool) -> None:
     A dump that arrives out of order may confirm what the newest shows, and adds nothing.
     """
     if newest:
-        await tx.execute(SQL.sight, dump.store, paths, dump.id, dump.latest)
+        await tx.execute(SQL.sight, dump.store, paths, dump.id, dump.latest and tx.grid.timeline.from_wall(dump.latest))
     await tx.execute(SQL.confirm, dump.store, paths, dump.id, tx.grid[AUDIT_GRACE])
 
 
@@ -68,7 +68,8 @@ async def note_refusal(tx: Tx, store: int) -> None:
 
 async def unsure_before(tx: Tx, store: int) -> datetime | None:
     """The last restore, import or refused registration. Dark files from before it wait for an operator."""
-    return max(filter(None, (tx.grid[RESTORED_AT], await tx.value(SQL.last_refusal, store))), default=None)
+    restored = (date := tx.grid[RESTORED_AT]) and tx.grid.timeline.from_wall(date)
+    return max(filter(None, (restored, await tx.value(SQL.last_refusal, store))), default=None)
 
 
 async def any_unsought(tx: Tx) -> bool:

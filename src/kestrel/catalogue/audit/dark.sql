@@ -34,7 +34,7 @@ DELETE FROM dark_files WHERE store = $1 AND key = ANY(ARRAY(
     FOR UPDATE SKIP LOCKED));
 
 -- name: note_refusal
-INSERT INTO refused_registrations SELECT id, clock_timestamp() FROM stores WHERE id = $1
+INSERT INTO refused_registrations SELECT id, catalogue_clock() FROM stores WHERE id = $1
 ON CONFLICT (store) DO UPDATE SET at = excluded.at;
 
 -- name: last_refusal
@@ -79,7 +79,7 @@ DELETE FROM dark_files d USING unnest($1::int[], $2::uuid[]) old (store, key)
 WHERE (d.store, d.key) = (old.store, old.key) AND d.store = ANY($1) AND d.key = ANY($2);
 
 -- name: change
-UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = now(),
+UPDATE dark_files d SET state = new.state, bytes = coalesce(new.bytes, d.bytes), note = new.note, changed_at = catalogue_now(),
     second_dump = CASE WHEN new.state <> 'suspected' THEN d.second_dump END
 FROM unnest($1::int[], $2::uuid[], $3::dark_state[], $4::bigint[], $5::text[]) new (store, key, state, bytes, note)
 WHERE (d.store, d.key) = (new.store, new.key) AND d.store = ANY($1) AND d.key = ANY($2);
@@ -93,7 +93,7 @@ WITH survey AS (
     FROM dark_files WHERE store = $1 AND state < 'deleted'),
 reviewed AS (
     UPDATE dark_files SET state = CASE WHEN too_many OR one_list THEN 'held' ELSE 'condemned' END::dark_state,
-        note = CASE WHEN too_many THEN $4::text WHEN one_list THEN $5::text END, changed_at = now()
+        note = CASE WHEN too_many THEN $4::text WHEN one_list THEN $5::text END, changed_at = catalogue_now()
     FROM survey WHERE store = $1 AND state = 'confirmed' AND unprobed <= $3
         AND NOT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judging')
         AND NOT EXISTS (SELECT FROM probes WHERE store = $1 AND dump IS NOT NULL)
@@ -103,6 +103,6 @@ SELECT note, count(*) FROM reviewed WHERE note IS NOT NULL GROUP BY note;
 -- name: approve
 WITH held AS (SELECT count(*) AS files FROM dark_files WHERE store = $1 AND state = 'held'),
 approved AS (
-    UPDATE dark_files SET state = 'condemned', approved_at = now(), changed_at = now(), note = NULL
+    UPDATE dark_files SET state = 'condemned', approved_at = catalogue_now(), changed_at = catalogue_now(), note = NULL
     WHERE store = $1 AND state = 'held' AND (SELECT files FROM held) = $2)
 SELECT files FROM held;

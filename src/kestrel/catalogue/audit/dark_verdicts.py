@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from kestrel.catalogue.audit import dark, dumps
+from kestrel.catalogue.audit import dark
 from kestrel.catalogue.audit.dark import Change, DarkFile
 from kestrel.catalogue.copies import files, paths, twins
 from kestrel.catalogue.copies.paths import Claim, Standing
@@ -21,6 +21,7 @@ from kestrel.model.names import INCARNATION_SUFFIX, incarnation_of
 from kestrel.model.settings import AUDIT_GRACE, DELETE_TOKEN_LIFE, DELETION_PAUSED
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Job, Queue
+from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
 
@@ -48,7 +49,7 @@ class Original(NamedTuple):
 
 class Warrant(NamedTuple):
     files: list[DarkFile]
-    expires: datetime  # The end of the delete tokens' life.
+    expires: WallTime  # The end of the delete tokens' life.
 
 
 async def originals(tx: Tx, sightings: Iterable[Sighting]) -> dict[str, Original]:
@@ -79,8 +80,6 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     lost, and the reaper deletes it only once a witness has passed.
     """
     now = await tx.now()
-    if any(one.file.state is not DarkState.SIGHTED for one in sightings):
-        await dumps.require_grace(tx, store)
     unchanged = await dark.hold(tx, store, [one.file for one in sightings])
     sightings = [one for one in sightings if one.file in unchanged]
     in_use = await paths.in_use(tx, store, [one.file.path for one in sightings])
@@ -101,7 +100,7 @@ async def decide(tx: Tx, store: int, sightings: list[Sighting]) -> Warrant:
     doomed = await _claim(tx, store, claiming, found)
     await dark.change(tx, store, changes + doomed)
     deleting = [one.file._replace(state=one.state) for one in doomed if one.state is DarkState.DELETING]
-    return Warrant(deleting, now + tx.grid[DELETE_TOKEN_LIFE])
+    return Warrant(deleting, tx.grid.timeline.to_wall(now) + tx.grid[DELETE_TOKEN_LIFE])
 
 
 def _short_of_a_claim(
@@ -121,9 +120,9 @@ def _short_of_a_claim(
     if grid[DELETION_PAUSED] or not grid.stores[store].open_for_deletion(now):
         return Change(file, file.state)
     # The grace period allows for the store's clock, and for uploads that were under way.
-    if file.state is DarkState.CONDEMNED and _predates(one, unsure, grid[AUDIT_GRACE]):
+    if file.state is DarkState.CONDEMNED and _predates(one, unsure, grid[AUDIT_GRACE], grid):
         return Change(file, DarkState.HELD, note="it may be older than a restore, an import or a refused registration")
-    if _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP):
+    if _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP, grid):
         return Change(file, DarkState.HELD, note="it may have been there before the store was added")
     return None
 
@@ -145,7 +144,9 @@ def _is_surely(original: Original, one: Sighting, grid: Grid, store: int, unsure
     """On the content alone, a file that is about to be registered or recovered under its own name could be taken."""
     if suffix := incarnation_of(one.file.path):
         return suffix[0] == original.id and _has_name(original, one.file.path, "~")
-    older = _predates(one, unsure, grid[AUDIT_GRACE]) or _predates(one, grid.stores[store].rooted_at, -_MTIME_STEP)
+    older = _predates(one, unsure, grid[AUDIT_GRACE], grid) or _predates(
+        one, grid.stores[store].rooted_at, -_MTIME_STEP, grid
+    )
     return not older and _has_name(original, one.file.path, "/")
 
 
@@ -164,10 +165,10 @@ def _if_twinned(one: Sighting, listed: twins.Twins | None) -> Change | None:
     return Change(one.file, DarkState.HELD, one.bytes, note)
 
 
-def _predates(one: Sighting, moment: datetime | None, margin: timedelta) -> bool:
+def _predates(one: Sighting, moment: datetime | None, margin: timedelta, grid: Grid) -> bool:
     if not moment or ((approved := one.file.approved_at) and approved > moment):
         return False
-    return one.modified is None or one.modified < moment + margin
+    return one.modified is None or one.modified < grid.timeline.to_wall(moment) + margin
 
 
 async def _claim(tx: Tx, store: int, sightings: list[Sighting], found: dict[str, Original]) -> list[Change]:

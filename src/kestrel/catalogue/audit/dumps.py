@@ -13,7 +13,6 @@ from kestrel.model.audit import Dump, DumpState
 from kestrel.model.errors import InvalidObject, NotFound, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.settings import AUDIT_EVERY, AUDIT_GRACE
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -36,7 +35,7 @@ def from_row(row: asyncpg.Record) -> Dump:
 
 
 async def begin(tx: Tx, store: int, name: str, taken_at: datetime | None = None, prefix: str | None = None) -> int:
-    if taken_at and taken_at > await tx.now() + CLOCK_SKEW:
+    if taken_at and taken_at > await tx.wall() + CLOCK_SKEW:
         raise InvalidObject(f"A dump cannot have been taken at {taken_at.isoformat()}, which is in the future.")
     if taken_at:
         require_plausible(taken_at)
@@ -103,23 +102,20 @@ async def note_failure(tx: Tx, dump: Dump, error: str, *, its_own: bool) -> None
 
 async def note_newest(tx: Tx, dump: Dump, digest: str, shown: datetime | None) -> None:
     """Records the newest replica that it shows. An earlier dump's very bytes show nothing newer than they did."""
-    await tx.execute(SQL.note_newest, dump.id, dump.store, digest, shown)
+    await tx.execute(SQL.note_newest, dump.id, dump.store, digest, shown and tx.grid.timeline.to_wall(shown))
 
 
 async def stores_to_judge(tx: Tx) -> list[int]:
-    return await tx.column(SQL.stores_to_judge, tx.grid[AUDIT_GRACE], clock.surely_reached())
+    return await tx.column(SQL.stores_to_judge, tx.grid[AUDIT_GRACE])
 
 
 async def start_judging(tx: Tx, store: int) -> Dump | None:
-    """The earliest dump whose grace period is over, or the one that a dead auditor left."""
-    row = await tx.row(SQL.start_judging, store, tx.grid[AUDIT_GRACE], clock.surely_reached())
+    """The earliest dump whose grace period is over, or the one that a dead auditor left.
+
+    That runs from its arrival, since the time that it claims may be only a number in its name.
+    """
+    row = await tx.row(SQL.start_judging, store, tx.grid[AUDIT_GRACE])
     return from_row(row) if row else None
-
-
-async def require_grace(tx: Tx, store: int) -> None:
-    """A clock that was ahead for long enough to be believed may have had a dump judged before its time."""
-    if early := await tx.value(SQL.judged_early, store, tx.grid[AUDIT_GRACE], clock.surely_reached()):
-        raise UnsupportedOperation(f"Dump {early} was judged by a clock that was ahead. Its grace period is not over.")
 
 
 async def next_to_search(tx: Tx, store: int) -> Dump | None:

@@ -1,5 +1,5 @@
 -- name: forget_abandoned
-DELETE FROM dumps WHERE state = 'receiving' AND received_at < now() - $1::interval;
+DELETE FROM dumps WHERE state = 'receiving' AND received_at < catalogue_now() - $1::interval;
 
 -- name: begin
 INSERT INTO dumps (store, name, sender, earliest, latest, prefix) VALUES ($1, $2, $3, $4, $4, $5) RETURNING id;
@@ -14,7 +14,7 @@ SELECT state FROM dumps WHERE id = $1 FOR SHARE;
 INSERT INTO dump_parts VALUES ($1, $2, $3) ON CONFLICT (dump, number) DO UPDATE SET data = excluded.data;
 
 -- name: finish
-UPDATE dumps SET state = 'received', received_at = now(), parts = $2 WHERE id = $1 AND state = 'receiving' RETURNING id;
+UPDATE dumps SET state = 'received', received_at = catalogue_now(), parts = $2 WHERE id = $1 AND state = 'receiving' RETURNING id;
 
 -- name: part_numbers
 SELECT number FROM dump_parts WHERE dump = $1 ORDER BY number;
@@ -49,19 +49,15 @@ WHERE id = $1;
 
 -- name: stores_to_judge
 SELECT store FROM dumps WHERE state IN ('waiting', 'judging')
-    AND (state = 'judging' OR NOT searched OR latest + $1::interval <= least(now(), $2))
+    AND (state = 'judging' OR NOT searched OR received_at + $1::interval <= catalogue_now())
 GROUP BY store ORDER BY min(latest);
 
 -- name: start_judging
 UPDATE dumps SET state = 'judging' WHERE state IN ('waiting', 'judging') AND id = (
     SELECT id FROM dumps WHERE state IN ('waiting', 'judging') AND store = $1
-        AND (state = 'judging' OR latest + $2::interval <= least(now(), $3))
+        AND (state = 'judging' OR received_at + $2::interval <= catalogue_now())
     ORDER BY state DESC, latest LIMIT 1)
 RETURNING *;
-
--- name: judged_early
-SELECT min(id) FROM dumps
-WHERE store = $1 AND state = 'judged' AND least(judged_at, latest + $2::interval) > least(clock_timestamp(), $3);
 
 -- name: next_to_search
 SELECT * FROM dumps WHERE state = 'waiting' AND store = $1 AND NOT searched ORDER BY latest LIMIT 1;
@@ -77,7 +73,7 @@ SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND state = 'judged' AND lates
 SELECT * FROM dumps WHERE store = $1 AND state = 'judged' AND digest = $2 ORDER BY id LIMIT 1;
 
 -- name: conclude
-UPDATE dumps SET state = 'judged', searched = true, judged_at = now(), digest = $2, files = $3, missing = $4, differing = $5,
+UPDATE dumps SET state = 'judged', searched = true, judged_at = catalogue_now(), digest = $2, files = $3, missing = $4, differing = $5,
     unlisted = $6, note = $7
 WHERE id = $1 AND state = 'judging' RETURNING id;
 
@@ -86,7 +82,7 @@ INSERT INTO dump_collection (store) SELECT id FROM stores WHERE id NOT IN (SELEC
 ON CONFLICT DO NOTHING;
 
 -- name: stores_to_collect
-SELECT store FROM dump_collection c WHERE (wanted OR tried_at + $1::interval <= now())
+SELECT store FROM dump_collection c WHERE (wanted OR tried_at + $1::interval <= catalogue_now())
     AND NOT EXISTS (SELECT FROM dumps d WHERE d.state = 'received' AND d.store = c.store);
 
 -- name: want_collection
@@ -96,4 +92,4 @@ INSERT INTO dump_collection (store, wanted) VALUES ($1, true) ON CONFLICT (store
 SELECT EXISTS (SELECT FROM dumps WHERE store = $1 AND name = $2 AND state IN ('received', 'waiting', 'judging', 'judged'));
 
 -- name: note_collection
-UPDATE dump_collection SET tried_at = now(), problem = $2, wanted = $3 WHERE store = $1;
+UPDATE dump_collection SET tried_at = catalogue_now(), problem = $2, wanted = $3 WHERE store = $1;

@@ -11,13 +11,13 @@ RETURNING p.file, p.store;
 
 -- name: note_failures
 INSERT INTO probes AS p (file, store, reason, failed_at)
-SELECT *, 'it was scrubbed', now() FROM unnest($1::bigint[], $2::int[])
-ON CONFLICT (store, file) DO UPDATE SET failed_at = now(),
-    failing_for = p.failing_for + least(greatest(now() - p.failed_at, '0'), $3::interval)
+SELECT *, 'it was scrubbed', catalogue_now() FROM unnest($1::bigint[], $2::int[])
+ON CONFLICT (store, file) DO UPDATE SET failed_at = catalogue_now(),
+    failing_for = p.failing_for + least(greatest(catalogue_now() - p.failed_at, '0'), $3::interval)
 RETURNING file, store, failing_for;
 
 -- name: note_waits
-UPDATE probes p SET failed_at = now() FROM unnest($1::bigint[], $2::int[]) old (file, store)
+UPDATE probes p SET failed_at = catalogue_now() FROM unnest($1::bigint[], $2::int[]) old (file, store)
 WHERE (p.store, p.file) = (old.store, old.file) AND p.store = ANY($2) AND p.file = ANY($1) AND failed_at IS NOT NULL;
 
 -- name: times_asked

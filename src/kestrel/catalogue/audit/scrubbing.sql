@@ -1,5 +1,5 @@
 -- name: position
-SELECT after_file, coalesce((SELECT max(file) FROM file_states), 0), moved_at, now() FROM scrubber FOR UPDATE SKIP LOCKED;
+SELECT after_file, coalesce((SELECT max(file) FROM file_states), 0), moved_at, catalogue_now() FROM scrubber FOR UPDATE SKIP LOCKED;
 
 -- name: old_replicas
 SELECT store, file, (SELECT bytes FROM dids WHERE id = r.file) FROM replicas r
@@ -11,4 +11,4 @@ SELECT s.id FROM unnest($1::int[]) s (id) WHERE NOT EXISTS (
     SELECT FROM tasks WHERE job IN ('check', 'probe') AND store = s.id AND holder IS NULL OFFSET $2);
 
 -- name: move
-UPDATE scrubber SET after_file = $1, moved_at = now();
+UPDATE scrubber SET after_file = $1, moved_at = catalogue_now();

@@ -1,8 +1,8 @@
 -- name: hold
-SELECT busy, clock_timestamp(), (found_files).* FROM hold_and_look($1, $2);
+SELECT busy, catalogue_clock(), (found_files).* FROM hold_and_look($1, $2);
 
 -- name: look
-SELECT statement_timestamp(), * FROM look_at($1);
+SELECT catalogue_clock(), * FROM look_at($1);
 
 -- name: set_states
 UPDATE dids SET state = new.state FROM unnest($1::bigint[], $2::did_state[]) new (id, state) WHERE dids.id = new.id;

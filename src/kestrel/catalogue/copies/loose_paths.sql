@@ -8,10 +8,10 @@ ON CONFLICT (store, path) DO UPDATE SET due = least(old.due, excluded.due), unti
 -- name: take
 -- Each is put off at once, by as long as it has been watched, so a look that fails or is cut short comes again.
 UPDATE loose_paths SET due = least(
-    now() + least(greatest(now() - since, '5s'), '1h'), CASE WHEN until > now() THEN until END)
+    catalogue_now() + least(greatest(catalogue_now() - since, '5s'), '1h'), CASE WHEN until > catalogue_now() THEN until END)
 WHERE (store, path) IN (
-    SELECT store, path FROM loose_paths WHERE due <= now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED)
-RETURNING store, path, now();
+    SELECT store, path FROM loose_paths WHERE due <= catalogue_now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED)
+RETURNING store, path, catalogue_now();
 
 -- name: end
 DELETE FROM loose_paths WHERE (store, path) IN (

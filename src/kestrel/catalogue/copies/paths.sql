@@ -4,7 +4,7 @@ WHERE store = $1 AND key = ANY(ARRAY(SELECT md5(unnest($2::text[]))::uuid)) AND 
 
 -- name: end_expired_reservations
 DELETE FROM early_paths e USING unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
-WHERE (e.file, e.incarnation, e.store) = (p.file, p.incarnation, p.store) AND now() - e.expires_at > '0';
+WHERE (e.file, e.incarnation, e.store) = (p.file, p.incarnation, p.store) AND catalogue_now() - e.expires_at > '0';
 
 -- name: reserved
 SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::bigint[]) p (store, path, file, incarnation)
@@ -37,4 +37,4 @@ SELECT files_at_like_paths(path) FROM unnest($1::text[]) WITH ORDINALITY wanted 
 SELECT path FROM unnest($1::int[], $2::text[], $3::bigint[], $4::interval[], $5::bool[])
     p (store, path, file, lately, signed)
 WHERE signed AND EXISTS (SELECT FROM loose_paths l WHERE (l.store, l.path) = (p.store, p.path)) OR EXISTS (
-    SELECT FROM events_of(p.file) e WHERE e.store = p.store AND kind = 'replica.deleted' AND at > now() - lately);
+    SELECT FROM events_of(p.file) e WHERE e.store = p.store AND kind = 'replica.deleted' AND at > catalogue_now() - lately);

@@ -12,7 +12,7 @@ FROM unnest($1::int[]) store;
 SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'stored' AND subject = $1::int AND part <> 3) AS used,
     (SELECT coalesce(sum(bytes), 0)::bigint FROM (
         SELECT bytes, blamed FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL
-            AND (due < now() + '1 hour' OR attempts > 0)
+            AND (due < catalogue_now() + '1 hour' OR attempts > 0)
         UNION ALL SELECT bytes, blamed FROM tasks WHERE holder IS NOT NULL AND job = 'reap' AND store = $1) t
      WHERE coalesce(blamed, 0) <> ALL($2::int[])) AS going;
 
@@ -22,20 +22,20 @@ SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM counters WHERE kind = 'store
 -- Such a store is tried with more replicas at growing intervals, since it may fail for only a few files.
 -- One that is busy makes no failed attempt, and is known only after a request has been repeated for 2 minutes.
 WITH queued AS (
-    SELECT * FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL AND (error IS NOT NULL OR due <= now() + $6::interval)
+    SELECT * FROM tasks WHERE job = 'reap' AND store = $1 AND holder IS NULL AND (error IS NOT NULL OR due <= catalogue_now() + $6::interval)
     UNION ALL SELECT * FROM tasks WHERE holder IS NOT NULL AND job = 'reap' AND store = $1),
 judged AS (
     SELECT files, bytes, blamed, since, attempts, error IS NULL AND due <= since AS new, CASE
         WHEN error IS NULL THEN true
-        WHEN blamed IS NOT NULL THEN blamed <> ALL($2::int[]) AND since > now() - $5::interval
+        WHEN blamed IS NOT NULL THEN blamed <> ALL($2::int[]) AND since > catalogue_now() - $5::interval
         WHEN strpos(error, $7) > 0 THEN true  -- The witness is settling, which ends by itself.
-        ELSE error <> $3 AND since > now() - '10min'::interval AND due < now() + '2min' END AS going
+        ELSE error <> $3 AND since > catalogue_now() - '10min'::interval AND due < catalogue_now() + '2min' END AS going
     FROM queued)
 SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE new),
     ARRAY(SELECT DISTINCT unnest(files) FROM judged WHERE going AND NOT new), ARRAY(
     SELECT blamed FROM judged WHERE NOT going AND blamed IS NOT NULL GROUP BY blamed
-    HAVING (blamed <> $1 OR sum(bytes) > $4::bigint) AND now() - max(since) < CASE WHEN min(attempts) = 0 THEN '5min'
-        ELSE least('5min', 3 * $5::interval * count(*) FILTER (WHERE since > now() - '1h'::interval)) END);
+    HAVING (blamed <> $1 OR sum(bytes) > $4::bigint) AND catalogue_now() - max(since) < CASE WHEN min(attempts) = 0 THEN '5min'
+        ELSE least('5min', 3 * $5::interval * count(*) FILTER (WHERE since > catalogue_now() - '1h'::interval)) END);
 
 -- name: cached_bytes
 -- Of the replicas that have a copy at another store, not among $3. Those after the first $4 are taken to have one.

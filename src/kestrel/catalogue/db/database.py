@@ -16,12 +16,13 @@ from weakref import WeakSet
 
 import asyncpg
 
+from kestrel.catalogue.db import timekeeping
 from kestrel.catalogue.db.connections import Pool
 from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.model.errors import KestrelError, ServiceUnavailable
 from kestrel.model.grid import Grid, KeyRecord
 from kestrel.model.stores import Store
-from kestrel.net.clock import clock
+from kestrel.net.clock import steady
 
 T = TypeVar("T")
 Work = Callable[[Tx], Awaitable[T]]
@@ -38,9 +39,6 @@ PREPARED = """PREPARE fence AS {fence}; PREPARE grid_is (bigint) AS SELECT FROM 
 UNPINNED = """SET transaction_timeout = 0; BEGIN {}; SET LOCAL idle_in_transaction_session_timeout = '60s';
     SET LOCAL tcp_user_timeout = '60s'; SET LOCAL plan_cache_mode = force_custom_plan; SET LOCAL enable_seqscan = on;
     SET LOCAL enable_hashjoin = on; SET LOCAL enable_mergejoin = on; SET LOCAL enable_bitmapscan = on"""
-# What a clock that is behind stamps would end early once it is put right. The error is one of the conflicts.
-ON_TIME = """DO $$ BEGIN IF least(now(), clock_timestamp()) < to_timestamp({:f})
-    THEN RAISE serialization_failure USING MESSAGE = 'its clock has gone back'; END IF; END $$"""
 CONFLICTS = (Retry, asyncpg.DeadlockDetectedError, asyncpg.SerializationError, asyncpg.LockNotAvailableError)
 LOCK_WAIT = "15s"  # Less than a transaction may take, so that waiting for another is not taken for too much work.
 
@@ -75,6 +73,7 @@ class Database:
         self.on_wake: Callable[[set[str]], None] = lambda queues: None
         self._loading_grid = asyncio.Lock()
         self._prepared: WeakSet[asyncpg.Connection] = WeakSet()
+        self._time_kept = -math.inf
 
     async def run(self, work: Work[T], *, actor: str | None = None, long: bool = False) -> T:
         """Runs `work` in a transaction, again if need be, so it must do nothing but talk to the catalogue.
@@ -125,6 +124,16 @@ class Database:
         async with self._reaching(DEADLINE) as connection:
             await self._begin(connection, "")
 
+    async def keep_time(self) -> None:
+        """The catalogue's clock goes on only while some process calls this, or writes."""
+        async with self._reaching(DEADLINE) as connection:
+            await self._keep_time(connection)
+
+    async def _keep_time(self, connection: asyncpg.Connection) -> None:
+        if steady() - self._time_kept > timekeeping.KEPT_EVERY:
+            await timekeeping.keep(connection)
+            self._time_kept = steady()
+
     def close(self) -> None:
         self.pool.close()
 
@@ -160,9 +169,9 @@ class Database:
         committing = False
         reset = "; RESET transaction_timeout" if long else ""
         deadline = LONG_DEADLINE if long else DEADLINE
-        on_time = ON_TIME.format(least) if (least := clock.least_for_writes()) else ""
         try:
             async with self.pool.borrow(deadline, repeatable=lambda: not committing) as connection:
+                await self._keep_time(connection)
                 await self._begin(
                     connection, UNPINNED.format("") if long else f"BEGIN; SET LOCAL lock_timeout = '{LOCK_WAIT}'"
                 )
@@ -171,7 +180,7 @@ class Database:
                     result = await work(tx)
                     await tx.flush()
                     committing = True
-                    await connection.execute(f"{on_time}; {tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
+                    await connection.execute(f"{tx.last_checks()}; EXECUTE fence; COMMIT{reset}")
                 except (KestrelError, *CONFLICTS) as refusal:
                     committing = False
                     await connection.execute(f"ROLLBACK; EXECUTE fence{reset}")
@@ -229,9 +238,11 @@ async def _read_grid(connection: asyncpg.Connection, version: int) -> Grid:
     keys = await connection.fetch(
         "SELECT id, private_pem, extract(epoch FROM signs_from)::float8 FROM signing_keys ORDER BY signs_from"
     )
+    timeline = await timekeeping.follow(connection)
     return Grid(
-        [Store(**dict(row.items())) for row in stores],
+        [Store(**dict(row.items()), timeline=timeline) for row in stores],
         {row["key"]: row["value"] for row in settings},
         [KeyRecord(*row) for row in keys],
         version,
+        timeline,
     )

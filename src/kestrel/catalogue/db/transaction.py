@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
-from datetime import datetime, timedelta
+from datetime import datetime
 from enum import IntEnum
 from typing import Any, TypeVar
 
@@ -15,7 +15,7 @@ from kestrel.model.counts import PAID_FOR, CounterKey
 from kestrel.model.events import Event
 from kestrel.model.files import File
 from kestrel.model.grid import Grid
-from kestrel.net.clock import clock
+from kestrel.model.timeline import WallTime
 from kestrel.net.pacing import paced
 
 SQL = statements_beside(__file__)
@@ -60,7 +60,6 @@ class Tx:
         self.charges: list[dict[str, Any]] = []  # The limits that must hold at the commit: see `quotas.confirm`.
         self.added: dict[int, int] = defaultdict(int)  # By account, bytes charged or reserved. Refunds do not count.
         self._deferred: dict[str, list[tuple[object, ...]]] = {}
-        self._lag: timedelta | None = None
 
     async def rows(self, statement: str, *arguments: object) -> list[asyncpg.Record]:
         if self._deferred:
@@ -89,16 +88,13 @@ class Tx:
 
     async def now(self) -> datetime:
         """The catalogue's clock, which is the only one that decisions use."""
-        moment: datetime = await self.value("SELECT clock_timestamp()")
+        moment: datetime = await self.value("SELECT catalogue_clock()")
         return moment
 
-    async def stretched(self, lifetime: timedelta | None) -> timedelta | None:
-        """What to add to `now()`, so that the lifetime is no shorter if a slow clock is put right."""
-        if not lifetime or lifetime < timedelta() or not clock.trust:
-            return lifetime
-        if self._lag is None:
-            self._lag = clock.lag(await self.value("SELECT now()"))
-        return lifetime + self._lag
+    async def wall(self) -> WallTime:
+        """The time of day at the catalogue's machine."""
+        date: datetime = await self.value("SELECT wall_clock()")
+        return date
 
     async def for_all(self, statement: str, rows: Iterable[tuple[object, ...]]) -> list[asyncpg.Record]:
         """Runs the statement once, with each column of the rows as an array. Does nothing if there are no rows."""

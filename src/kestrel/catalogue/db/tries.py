@@ -27,7 +27,7 @@ KEEP_PART = """
 ANSWER = "SELECT answer FROM tries WHERE call = $1"
 KEEP_ANSWER = "UPDATE tries SET answer = $2 WHERE call = $1"
 ANY_REPEATED = "SELECT EXISTS (SELECT FROM tries WHERE call = ANY($1::uuid[]) AND number > 0)"
-FORGET = "DELETE FROM tries WHERE at < now() - $1::interval"
+FORGET = "DELETE FROM tries WHERE at < catalogue_now() - $1::interval"
 KEPT_AT_LEAST = timedelta(days=7)
 REPLACED = "A later try of this call has been answered. Nothing was changed."
 

@@ -31,8 +31,7 @@ async def take_over(tx: Tx, expired: Collection[int]) -> None:
         tx.events.append(
             Event("erasure.asked", did, row["uuid"], detail="its rule said to delete it by now", actor=person)
         )
-    dates = {row["did"]: row["expires_at"] for row, _ in standing}
-    await tx.for_all(SQL.date, [(did, dates[did]) for did in await recording.unless_begun(tx, records.values())])
+    await recording.unless_begun(tx, records.values())
     ended = await ended_rules.remember(tx, [row for row, _ in standing])
     await tx.for_all(SQL.add_ended, ((did, msgspec.json.encode(kept).decode()) for did, kept in ended.items()))
 

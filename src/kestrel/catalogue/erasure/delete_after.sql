@@ -11,6 +11,3 @@ UPDATE rules SET erases = false WHERE id = ANY($1::bigint[]);
 UPDATE erasures e SET ended = e.ended || new.ended::jsonb
 FROM unnest($1::bigint[], $2::text[]) new (did, ended) WHERE e.did = new.did AND e.did = ANY($1) AND stage <> 'final';
 
--- name: date
-UPDATE erasures e SET dated = new.dated
-FROM unnest($1::bigint[], $2::timestamptz[]) new (did, dated) WHERE e.did = new.did AND e.did = ANY($1);

@@ -15,7 +15,6 @@ from kestrel.model.errors import KestrelError
 from kestrel.model.events import Event
 from kestrel.model.names import Did
 from kestrel.model.rules import CameBack, RuleRequest
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -37,10 +36,9 @@ async def remember(tx: Tx, taken: Collection[asyncpg.Record]) -> dict[int, list[
     ended: dict[int, list[EndedRule]] = defaultdict(list)
     if taken:
         await former_locks.keep(tx, [row["id"] for row in taken])
-        now = clock.corrected(await tx.now())
+        now = await tx.now()
         for row in taken:
-            given_at = row["end_given_at"] or row["created_at"], row["clause_ends_given_at"] or row["created_at"]
-            ended[row["did"]].append(EndedRule.of(rules.from_row(row), now, given_at, by_upload=row["by_upload"]))
+            ended[row["did"]].append(EndedRule.of(rules.from_row(row), now, by_upload=row["by_upload"]))
     return ended
 
 
@@ -49,7 +47,7 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
     placed: dict[object, Placements] = defaultdict(dict)
     for rule, dataset, stores in await tx.for_all(SQL.take_placements, ((row["did"],) for row in cancelled)):
         placed[rule][dataset] = tuple(stores)
-    wanted, now = [], await tx.now()
+    wanted = []
     for id_, stored, began, name, _ in cancelled:
         ended = msgspec.convert(stored, list[EndedRule])
         due = [one for one in ended if not one.expires_at or one.expires_at > (one.ended_at or began)]
@@ -59,9 +57,7 @@ async def restate(tx: Tx, cancelled: Sequence[asyncpg.Record], person: str | Non
             unknown = (other for other in due if other is not one and not chosen[other.uuid])
             rivals = tuple(clause for other in unknown for clause in other.terms.clauses)
             came_back = CameBack(one.unrecorded, tuple(sorted(taken)), rivals, one.redirected)
-            wanted.append(
-                (id_, _request(Did(*name), one, one.ended_at or began, now, person, came_back, placed[one.uuid]))
-            )
+            wanted.append((id_, _request(Did(*name), one, one.ended_at or began, person, came_back, placed[one.uuid])))
     restored, refused = [], []
     requests = [request for _, request in wanted]
     await tx.for_all(SQL.free_rule_ids, ((request.uuid,) for request in requests))
@@ -79,29 +75,25 @@ def _request(
     did: Did,
     ended: EndedRule,
     then: datetime,
-    now: datetime,
     person: str | None,
     came_back: CameBack,
     placements: Placements,
 ) -> RuleRequest:
     """With the time that it had left `then`."""
 
-    def left(end: datetime | None, given_at: datetime | None) -> timedelta | None:
-        """One that was given after `then` is by a clock that had leapt. It never comes sooner than it would have."""
-        if end and given_at and then < given_at <= end:
-            return end - max(then, min(given_at, now))
+    def left(end: datetime | None) -> timedelta | None:
         return end - then if end else None
 
     return RuleRequest(
         did,
         ended.account,
         ended.terms,
-        left(ended.expires_at, ended.end_given_at),
+        left(ended.expires_at),
         ended.uuid,
         ended.subscription,
         person,
         by_upload=ended.by_upload,
-        clause_lifetimes=tuple(left(end, ended.clause_ends_given_at) for end in ended.clause_ends or ()) or None,
+        clause_lifetimes=tuple(left(end) for end in ended.clause_ends or ()) or None,
         came_back=came_back,
         stores=ended.stores,
         placements=placements,

@@ -16,7 +16,6 @@ from kestrel.decisions.ending import Order, Subject
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind, File
 from kestrel.model.settings import ERASURE_WINDOW
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -54,9 +53,7 @@ async def review_withdrawn(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(
-        tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH, clock.surely_reached())]
-    )
+    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "scheduled", BATCH)])
     if await erasures.lapse(tx, due):
         return True
     if due:
@@ -65,17 +62,15 @@ async def begin_due(tx: Tx, share: Share = WHOLE) -> bool:
 
 
 async def look_at_waiting(tx: Tx, share: Share = WHOLE) -> bool:
-    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "waiting", BATCH, None)])
+    due = await orders.cases(tx, [row[0] for row in await share.take(tx, SQL.take_due, "waiting", BATCH)])
     if await erasures.lapse(tx, due):
         return True
     await erasures.reconsider(tx, due)
     return len(due) == BATCH
 
 
-async def watch_clock(tx: Tx) -> None:
-    """A long gap between two readings is a jump of the clock, or an outage. The windows' clock leaves it out."""
-    if await tx.value(SQL.watch_clock):
-        await tx.execute(SQL.forget_restarts, tx.grid[ERASURE_WINDOW] + SLACK)
+async def forget_restarts(tx: Tx) -> None:
+    await tx.execute(SQL.forget_restarts, tx.grid[ERASURE_WINDOW] + SLACK)
 
 
 async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
@@ -84,8 +79,7 @@ async def make_final(tx: Tx, share: Share = WHOLE) -> bool:
     Whoever adds a rule or a link shares the gate of the collection, and whoever attaches a file or states a rule on
     it holds the file. With every gate above taken and the files held, the rules that we then read are all there are.
     """
-    await watch_clock(tx)
-    due = await share.take(tx, SQL.take_due, "window", BATCH, None)
+    due = await share.take(tx, SQL.take_due, "window", BATCH)
     if not (ids := [row["did"] for row in due]):
         return False
     gates = set(await tx.column(SQL.gates, ids))
@@ -121,7 +115,7 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
 
     A file that something else kept until less than a window ago gets an erasure of its own, for the rest of that time.
     """
-    if not (due := await share.take(tx, SQL.take_due, "final", 1, None)):
+    if not (due := await share.take(tx, SQL.take_due, "final", 1)):
         return False
     dataset, person, _ = due[0]
     if not (ids := await tx.column(SQL.next_files, dataset, FILES_AT_ONCE)):
@@ -148,7 +142,9 @@ async def empty_datasets(tx: Tx, share: Share = WHOLE) -> bool:
                 windows.note_release(tx, [file.id])  # This window was no warning to its owner.
     own_windows = (recording.Record(id_, order, person, window_from=released[id_]) for id_ in late)
     for id_, until in (await recording.unless_begun(tx, own_windows)).items():
-        tx.events.append(Event("erasure.due", id_, detail=f"can be undone until {until:%F %T} UTC"))
+        tx.events.append(
+            Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(until):%F %T} UTC")
+        )
     await pending.add_files(tx, {dataset: [file.id for file in held.values() if file.locks]}, releasing=True)
     await tx.execute(SQL.yield_turn, dataset)
     return True
@@ -163,7 +159,7 @@ async def _in_others_erased(tx: Tx, held: files.Held, members: dict[int, Subject
     }
     if not (given := await orders.of(tx, set[int]().union(*erased.values()))):
         return {}
-    now = await tx.value(SQL.watched_now)
+    now = await tx.now()
     return {
         id_: now
         for id_, others in erased.items()

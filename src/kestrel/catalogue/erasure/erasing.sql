@@ -1,12 +1,7 @@
 -- name: take_due
 SELECT did, person, (SELECT kind FROM dids WHERE id = did) FROM erasures
-WHERE stage = $1 AND due <= (SELECT CASE WHEN $1 = 'window' THEN watched_now() ELSE least(now(), $3) END)
-    AND in_share(ARRAY[did], $4, $5)
+WHERE stage = $1 AND due <= catalogue_now() AND in_share(ARRAY[did], $3, $4)
 ORDER BY due LIMIT $2 FOR UPDATE SKIP LOCKED;
-
--- name: watch_clock
-UPDATE clock SET reading = now(), gaps = unwatched() WHERE reading NOT BETWEEN now() - interval '10 seconds' AND now()
-RETURNING true;
 
 -- name: gates
 SELECT DISTINCT c.id FROM above($1::bigint[] || ARRAY(SELECT DISTINCT dataset FROM contents WHERE file = ANY($1))) up
@@ -16,12 +11,12 @@ JOIN collections c ON c.id = up.ancestor;
 UPDATE erasures e SET due = later.due, window_from = greatest(e.window_from, later.restart)
 FROM (SELECT did, window_from, window_restart(did, account) AS restart, window_end(asked, $2) AS due
       FROM erasures asked WHERE did = ANY($1::bigint[]) OFFSET 0) later
-WHERE e.did = later.did AND e.did = ANY($1) AND later.due > (SELECT watched_now())
+WHERE e.did = later.did AND e.did = ANY($1) AND later.due > catalogue_now()
 RETURNING e.did, later.restart > later.window_from;
 
 -- name: erase_collections
 WITH erased AS (UPDATE dids SET state = 'erased' WHERE id = ANY($1::bigint[])),
-final AS (UPDATE erasures SET stage = 'final', due = now(), ended = '[]' WHERE did = ANY($1)),
+final AS (UPDATE erasures SET stage = 'final', due = catalogue_now(), ended = '[]' WHERE did = ANY($1)),
 placed AS (DELETE FROM ended_placements WHERE did = ANY($1)),
 from_parents AS (DELETE FROM links WHERE child = ANY($1) AND parent <> ALL($1))
 DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM collections WHERE id = parent);
@@ -30,14 +25,11 @@ DELETE FROM links WHERE parent = ANY($1) RETURNING child, (SELECT monotonic FROM
 SELECT file FROM contents WHERE dataset = $1 ORDER BY dataset, file LIMIT $2;
 
 -- name: lately_released
-SELECT did, max(at) FROM window_restarts WHERE did = ANY($1::bigint[]) AND at > (SELECT watched_now()) - $2::interval
+SELECT did, max(at) FROM window_restarts WHERE did = ANY($1::bigint[]) AND at > catalogue_now() - $2::interval
 GROUP BY did;
 
--- name: watched_now
-SELECT watched_now();
-
 -- name: yield_turn
-UPDATE erasures SET due = now() WHERE did = $1;
+UPDATE erasures SET due = catalogue_now() WHERE did = $1;
 
 -- name: finish
 WITH collection AS (DELETE FROM collections WHERE id = ANY($1::bigint[])),
@@ -47,11 +39,11 @@ DELETE FROM erasures WHERE did = ANY($1);
 
 -- name: forget_restarts
 DELETE FROM window_restarts WHERE ctid = ANY(ARRAY(
-    SELECT ctid FROM window_restarts WHERE at < (SELECT watched_now()) - $1::interval ORDER BY at LIMIT 100000));
+    SELECT ctid FROM window_restarts WHERE at < catalogue_now() - $1::interval ORDER BY at LIMIT 100000));
 
 -- name: take_review
 DELETE FROM order_reviews WHERE id = (
-    SELECT id FROM order_reviews WHERE due <= now() AND in_share(ARRAY[account::bigint], $1, $2)
+    SELECT id FROM order_reviews WHERE due <= catalogue_now() AND in_share(ARRAY[account::bigint], $1, $2)
     ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED)
 RETURNING account, after_did;
 

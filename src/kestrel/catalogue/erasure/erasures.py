@@ -81,7 +81,7 @@ async def set_lifetime(tx: Tx, entry: Entry, lifetime: timedelta | None, author:
     """The erasure begins that long from now, or never. One that has begun is undone."""
     rules.check_lifetime(lifetime)
     await _undo(tx, entry, author)
-    if (lifetime := await tx.stretched(lifetime)) is not None:
+    if lifetime is not None:
         await _schedule(tx, entry, author, Cause.LIFETIME, lifetime)
 
 
@@ -89,7 +89,11 @@ async def _schedule(tx: Tx, entry: Entry, author: Author, cause: Cause, delay: t
     due = await tx.value(SQL.schedule, entry.id, _owner(entry, author), author.account, author.person, cause, delay)
     if due is None or entry.did not in await dids.find(tx, [entry.did]):
         raise Retry("it was erased meanwhile")
-    tx.events.append(Event("erasure.asked", entry.id, detail=f"begins {due:%F %T} UTC", actor=author.person))
+    tx.events.append(
+        Event(
+            "erasure.asked", entry.id, detail=f"begins {tx.grid.timeline.to_wall(due):%F %T} UTC", actor=author.person
+        )
+    )
 
 
 async def begin(tx: Tx, taken: Mapping[int, Case]) -> None:
@@ -109,7 +113,9 @@ async def reconsider(tx: Tx, taken: Mapping[int, Case]) -> list[int]:
     clear = [id_ for id_, case in taken.items() if case.verdict.clear]
     await tx.for_all(SQL.wait, ((id_,) for id_ in taken.keys() - clear))
     for id_, due in await tx.rows(SQL.open_window, clear, tx.grid[ERASURE_WINDOW]) if clear else ():
-        tx.events.append(Event("erasure.due", id_, detail=f"can be undone until {due:%F %T} UTC"))
+        tx.events.append(
+            Event("erasure.due", id_, detail=f"can be undone until {tx.grid.timeline.to_wall(due):%F %T} UTC")
+        )
     return clear
 
 

@@ -2,32 +2,30 @@
 -- Asking again does not restart a window, unless it may take other files: in another owner's name, or by newer rights.
 -- Nor does the window of an order that was withdrawn go on.
 INSERT INTO erasures AS e (did, account, giver, person, cause, stage, due)
-VALUES ($1, $2, $3, $4, $5, 'scheduled', now() + $6)
+VALUES ($1, $2, $3, $4, $5, 'scheduled', catalogue_now() + $6)
 ON CONFLICT (did) DO UPDATE SET account = $2, giver = $3, person = $4, cause = $5, serial = excluded.serial, displaced = NULL,
-    dated = NULL,
     (stage, due) = (
         SELECT CASE WHEN goes_on THEN e.stage ELSE excluded.stage END, CASE WHEN goes_on THEN e.due ELSE excluded.due END
         FROM (SELECT e.stage = 'window' AND e.account = $2 AND NOT EXISTS (
             SELECT FROM rights_given WHERE account IN (e.account, e.giver) AND serial > e.serial)
             AND NOT EXISTS (SELECT FROM withdrawn_orders WHERE did = e.did AND serial = e.serial) AS goes_on) same)
-WHERE e.stage <> 'final' RETURNING now() + $6;
+WHERE e.stage <> 'final' RETURNING catalogue_now() + $6;
 
 -- name: begin
 -- Of the rules that 0.2 ended, only `asked_at` has told when.
-UPDATE erasures e SET asked_at = now(),
+UPDATE erasures e SET asked_at = catalogue_now(),
     ended = (SELECT coalesce(jsonb_agg(jsonb_build_object('ended_at', e.asked_at) || rule ORDER BY n), '[]')
-             FROM jsonb_array_elements(e.ended) WITH ORDINALITY old (rule, n)) || new.ended::jsonb,
-    dated = CASE cause WHEN 'lifetime' THEN due ELSE dated END
+             FROM jsonb_array_elements(e.ended) WITH ORDINALITY old (rule, n)) || new.ended::jsonb
 FROM unnest($1::bigint[], $2::text[]) new (did, ended) WHERE e.did = new.did AND e.did = ANY($1);
 
 -- name: wait
 -- The longer it has waited, the less often it is looked at.
-UPDATE erasures SET stage = 'waiting', due = now() + least(interval '0.5 s' + (now() - asked_at) / 20, '10 min')
+UPDATE erasures SET stage = 'waiting', due = catalogue_now() + least(interval '0.5 s' + (catalogue_now() - asked_at) / 20, '10 min')
 WHERE did = ANY($1::bigint[]);
 
 -- name: open_window
-UPDATE erasures SET stage = 'window', window_from = (SELECT watched_now()), due = (SELECT watched_now()) + $2
-WHERE did = ANY($1::bigint[]) AND stage <> 'window' RETURNING did, now() + $2;
+UPDATE erasures SET stage = 'window', window_from = catalogue_now(), due = catalogue_now() + $2
+WHERE did = ANY($1::bigint[]) AND stage <> 'window' RETURNING did, catalogue_now() + $2;
 
 -- name: note_request
 INSERT INTO erasure_requests VALUES ($1) ON CONFLICT DO NOTHING RETURNING true;
@@ -64,7 +62,7 @@ WHERE r.uuid = ANY($1::uuid[]) AND r.expires_at IS NOT NULL ORDER BY r.expires_a
 
 -- name: of_dids
 SELECT d.id, d.scope || ':' || d.name AS did, d.kind, a.name AS account, e.cause, e.stage, e.ended,
-    CASE e.stage WHEN 'window' THEN window_end(e, $2) + (SELECT unwatched()) ELSE e.due END AS due
+    CASE e.stage WHEN 'window' THEN window_end(e, $2) ELSE e.due END AS due
 FROM erasures e JOIN dids d ON d.id = e.did JOIN accounts a ON a.id = e.account
 WHERE e.did = ANY($1::bigint[]) ORDER BY d.id;
 

@@ -12,7 +12,7 @@ SELECT id FROM dids WHERE keeper = $1 AND id > $2 ORDER BY keeper, id LIMIT $3;
 -- name: held
 SELECT f.id, f.scope || ':' || f.name, billed.store, f.bytes, f.created_at,
     ARRAY(SELECT d.scope || ':' || d.name FROM contents c JOIN names d ON d.id = c.dataset WHERE c.file = f.id),
-    EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= now()))
+    EXISTS (SELECT FROM erasures WHERE did = f.id AND (stage <> 'scheduled' OR due <= catalogue_now()))
 FROM dids f,
     LATERAL (SELECT store FROM replicas WHERE file = f.id AND state = 'available'
              ORDER BY keep_until IS NULL, store LIMIT 1) billed

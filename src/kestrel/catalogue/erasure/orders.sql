@@ -9,7 +9,7 @@ FROM (SELECT did AS key, cause, account, serial, giver, person FROM erasures WHE
     LATERAL (SELECT ARRAY(SELECT kind FROM rights_given WHERE account = e.giver AND serial > e.serial) AS since) later;
 
 -- name: has_begun
-SELECT stage <> 'scheduled' OR due <= now() FROM erasures WHERE did = $1;
+SELECT stage <> 'scheduled' OR due <= catalogue_now() FROM erasures WHERE did = $1;
 
 -- name: erasing_rules
 SELECT id, did, uuid FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND erases ORDER BY id;
@@ -17,11 +17,11 @@ SELECT id, did, uuid FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended AND 
 -- name: begun_above
 -- The erasures of each file and of the collections above it, unless their time has not come.
 SELECT asked.file, e.did, e.stage::text, e.ended,
-    CASE e.stage WHEN 'window' THEN e.due + (SELECT unwatched()) ELSE e.due END AS due
+    e.due
 FROM unnest($1::bigint[]) asked (file),
     LATERAL (SELECT DISTINCT ancestor FROM above(asked.file || ARRAY(SELECT dataset FROM contents c WHERE c.file = asked.file))) up,
     LATERAL (SELECT * FROM erasures WHERE did = up.ancestor OFFSET 0) e
-WHERE e.stage <> 'scheduled' OR e.due <= now();
+WHERE e.stage <> 'scheduled' OR e.due <= catalogue_now();
 
 -- name: any_with_sources
 SELECT true FROM erasures WHERE ended @? '$[*].terms.source_expression ? (@ != null)' ORDER BY did LIMIT 1;

@@ -11,6 +11,7 @@ from kestrel.catalogue.grid import settings
 from kestrel.decisions.store_kinds import longest_overrun
 from kestrel.model.events import Event
 from kestrel.model.settings import DELETION_PAUSED, RESUME_AFTER
+from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
 
@@ -19,7 +20,7 @@ class Deletion(msgspec.Struct):
     """Whether it is paused, and what is due."""
 
     paused: bool
-    resume_after: datetime | None  # Set while delete tokens from before a restore may be alive.
+    resume_after: WallTime | None  # Set while delete tokens from before a restore may be alive.
     expired_rules: int
     erasures: int
     replicas: int

@@ -18,7 +18,7 @@ class Record(NamedTuple):
     order: Order
     person: str | None
     held_at: int | None = None
-    window_from: datetime | None = None  # On the watched clock, if its window is open already.
+    window_from: datetime | None = None  # If its window is open already.
 
 
 async def unless_begun(tx: Tx, records: Iterable[Record]) -> dict[int, datetime]:

@@ -11,7 +11,7 @@ from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESTORED_
 
 async def begin_import(tx: Tx) -> None:
     """It sets no wait for old delete tokens, since no file could be registered during that."""
-    now = await tx.now()
+    now = await tx.wall()
     await settings.change(tx, {DELETION_PAUSED.key: "true", RESTORED_AT.key: now.isoformat()})
 
 
@@ -31,13 +31,13 @@ async def pause_deletion(tx: Tx, old_token_life: timedelta = timedelta()) -> Non
     anew, and no lifetime comes back from behind another order.
     """
     await restored_uploads.note_all(tx)
-    await tx.execute("UPDATE clock SET restarted = watched_now()")
+    await tx.execute("UPDATE clock SET restarted = catalogue_now()")
     await tx.execute("UPDATE erasures SET displaced = NULL WHERE displaced IS NOT NULL")
     await _pause_for(tx, max(old_token_life, await settings.token_life(tx)) + longest_overrun(tx.grid.stores.values()))
 
 
 async def _pause_for(tx: Tx, least: timedelta) -> None:
-    now = await tx.now()
+    now = await tx.wall()
     safe = now + least
     safe = max(safe, tx.grid[RESUME_AFTER] or safe)
     await settings.change(

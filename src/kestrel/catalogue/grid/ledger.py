@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from kestrel.catalogue.db.database import LONG_DEADLINE
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.model.timeline import WallTime
 
 ALL = "SELECT replaced, at, since, compared, covered, trusted FROM restores ORDER BY at, replaced"
 HANDED_ON = "SELECT replaced, at, compared FROM restores"  # An earlier release has these columns too.
@@ -19,7 +20,7 @@ MISSING = " (missing)"  # Ends the name of a catalogue that went on after the ba
 
 class Restore(NamedTuple):
     replaced: str
-    at: datetime
+    at: WallTime
     since: datetime
     compared: bool = False
     covered: bool = False
@@ -30,7 +31,7 @@ class Earlier(NamedTuple):
     """A catalogue from before the one that is being replaced."""
 
     name: str
-    at: datetime
+    at: WallTime
     covered: bool
 
 
@@ -58,7 +59,7 @@ async def begin(tx: Tx, replaced: str, earlier: Iterable[Earlier], *, trusted: b
     since, earlier = await horizon(tx), list(earlier)
     # This one comes last, whatever another cluster's clock said.
     moments = [one.at + timedelta(microseconds=1) for one in (*earlier, *await handed_on(tx))]
-    every = [*earlier, Earlier(replaced, max([await tx.now(), *moments]), False)]
+    every = [*earlier, Earlier(replaced, max([await tx.wall(), *moments]), False)]
     await tx.for_all(ADD, [Restore(name, at, since, False, covered, trusted) for name, at, covered in every])
 
 

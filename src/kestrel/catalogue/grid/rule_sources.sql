@@ -15,12 +15,12 @@ ORDER BY md5(source_expression), id LIMIT $2;
 -- name: of_subscriptions
 SELECT s.id, a.name, s.name, n - 1, rule, rule ->> 'source_replica_expression'
 FROM subscriptions s JOIN accounts a ON a.id = s.account, jsonb_array_elements(s.rules) WITH ORDINALITY each (rule, n)
-WHERE rule ->> 'source_replica_expression' <> '' AND coalesce(s.expires_at > now(), true) ORDER BY s.id, n;
+WHERE rule ->> 'source_replica_expression' <> '' AND coalesce(s.expires_at > catalogue_now(), true) ORDER BY s.id, n;
 
 -- name: set_of_subscription
 UPDATE subscriptions SET rules = jsonb_set(rules, ARRAY[$2::int::text, 'source_replica_expression'], to_jsonb($4::text)),
     former_digests = former_digests || jsonb_build_object($6::text, coalesce(former_digests -> $5::text, $5::text::jsonb)),
-    updated_at = now()
+    updated_at = catalogue_now()
 WHERE id = $1 AND rules -> $2::int ->> 'source_replica_expression' = $3;
 
 -- name: of_erasures

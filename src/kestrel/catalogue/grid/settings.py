@@ -13,9 +13,9 @@ from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED, RESUME_AF
 from kestrel.model.units import format_duration
 
 NOTE_TOKEN_LIFE = """
-    WITH over AS (DELETE FROM former_token_lives WHERE until < now())
-    INSERT INTO former_token_lives SELECT $1, now() + $2 WHERE EXISTS (SELECT FROM dids)"""
-FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > now()"
+    WITH over AS (DELETE FROM former_token_lives WHERE until < catalogue_now())
+    INSERT INTO former_token_lives SELECT $1, catalogue_now() + $2 WHERE EXISTS (SELECT FROM dids)"""
+FORMER_TOKEN_LIFE = "SELECT max(life) FROM former_token_lives WHERE until > catalogue_now()"
 
 
 async def change(tx: Tx, values: Mapping[str, str]) -> None:
@@ -52,4 +52,4 @@ async def token_life(tx: Tx) -> timedelta:
 async def old_tokens_left(tx: Tx) -> timedelta:
     """For how long a DELETE from before the last restore, which this catalogue never heard of, may still land."""
     safe = tx.grid[RESUME_AFTER]
-    return max(timedelta(), safe - await tx.now()) if safe else timedelta()
+    return max(timedelta(), safe - await tx.wall()) if safe else timedelta()

@@ -7,9 +7,9 @@ from kestrel.model.events import Event
 from kestrel.model.settings import API_URL_LIFE, UPLOAD_WINDOW
 
 _OUR_TOKENS = timedelta(days=1)  # Longer than any token that the daemons sign for themselves.
-_ADD = "INSERT INTO signing_keys VALUES ($1, $2, now() + $3::interval)"
+_ADD = "INSERT INTO signing_keys VALUES ($1, $2, wall_now() + $3::interval)"
 _RETIRE = """DELETE FROM signing_keys WHERE signs_from <
-    (SELECT max(signs_from) FROM signing_keys WHERE signs_from <= now() - $1::interval) RETURNING id"""
+    (SELECT max(signs_from) FROM signing_keys WHERE signs_from <= wall_now() - $1::interval) RETURNING id"""
 _WITHDRAW = "DELETE FROM signing_keys WHERE id <> $1 RETURNING id"
 
 

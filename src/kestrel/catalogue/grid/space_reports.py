@@ -38,7 +38,7 @@ async def note(tx: Tx, readings: Iterable[Reading], ours: Mapping[int, int]) -> 
         stamp = store.report_stamp
         if free and (at is None or (free.at > at and (free.stamp is None or free.stamp != stamp))):
             capacity, at, stamp = max(1, free.bytes + ours.get(store.id, 0)), free.at, free.stamp
-        if free and free.stamp and free.stamp > now.timestamp() + TOLERABLY_AHEAD:
+        if free and free.stamp and free.stamp > tx.grid.timeline.to_wall(now).timestamp() + TOLERABLY_AHEAD:
             problem = "Its space report is dated in the future. The timestamp must be in seconds since 1970, in UTC."
         if at and now - at > BELIEVED_FOR:
             capacity, problem = None, problem or "Its space report is more than a day old."

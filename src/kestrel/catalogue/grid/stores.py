@@ -56,7 +56,7 @@ async def change_attributes(tx: Tx, name: str, values: Mapping[str, str | None])
 async def schedule_downtime(tx: Tx, name: str, start: datetime | None, end: datetime | None) -> Downtime:
     """With no start, it begins now."""
     tx.grid.store_named(name)
-    store, now = (await hold(tx))[name], clock.now()
+    store, now = (await hold(tx))[name], await tx.wall()
     new = Downtime((start or now).astimezone(UTC), end and end.astimezone(UTC))
     if new.over(max(new.start, now)):
         raise InvalidObject("A downtime must end in the future, and after it starts. Nothing was changed.")

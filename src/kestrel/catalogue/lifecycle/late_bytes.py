@@ -1,7 +1,6 @@
 """Bytes that have landed at a loose path."""
 
 from collections.abc import Collection
-from datetime import datetime
 
 from kestrel.catalogue.copies import files, paths
 from kestrel.catalogue.db.transaction import Tx
@@ -9,9 +8,10 @@ from kestrel.decisions import transitions
 from kestrel.model.files import File, Replica, ReplicaState
 from kestrel.model.names import incarnation_of
 from kestrel.model.settings import DELETE_TOKEN_LIFE, DELETION_PAUSED
+from kestrel.model.timeline import WallTime
 
 
-async def hand_over(tx: Tx, store: int, found: Collection[str]) -> tuple[list[str], datetime]:
+async def hand_over(tx: Tx, store: int, found: Collection[str]) -> tuple[list[str], WallTime]:
     """Lists each as a replica that is being deleted, which needs a witness. An earlier DELETE may yet land there too.
 
     Returns those that belong to no file, and until when the caller may delete them.
@@ -26,7 +26,7 @@ async def hand_over(tx: Tx, store: int, found: Collection[str]) -> tuple[list[st
             if standing is not paths.Standing.IN_USE and not _list(held.get(id_), store, path, incarnation):
                 fileless.append(path)
     allowed = fileless and not tx.grid[DELETION_PAUSED] and tx.grid.stores[store].open_for_deletion(now)
-    return fileless if allowed else [], now + tx.grid[DELETE_TOKEN_LIFE]
+    return fileless if allowed else [], tx.grid.timeline.to_wall(now) + tx.grid[DELETE_TOKEN_LIFE]
 
 
 def _list(file: File | None, store: int, path: str, incarnation: int) -> bool:

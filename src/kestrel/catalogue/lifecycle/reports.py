@@ -27,6 +27,7 @@ from kestrel.model.files import DidKind, File, Replica, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.settings import READ_DIRECTLY, REPORTED_BYTES
 from kestrel.model.tasks import Job
+from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
 
@@ -130,16 +131,17 @@ async def declare_bad(tx: Tx, reports: list[Report]) -> list[KestrelError | None
     return _refusals(outcomes)
 
 
-async def hide(tx: Tx, reports: list[Report], until: datetime) -> list[KestrelError | None]:
+async def hide(tx: Tx, reports: list[Report], until: WallTime) -> list[KestrelError | None]:
     """Leaves the replicas out of look-ups until then. No data moves and rules stay OK, so it is not for owners."""
     if not all(report.author.admin for report in reports):
         raise AccessDenied("Only an administrator may hide a replica. If it is wrong, report it or declare it bad.")
-    if until > await tx.now() + LONGEST_HIDING:
+    if until > await tx.wall() + LONGEST_HIDING:
         raise InvalidObject(f"A replica can be hidden for {LONGEST_HIDING.days} days at most. Or declare it bad.")
     outcomes = await _look(tx, reports, owners_only=True)
     located = [outcome for outcome in outcomes if isinstance(outcome, tuple)]
     await tx.execute(SQL.forget_outages)
-    await tx.execute(SQL.hide, [file.id for file, _ in located], [one.incarnation for _, one in located], until)
+    end = tx.grid.timeline.from_wall(until)
+    await tx.execute(SQL.hide, [file.id for file, _ in located], [one.incarnation for _, one in located], end)
     detail = f"until {until:%Y-%m-%d %H:%M:%S %Z}: {reports[0].reason}" if reports else None
     tx.events += [Event("replica.hidden", file.id, store=replica.store, detail=detail) for file, replica in located]
     return _refusals(outcomes)

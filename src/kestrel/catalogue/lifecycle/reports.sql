@@ -1,6 +1,6 @@
 -- name: suspect
 INSERT INTO suspicions AS s (file, store) SELECT DISTINCT * FROM unnest($1::bigint[], $2::int[]) ORDER BY 1, 2
-ON CONFLICT (file, store) DO UPDATE SET reports = s.reports + 1, last_at = now() RETURNING file, store, reports;
+ON CONFLICT (file, store) DO UPDATE SET reports = s.reports + 1, last_at = catalogue_now() RETURNING file, store, reports;
 
 -- name: hold_allowances
 INSERT INTO reporters AS r (account) SELECT unnest($1::int[]) ORDER BY 1
@@ -13,7 +13,7 @@ WHERE r.account = new.account;
 
 -- name: forget_suspicions
 DELETE FROM suspicions WHERE (file, store) IN (
-    SELECT file, store FROM suspicions WHERE last_at < now() - $1::interval ORDER BY last_at LIMIT $2
+    SELECT file, store FROM suspicions WHERE last_at < catalogue_now() - $1::interval ORDER BY last_at LIMIT $2
     FOR UPDATE SKIP LOCKED);
 
 -- name: suspicions
@@ -25,4 +25,4 @@ INSERT INTO outages SELECT DISTINCT *, $3::timestamptz FROM unnest($1::bigint[],
 ON CONFLICT (file, incarnation) DO UPDATE SET until = excluded.until;
 
 -- name: forget_outages
-DELETE FROM outages WHERE until < now();
+DELETE FROM outages WHERE until < catalogue_now();

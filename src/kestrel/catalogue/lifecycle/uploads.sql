@@ -8,7 +8,7 @@ SELECT coalesce(id, nextval('dids_id_seq')), scope, name, bytes, adler32, owner,
 FROM unnest($1::bigint[], $2::text[], $3::text[], $4::bigint[], $5::bigint[], $6::int[], $7::bytea[], $8::uuid[])
     new (id, scope, name, bytes, adler32, owner, md5, guid)
 ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING
-RETURNING id, scope, name, bytes, adler32, owner, statement_timestamp() AS seen_at;
+RETURNING id, scope, name, bytes, adler32, owner, (SELECT catalogue_clock()) AS seen_at;
 
 -- name: upgraded
 SELECT store FROM upgraded_uploads WHERE file = $1 AND incarnation::text = $2::numeric::text;

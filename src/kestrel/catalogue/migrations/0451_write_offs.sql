@@ -6,7 +6,7 @@ CREATE TABLE write_offs (
     file     bigint PRIMARY KEY,
     bytes    bigint NOT NULL,
     adler32  bigint NOT NULL,
-    at       timestamptz NOT NULL DEFAULT now(),
+    at       timestamptz NOT NULL DEFAULT catalogue_now(),
     wanted   boolean NOT NULL DEFAULT false,  -- It has a dataset or a lock again, and so counts as lost.
     datasets bytea NOT NULL  -- Those that it goes back into, packed as in `file_states`.
 );

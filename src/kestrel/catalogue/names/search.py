@@ -21,6 +21,7 @@ from kestrel.model.errors import InvalidObject, RequestTooLarge
 from kestrel.model.metadata import MOST_CONDITIONS, Condition
 from kestrel.model.names import parse_adler32
 from kestrel.model.units import parse_flag
+from kestrel.net.clock import clock
 
 PAGE = 2000
 PATIENCE = 20  # Seconds for one page.
@@ -50,7 +51,7 @@ def _number(text: str) -> Decimal:
 
 def _moment(text: str) -> datetime:
     moment = datetime.fromisoformat(text) if text[:1].isdigit() else parsedate_to_datetime(text)
-    return moment if moment.tzinfo else moment.replace(tzinfo=UTC)
+    return clock.timeline.from_wall(moment if moment.tzinfo else moment.replace(tzinfo=UTC))
 
 
 _COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {

@@ -2,9 +2,9 @@
 SELECT version FROM access_version;
 
 -- name: callers
-SELECT t.digest, extract(epoch FROM t.expires_at - now())::float8, a.id, a.name, a.admin, coalesce(i.name, a.name)
+SELECT t.digest, extract(epoch FROM t.expires_at - wall_now())::float8, a.id, a.name, a.admin, coalesce(i.name, a.name)
 FROM tokens t JOIN accounts a ON a.id = t.account LEFT JOIN identities i ON i.id = t.identity
-WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > now() AND a.status = 'active';
+WHERE t.digest = ANY($1::bytea[]) AND t.expires_at > wall_now() AND a.status = 'active';
 
 -- name: login
 SELECT i.id, i.password_hash, greatest(m.revoked_at, (SELECT max(at) FROM revoked_people WHERE identity IN (i.name, ''))),
@@ -25,14 +25,14 @@ LOCK access_version IN SHARE MODE;
 UPDATE access_version SET version = gen_random_uuid();
 
 -- name: issue
-INSERT INTO tokens (digest, account, identity, expires_at) SELECT $1, m.account, m.identity, now() + $5
+INSERT INTO tokens (digest, account, identity, expires_at) SELECT $1, m.account, m.identity, wall_now() + $5
 FROM usable_memberships m JOIN identities i ON i.id = m.identity
 WHERE m.identity = $2 AND m.account = $3 AND i.password_hash = $4 RETURNING expires_at;
 
 -- name: derive
 INSERT INTO tokens (digest, parent, account, identity, expires_at, minter, minter_account, admins)
 SELECT $1, digest, account, identity, expires_at, minter, minter_account, admins
-FROM tokens WHERE digest = $2 AND expires_at > now() RETURNING expires_at;
+FROM tokens WHERE digest = $2 AND expires_at > wall_now() RETURNING expires_at;
 
 -- name: minter_of_token
 SELECT coalesce(t.identity, t.minter), CASE WHEN t.identity IS NULL THEN t.minter_account ELSE t.account END,
@@ -46,27 +46,27 @@ WHERE i.name = $1 AND a.id = $2 AND a.admin;
 
 -- name: mint
 INSERT INTO tokens (digest, account, expires_at, minter, minter_account, admins)
-SELECT digest, account, now() + $3, $4, $5, $6 FROM unnest($1::bytea[], $2::int[]) t (digest, account)
+SELECT digest, account, wall_now() + $3, $4, $5, $6 FROM unnest($1::bytea[], $2::int[]) t (digest, account)
 RETURNING expires_at;
 
 -- name: forget_expired
 -- A call in progress may outlast its token, for as long as the row shows that it was not revoked.
 DELETE FROM tokens WHERE digest = ANY(ARRAY(
-    SELECT digest FROM tokens WHERE expires_at < now() - interval '1 day' ORDER BY expires_at LIMIT 100 FOR UPDATE SKIP LOCKED));
+    SELECT digest FROM tokens WHERE expires_at < wall_now() - interval '1 day' ORDER BY expires_at LIMIT 100 FOR UPDATE SKIP LOCKED));
 
 -- name: revoke
 DELETE FROM tokens WHERE digest = $1;
 
 -- name: revoke_all
 WITH bearers AS (
-    INSERT INTO revoked_people VALUES ('', clock_timestamp()) ON CONFLICT (identity) DO UPDATE SET at = excluded.at)
+    INSERT INTO revoked_people VALUES ('', wall_clock()) ON CONFLICT (identity) DO UPDATE SET at = excluded.at)
 DELETE FROM tokens;
 
 -- name: revoke_people
 SELECT revoke_people($1::int[]);
 
 -- name: revoke_account
-WITH bearers AS (UPDATE memberships SET revoked_at = clock_timestamp() WHERE account = $1)
+WITH bearers AS (UPDATE memberships SET revoked_at = wall_clock() WHERE account = $1)
 DELETE FROM tokens WHERE account = $1 OR (admins IS NOT NULL AND $1 = ANY(admins));
 
 -- name: revoke_lapsed

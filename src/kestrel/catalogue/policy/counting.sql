@@ -1,7 +1,7 @@
 -- name: allow_time
 -- Until the transaction is $1 seconds old. Half a second is allowed even then, which is enough for a small count.
 SELECT set_config('statement_timeout',
-    (1000 * greatest(0.5, $1::float8 - extract(epoch FROM clock_timestamp() - now())))::int::text, true);
+    (1000 * greatest(0.5, $1::float8 - extract(epoch FROM wall_clock() - wall_now())))::int::text, true);
 
 -- name: being_locked
 SELECT DISTINCT (SELECT did FROM rules WHERE id = rule) FROM reservations WHERE account = $1 AND bytes > 0;

@@ -1,5 +1,5 @@
 -- name: waiting
-SELECT rule, store, sum(bytes)::bigint, min(since) < now() - $2::interval, bool_or(strpos(error, $3) > 0) FROM tasks
+SELECT rule, store, sum(bytes)::bigint, min(since) < catalogue_now() - $2::interval, bool_or(strpos(error, $3) > 0) FROM tasks
 WHERE attempts > 0 AND rule IS NOT NULL AND job::text = 'copy' AND blamed = store AND blamed = ANY($1::int[]) GROUP BY 1, 2;
 
 -- name: failing
@@ -10,7 +10,7 @@ GROUP BY 1, 2;
 
 -- name: has_waited
 SELECT EXISTS (SELECT FROM tasks WHERE rule = $1 AND attempts > 0 AND blamed = store AND store = ANY($2::int[])
-               AND since < now() - $3::interval);
+               AND since < catalogue_now() - $3::interval);
 
 -- name: live
 -- A rule whose locks are being moved may have left the store already.

@@ -8,7 +8,7 @@ FROM tasks WHERE rule = $1 GROUP BY 1, 2, 3, 4, 5, 6;
 
 -- name: buffered
 -- As `queued` gives them.
-SELECT store, '{}'::int[], store, true, true, false, files, bytes, coalesce(failing_since, sick_writing_since, now()), now(),
+SELECT store, '{}'::int[], store, true, true, false, files, bytes, coalesce(failing_since, sick_writing_since, catalogue_now()), catalogue_now(),
     CASE WHEN failing_since IS NULL THEN 0 ELSE 2 END, s.name || ' ' || $3::text
 FROM buffered b JOIN stores s ON s.id = b.store WHERE rule = $1 AND (store = ANY($2::int[]) OR failing_since IS NOT NULL);
 
@@ -21,8 +21,8 @@ FROM backlog own WHERE rule = $1;
 
 -- name: rates
 -- The work that each store has taken in a second, over the last minute.
-SELECT destination, sum(files + bytes / $2::float8) / greatest(extract(epoch FROM now() - min(bucket)), 1)
-FROM link_totals WHERE bucket > now() - interval '1 minute' AND destination = ANY($1::int[]) AND files > 0 GROUP BY 1;
+SELECT destination, sum(files + bytes / $2::float8) / greatest(extract(epoch FROM catalogue_now() - min(bucket)), 1)
+FROM link_totals WHERE bucket > catalogue_now() - interval '1 minute' AND destination = ANY($1::int[]) AND files > 0 GROUP BY 1;
 
 -- name: stuck
 (SELECT id FROM tasks WHERE rule = $1 AND attempts > 0 LIMIT $4)

@@ -20,7 +20,7 @@ FROM unnest($1::bigint[], $2::uuid[], $3::text[], $4::boolean[]) new (file, rule
 ON CONFLICT (file, rule) DO UPDATE SET stores = excluded.stores;
 
 -- name: take_due
-SELECT rule FROM former_rules WHERE due <= now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED;
+SELECT rule FROM former_rules WHERE due <= catalogue_now() ORDER BY due LIMIT $1 FOR UPDATE SKIP LOCKED;
 
 -- name: keep_wanted
 -- Its erasure can still be undone, or it is back and not yet met, or its locks are still being released.

@@ -26,7 +26,6 @@ from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
 from kestrel.model.sentences import Sentence
 from kestrel.model.subscriptions import Subscription
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -68,16 +67,16 @@ def _matcher_of(wanted: Mapping[str, object]) -> Matcher:
 async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
     if not (offered := await share.take(tx, SQL.take_offered, MATCHED_AT_ONCE)):
         return False
-    since, reached = {row["id"]: row["since"] for row in offered}, clock.surely_reached()
+    since = {row["id"]: row["since"] for row in offered}
     anew = {row["did"] for row in offered if row["anew"]}
     only_for = {row["id"]: set(row["only_for"]) for row in offered if row["only_for"]}
     named = list(set[int]().union(*only_for.values()))
-    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), reached, named)}
+    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), named)}
 
     def was_live(id_: int, then: datetime) -> bool:
         end = live[id_]["expires_at"]
         active = live[id_]["active"] or ((until := live[id_]["active_until"]) and then <= until)
-        return bool(active) and (not end or min(then, reached) <= end)
+        return bool(active) and (not end or then <= end)
 
     def is_for(id_: int, did: int, offer: int | None) -> bool:
         if offer in only_for:
@@ -206,7 +205,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
         return False
     live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
     standing = await _still_taken(tx, live, {(row[0], row[1]): row[-1] for row in due})
-    due, now = [row[:-1] for row in due if row[:2] in standing], clock.caught_up(await tx.now())
+    due, now = [row[:-1] for row in due if row[:2] in standing], await tx.now()
 
     @cache
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:

@@ -1,10 +1,10 @@
 -- name: has_work
-SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <= now())
+SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <= catalogue_now())
     OR EXISTS (SELECT FROM live_subscriptions WHERE next_did IS NOT NULL);
 
 -- name: filters
 SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at, passed_over
-FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= least($1, $2), true) OR id = ANY($3::bigint[])
+FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= $1, true) OR id = ANY($2::bigint[])
 ORDER BY id;
 
 -- name: live
@@ -26,17 +26,17 @@ SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(
 FROM unmatched WHERE id = ANY($1::bigint[]) AND metadata IS NOT NULL;
 
 -- name: begin_anew
-UPDATE matches SET due = now(), turn = now() + make_interval(secs => new.behind), made = '{}', stated = '{}'
+UPDATE matches SET due = catalogue_now(), turn = catalogue_now() + make_interval(secs => new.behind), made = '{}', stated = '{}'
 FROM unnest($1::bigint[], $2::bigint[], $3::float8[]) new (subscription, did, behind)
 WHERE (matches.subscription, matches.did) = (new.subscription, new.did);
 
 -- name: match
 -- One that waits keeps its place, and remembers the latest 20 ways in which it was taken.
 INSERT INTO matches AS m (subscription, did, turn, filter_version, taken_as)
-SELECT subscription, did, now() + make_interval(secs => behind), filter_version, ARRAY(SELECT jsonb_array_elements(taken_as::jsonb))
+SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version, ARRAY(SELECT jsonb_array_elements(taken_as::jsonb))
 FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[], $5::text[]) new (subscription, did, behind, filter_version, taken_as)
 ON CONFLICT (subscription, did) DO UPDATE
-SET due = coalesce(m.due, now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
+SET due = coalesce(m.due, catalogue_now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
     filter_version = excluded.filter_version, taken_as = ARRAY(
         SELECT one FROM unnest(excluded.taken_as || m.taken_as) WITH ORDINALITY known (one, n) GROUP BY one ORDER BY min(n) LIMIT 20)
 WHERE m.dropped OR m.due IS NOT NULL AND NOT (m.filter_version = excluded.filter_version AND m.taken_as @> excluded.taken_as);
@@ -46,7 +46,7 @@ SELECT taken_as FROM matches WHERE (subscription, did) = ($1, $2);
 
 -- name: reopen
 -- Version 0.2 forgot what a finished match had made. The history has those that were removed or changed since.
-UPDATE matches m SET due = coalesce(due, now()), turn = now() + make_interval(secs => $4),
+UPDATE matches m SET due = coalesce(due, catalogue_now()), turn = catalogue_now() + make_interval(secs => $4),
     stated = CASE WHEN due IS NOT NULL OR dropped OR made <> '{}' THEN stated ELSE ARRAY(
         SELECT substring(detail FROM '^(.*) for ') FROM events_of(m.did) e
         WHERE kind = 'rule.added' AND actor = 'subscription ' || (SELECT name FROM subscriptions WHERE id = $1)
@@ -70,7 +70,7 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
 SELECT m.did, m.subscription, d.scope, d.name, m.stated, m.made, m.filter_version
-FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= now() AND in_share(ARRAY[did, subscription], $2, $3)
+FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= catalogue_now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;
 
@@ -78,8 +78,8 @@ JOIN dids d ON d.id = m.did;
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
     taken_as = CASE WHEN new.error IS NULL THEN '{}' ELSE taken_as END,
     stated = CASE WHEN new.error IS NULL AND NOT new.dropped THEN '{}' ELSE stated END,
-    due = CASE WHEN new.error IS NOT NULL THEN now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
-    turn = now() + make_interval(secs => 2 ^ least(attempts, 9))
+    due = CASE WHEN new.error IS NOT NULL THEN catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
+    turn = catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)
 WHERE (m.subscription, m.did) = (new.subscription, new.did);
 

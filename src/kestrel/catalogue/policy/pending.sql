@@ -5,7 +5,7 @@ INSERT INTO pending (did, rule, releasing, size, bulk, account, turn)
 SELECT did, rule, releasing, size, bulk, account, next_turn(account, bulk) - length_of_turn(size)
     + sum(length_of_turn(size)) OVER (PARTITION BY account, bulk ORDER BY n)
 FROM (
-    SELECT *, size > small OR next_turn(account, false) - length_of_turn(size) - now()
+    SELECT *, size > small OR next_turn(account, false) - length_of_turn(size) - catalogue_now()
         + sum(length_of_turn(size)) OVER (PARTITION BY account, size > small ORDER BY n) > interval '1 s' AS bulk
     FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::int[]) WITH ORDINALITY walk (did, rule, releasing, small, n),
         LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = did) content,
@@ -46,12 +46,12 @@ DELETE FROM pending p WHERE id = $1 RETURNING *, (SELECT kind FROM dids WHERE id
 
 -- name: put_back
 INSERT INTO pending (did, rule, releasing, files, size, bulk, turn)
-SELECT did, rule, releasing, files::bigint[], size, bulk, now() + make_interval(secs => wait)
+SELECT did, rule, releasing, files::bigint[], size, bulk, catalogue_now() + make_interval(secs => wait)
 FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::text[], $5::bigint[], $6::boolean[], $7::float8[])
     new (did, rule, releasing, files, size, bulk, wait);
 
 -- name: arrears
-SELECT coalesce(sum(size), 0) FROM pending WHERE NOT bulk AND turn < now() - interval '1 s'
+SELECT coalesce(sum(size), 0) FROM pending WHERE NOT bulk AND turn < catalogue_now() - interval '1 s'
     AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation');
 
 -- name: members
@@ -65,7 +65,7 @@ ORDER BY n;
 INSERT INTO pending (did, rule, releasing, size, bulk, account, turn)
 SELECT child, $2, $3, size, whole > $4, CASE WHEN whole <= $4 THEN $6::int END,
     CASE WHEN whole <= $4 THEN next_turn($6, false) + length_of_turn(total - size - 1)
-         ELSE now() + make_interval(secs => $5::float8 * total) END
+         ELSE catalogue_now() + make_interval(secs => $5::float8 * total) END
 FROM (SELECT child, size, sum(size + 1) OVER (ORDER BY child) AS total, sum(size + 1) OVER () AS whole
       FROM beneath($1) b (child),
           LATERAL (SELECT coalesce(sum(files), 1) AS size FROM counters WHERE kind = 'content' AND subject = child) c
@@ -83,9 +83,9 @@ members AS (
             SELECT FROM pending WHERE did = child AND rule IS NOT DISTINCT FROM $2::bigint AND releasing = $3 AND after_child = 0 OFFSET 0)
         ELSE (SELECT true FROM contents WHERE dataset = child ORDER BY dataset, file LIMIT 1) END)
 INSERT INTO pending (did, rule, releasing, size, bulk, after_child, turn)
-SELECT child, $2, $3, size, true, 0, now() + make_interval(secs => $7::float8 * sum(size + 1) OVER (ORDER BY child)) FROM members
+SELECT child, $2, $3, size, true, 0, catalogue_now() + make_interval(secs => $7::float8 * sum(size + 1) OVER (ORDER BY child)) FROM members
 UNION ALL
-SELECT $1, $2, $3, $6, true, max(child), now() + make_interval(secs => $7 * (SELECT coalesce(sum(size + 1), 0) FROM members) / 2)
+SELECT $1, $2, $3, $6, true, max(child), catalogue_now() + make_interval(secs => $7 * (SELECT coalesce(sum(size + 1), 0) FROM members) / 2)
 FROM page HAVING count(*) = $5;
 
 -- name: split
@@ -100,7 +100,7 @@ INSERT INTO pending (did, rule, releasing, first_file, last_file, size, bulk, tu
 SELECT $1, $2, $3, file, coalesce(lead(file) OVER (ORDER BY part) - 1, $5),
     CASE WHEN part * $6 = $7 THEN $7 ELSE size END, true,
     -- The rest is cut halfway through, so that the evaluators never run dry.
-    greatest(now(), $9::timestamptz) + make_interval(secs => $8::float8 * CASE WHEN part * $6 = $7 THEN $7 / 2 ELSE part * $6 END)
+    greatest(catalogue_now(), $9::timestamptz) + make_interval(secs => $8::float8 * CASE WHEN part * $6 = $7 THEN $7 / 2 ELSE part * $6 END)
 FROM starts;
 
 -- name: could_lock

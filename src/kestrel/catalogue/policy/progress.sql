@@ -43,7 +43,7 @@ DELETE FROM stirred WHERE id = ANY($1::bigint[]);
 WITH moved AS (DELETE FROM surveys WHERE rule = ANY(ARRAY(
     SELECT id FROM unnest($1::bigint[], $2::text[]) new (id, state) WHERE state = 'OK')))
 UPDATE rules r SET announced = state, shortfall = CASE WHEN short THEN coalesce(shortfall, reason) ELSE nullif(shortfall, seen) END,
-    stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, now()) ELSE stuck_since END
+    stuck_since = CASE state WHEN 'OK' THEN NULL WHEN 'STUCK' THEN coalesce(stuck_since, catalogue_now()) ELSE stuck_since END
 FROM unnest($1::bigint[], $2::text[], $3::boolean[], $4::text[], $5::text[]) new (id, state, short, reason, seen)
 WHERE r.id = new.id AND r.ended IS NOT TRUE;
 

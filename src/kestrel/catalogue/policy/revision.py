@@ -31,7 +31,6 @@ from kestrel.model.errors import (
 from kestrel.model.events import Event
 from kestrel.model.files import DidKind
 from kestrel.model.rules import OPTIONS, Clause, Grouping, Rule, RuleState, Terms
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -116,7 +115,7 @@ async def _set_terms(
 
 async def end_clauses(tx: Tx, share: Share = WHOLE) -> bool:
     """Takes from one rule the clauses whose lifetimes are over. Their copies go once the other clauses are met."""
-    if not (due := await share.take(tx, SQL.take_with_clause_due, clock.surely_reached())):
+    if not (due := await share.take(tx, SQL.take_with_clause_due)):
         return False
     rule = rules.from_row(row := due[0])
     pairs = zip(rule.terms.clauses, row["clause_ends"], strict=True)

@@ -8,23 +8,23 @@ SELECT uuid FROM rules WHERE NOT ended AND id <> $1
 
 -- name: set_terms
 UPDATE rules SET account = $2, clauses = $3::text::jsonb, grouping = $4, weight = $5, source_expression = $6,
-    activity = $7, priority = $8, locked = $9, purge = $10, comment = $11, updated_at = now(),
+    activity = $7, priority = $8, locked = $9, purge = $10, comment = $11, updated_at = catalogue_now(),
     erases = erases AND account = $2,
     clause_ends = CASE WHEN cardinality(clause_ends) = jsonb_array_length($3::text::jsonb) THEN clause_ends END,
     by_upload = by_upload AND (clauses = $3::text::jsonb OR NOT $12), redirected = (redirected AND clauses = $3::text::jsonb) OR $13
 WHERE id = $1;
 
 -- name: take_with_clause_due
-SELECT *, least(now(), $1) AS now FROM rules
-WHERE earliest(clause_ends) <= least(now(), $1) AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
-    AND in_share(ARRAY[id], $2, $3)
+SELECT *, catalogue_now() AS now FROM rules
+WHERE earliest(clause_ends) <= catalogue_now() AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
+    AND in_share(ARRAY[id], $1, $2)
 ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: keep_clause_ends
 UPDATE rules SET clause_ends = CASE WHEN earliest($2) IS NOT NULL THEN $2::timestamptz[] END WHERE id = $1;
 
 -- name: set_stores
-UPDATE rules SET stores = $2, avoid = $3, shortfall = $4, updated_at = now() WHERE id = $1;
+UPDATE rules SET stores = $2, avoid = $3, shortfall = $4, updated_at = catalogue_now() WHERE id = $1;
 
 -- name: kind
 SELECT kind FROM dids WHERE id = $1;

@@ -40,7 +40,6 @@ from kestrel.model.files import LIVE, DidKind, File, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import OPTIONS, CameBack, Clause, ClauseLifetimes, Grouping, Rule, RuleRequest, Terms
 from kestrel.model.units import lifetime_of
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -239,7 +238,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
             *columns_of(request.terms),
             None if plan.stores is None else array_text(plan.stores),
             request.subscription,
-            await tx.stretched(request.lifetime),
+            request.lifetime,
             request.erases and request.account in (target.owner, target.scope_owner),
             request.by_upload,
             rule_ids.digest(request),
@@ -323,15 +322,14 @@ async def set_lifetime(
     if lifetime == timedelta(0):  # Rucio's scripts remove rules this way, and a removal cancels the erasure.
         erases = bool(erases)
         tx.wakes.add(EXPIRY_QUEUE)
-    lifetime = await tx.stretched(lifetime)
     expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases, author.account, author.person)
-    detail = f"expires {expires_at:%Y-%m-%d %H:%M:%S} UTC" if expires_at else "never expires"
+    detail = f"expires {tx.grid.timeline.to_wall(expires_at):%F %T} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
 
 
 async def set_clause_lifetimes(tx: Tx, id_: int, lifetimes: ClauseLifetimes) -> None:
     """For a taken rule. They are counted from now."""
-    await tx.execute(SQL.set_clause_ends, id_, lifetimes and [await tx.stretched(one) for one in lifetimes])
+    await tx.execute(SQL.set_clause_ends, id_, lifetimes)
 
 
 async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = None) -> None:
@@ -345,7 +343,7 @@ async def remove(tx: Tx, uuid: UUID, author: Author, *, purge: bool | None = Non
 
 async def expire(tx: Tx, limit: int, share: Share = WHOLE) -> list[int]:
     """Ends the rules whose time has come, and returns them. The caller must see to those that say "delete after"."""
-    due = [id_ for (id_,) in await share.take(tx, SQL.due, limit, clock.surely_reached())]
+    due = [id_ for (id_,) in await share.take(tx, SQL.due, limit)]
     await end(tx, due, "rule.expired")
     return due
 

@@ -18,7 +18,7 @@ WITH stated AS (
 INSERT INTO rules (uuid, did, account, clauses, grouping, weight, source_expression, activity, priority, locked, purge,
                    comment, stores, subscription, expires_at, erases, by_upload, order_giver, order_person, order_serial)
 SELECT uuid, did, account, clauses::jsonb, grouping, weight, source_expression, activity, priority, locked, purge,
-    comment, stores::int[], subscription, now() + lifetime, erases, by_upload, giver, person,
+    comment, stores::int[], subscription, catalogue_now() + lifetime, erases, by_upload, giver, person,
     CASE WHEN erases THEN nextval('orders_and_rights') END
 FROM unnest($1::uuid[], $2::bigint[], $3::int[], $4::text[], $5::text[], $6::text[], $7::text[], $8::text[],
             $9::smallint[], $10::boolean[], $11::boolean[], $12::text[], $13::text[], $14::bigint[], $15::interval[],
@@ -60,19 +60,19 @@ UPDATE rules SET purge = $2 WHERE id = $1;
 
 -- name: set_lifetime
 -- Only saying "delete after" gives an order. Moving the date does not renew it.
-UPDATE rules SET expires_at = now() + $2::interval, end_given_at = now(), updated_at = now(),
+UPDATE rules SET expires_at = catalogue_now() + $2::interval, updated_at = catalogue_now(),
     erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases),
     order_giver = CASE WHEN $3 THEN $4 ELSE order_giver END, order_person = CASE WHEN $3 THEN $5 ELSE order_person END,
     order_serial = CASE WHEN $3 THEN nextval('orders_and_rights') ELSE order_serial END
 WHERE id = $1 RETURNING expires_at;
 
 -- name: set_clause_ends
-UPDATE rules SET clause_ends_given_at = now(), clause_ends = (
-    SELECT array_agg(now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
+UPDATE rules SET clause_ends = (
+    SELECT array_agg(catalogue_now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
 WHERE id = $1;
 
 -- name: due
-SELECT id FROM rules WHERE expires_at <= least(now(), $2) AND NOT locked AND NOT ended AND in_share(ARRAY[id], $3, $4)
+SELECT id FROM rules WHERE expires_at <= catalogue_now() AND NOT locked AND NOT ended AND in_share(ARRAY[id], $2, $3)
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: on_dids
@@ -81,7 +81,7 @@ SELECT id FROM rules WHERE did = ANY($1::bigint[]) AND NOT ended;
 -- name: end
 -- The rule may have held up an erasure unseen, whose undo window then starts anew.
 WITH ended AS (
-    UPDATE rules SET ended = true, updated_at = now(), shortfall = NULL, stuck_since = NULL
+    UPDATE rules SET ended = true, updated_at = catalogue_now(), shortfall = NULL, stuck_since = NULL
     WHERE id = ANY($1::bigint[]) AND ended IS NOT TRUE RETURNING id, uuid, did),
 noted AS (INSERT INTO window_restarts (did) SELECT did FROM ended WHERE EXISTS (SELECT FROM erasures WHERE stage >= 'window'))
 TABLE ended;

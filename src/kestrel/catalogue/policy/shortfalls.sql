@@ -3,7 +3,7 @@
 SELECT account, array_agg(id) FILTER (WHERE rested AND NOT walking) AS rested, sum(id) FILTER (WHERE NOT walking), sum(unplaced)
 FROM (SELECT account, id, EXISTS (SELECT FROM pending p WHERE p.rule = r.id) AS walking,
           (SELECT sum(bytes) FROM counters WHERE kind = 'rule' AND subject = r.id AND part = $1) AS unplaced,
-          now() - updated_at > least(greatest(updated_at - stuck_since, '1 min'), '6 hours') AS rested
+          catalogue_now() - updated_at > least(greatest(updated_at - stuck_since, '1 min'), '6 hours') AS rested
       FROM rules r WHERE shortfall IS NOT NULL OFFSET 0) short
 GROUP BY account;
 

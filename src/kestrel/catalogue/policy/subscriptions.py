@@ -19,7 +19,6 @@ from kestrel.model.grid import Grid
 from kestrel.model.measures import Refused
 from kestrel.model.stores import Store
 from kestrel.model.subscriptions import Subscription, Template
-from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -108,8 +107,7 @@ async def change(
     texts = [msgspec.json.encode(value).decode() for value in (new.filter, new.rules, new.comment)]
     if any("\\u0000" in text for text in texts):
         raise InvalidObject("A subscription's text may not hold a NUL.")
-    lifetime = await tx.stretched(lifetime)
-    await tx.execute(SQL.pass_over, new.id, clock.surely_reached())
+    await tx.execute(SQL.pass_over, new.id)
     await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, start)
     tx.events.append(Event("subscription.changed", detail=f"{new.name}: {texts[0]} -> {texts[1]}"[:1000]))
     return new.id

@@ -13,21 +13,21 @@ INSERT INTO subscriptions (account, name, filter, rules, priority) VALUES ($1, $
 ON CONFLICT DO NOTHING RETURNING id;
 
 -- name: pass_over
--- If it is inactive or has expired by $2: notes the offers that it would not take now, and forgets those that have gone.
+-- If it is inactive or has expired: notes the offers that it would not take now, and forgets those that have gone.
 -- They are told by id, so that no step of a clock can put a later one among them.
 UPDATE subscriptions s SET passed_over = coalesce((
     SELECT (s.passed_over + int8multirange(int8range(coalesce(max(id) FILTER (WHERE since <= live.until), 0), max(id), '(]')))
         * int8multirange(int8range(min(id), NULL))
     FROM unmatched HAVING count(*) > 0), '{}')
-FROM (SELECT least(CASE WHEN NOT active THEN coalesce(active_until, '-infinity') END, CASE WHEN expires_at < $2 THEN expires_at END)
+FROM (SELECT least(CASE WHEN NOT active THEN coalesce(active_until, '-infinity') END, expires_at)
       FROM subscriptions WHERE id = $1) live (until)
-WHERE s.id = $1 AND live.until < clock_timestamp();
+WHERE s.id = $1 AND live.until < catalogue_clock();
 
 -- name: change
 -- One without rules is being added, so its filter is the first.
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
-    expires_at = coalesce(now() + $7::interval, expires_at), updated_at = now(),
-    active_until = CASE WHEN active AND NOT $6 THEN clock_timestamp() ELSE active_until END,
+    expires_at = coalesce(catalogue_now() + $7::interval, expires_at), updated_at = catalogue_now(),
+    active_until = CASE WHEN active AND NOT $6 THEN catalogue_clock() ELSE active_until END,
     filter_version = filter_version + (filter <> $2::text::jsonb AND rules <> '[]')::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),
     former_stores = CASE WHEN rules = $3::text::jsonb THEN former_stores ELSE '[]' END

@@ -7,7 +7,6 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.policy import rules
 from kestrel.model.errors import DuplicateRule, KestrelError
 from kestrel.model.rules import Rule, RuleRequest
-from kestrel.net.clock import clock
 
 Outcomes = list[rules.Accepted | KestrelError]
 
@@ -33,7 +32,7 @@ async def _add(
     outcomes = await rules.add(tx, requests, anyhow=returning, reworded=reworded, briefly=briefly)
     twins = {n: UUID(str(one.details["rule"])) for n, one in enumerate(outcomes) if isinstance(one, DuplicateRule)}
     if twins and not returning:
-        found, now = await rules.get(tx, twins.values()), clock.caught_up(await tx.now())
+        found, now = await rules.get(tx, twins.values()), await tx.now()
 
         def meets(twin: Rule | None, request: RuleRequest) -> bool:
             if not twin:

@@ -9,6 +9,6 @@ WHERE (SELECT stage FROM erasures e WHERE e.did = grown.did) = 'window';
 -- A lifetime that is over would have begun, had the other order not taken its place.
 INSERT INTO withdrawn_orders SELECT wanted.did, given.serial FROM unnest($1::bigint[]) wanted (did),
     LATERAL (SELECT serial, stage, due, displaced FROM erasures WHERE did = wanted.did OFFSET 0) e,
-    LATERAL (VALUES (e.serial, e.stage <> 'scheduled' OR e.due <= now()),
-        ((e.displaced ->> 'serial')::bigint, (e.displaced ->> 'due')::timestamptz <= now())) given (serial, begun)
+    LATERAL (VALUES (e.serial, e.stage <> 'scheduled' OR e.due <= catalogue_now()),
+        ((e.displaced ->> 'serial')::bigint, (e.displaced ->> 'due')::timestamptz <= catalogue_now())) given (serial, begun)
 WHERE begun;

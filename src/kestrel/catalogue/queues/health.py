@@ -9,11 +9,13 @@ from kestrel.model.stores import Store
 
 SET_BREAKERS = """
     UPDATE stores SET
-        sick_reading_since = CASE WHEN $2 THEN coalesce(sick_reading_since, now()) END,
-        sick_writing_since = CASE WHEN $3 THEN coalesce(sick_writing_since, now()) END,
+        sick_reading_since = CASE WHEN $2 THEN coalesce(sick_reading_since, catalogue_now()) END,
+        sick_writing_since = CASE WHEN $3 THEN coalesce(sick_writing_since, catalogue_now()) END,
         sickness = CASE WHEN $2 OR $3 THEN coalesce($4, sickness) END
     WHERE id = $1 AND (sick_reading_since IS NOT NULL, sick_writing_since IS NOT NULL) = ($5, $6) RETURNING name"""
-MARK_FULL = "UPDATE stores SET full_until = now() + $2::interval, full_with = $3, full_limit = $4 WHERE id = $1"
+MARK_FULL = (
+    "UPDATE stores SET full_until = catalogue_now() + $2::interval, full_with = $3, full_limit = $4 WHERE id = $1"
+)
 HOLDS_MORE = "UPDATE stores SET full_with = $2 WHERE id = $1 AND full_with < $2"
 FULL_FOR = timedelta(minutes=10)
 CRAWLING = "it has slowed to under a tenth of its usual rate, and is slow to answer a ping."

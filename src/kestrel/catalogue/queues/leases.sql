@@ -1,6 +1,6 @@
 -- name: roll
 WITH alive AS (
-    SELECT ARRAY(SELECT id FROM workers WHERE role = 'mover' AND seen_at > now() - make_interval(secs => $2)) AS movers)
+    SELECT ARRAY(SELECT id FROM workers WHERE role = 'mover' AND seen_at > catalogue_now() - make_interval(secs => $2)) AS movers)
 SELECT movers, ours, leased FROM alive, LATERAL (
     SELECT coalesce(array_agg(ARRAY[store, coalesce(array_position(helpers, $1::bigint), 0), cardinality(helpers) + 1])
             FILTER (WHERE mover = $1::bigint OR $1 = ANY(helpers)), '{}') AS ours,
@@ -31,11 +31,11 @@ WHERE store = ANY($2::int[]) AND (mover = $1 OR $1 = ANY(helpers));
 
 -- name: repay
 DELETE FROM loans WHERE store > 0 AND (mover = $1 OR mover <> ALL($2::bigint[]))
-RETURNING store, mover, slots, wanted, extract(epoch FROM now() - since)::float8;
+RETURNING store, mover, slots, wanted, extract(epoch FROM catalogue_now() - since)::float8;
 
 -- name: loans
-SELECT store, mover, slots, wanted, extract(epoch FROM now() - since)::float8 FROM loans WHERE store = ANY($1::int[]);
+SELECT store, mover, slots, wanted, extract(epoch FROM catalogue_now() - since)::float8 FROM loans WHERE store = ANY($1::int[]);
 
 -- name: lend
-INSERT INTO loans SELECT store, mover, slots, wanted, now() - make_interval(secs => age)
+INSERT INTO loans SELECT store, mover, slots, wanted, catalogue_now() - make_interval(secs => age)
 FROM unnest($1::int[], $2::bigint[], $3::int[], $4::int[], $5::float8[]) new (store, mover, slots, wanted, age);

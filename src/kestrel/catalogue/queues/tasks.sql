@@ -1,6 +1,6 @@
 -- name: enqueue
 INSERT INTO tasks (job, store, urgency, rule, account, due, sources, files, bytes)
-SELECT job, store, urgency, rule, account, coalesce(due, now()), sources::int[], files::bigint[], bytes
+SELECT job, store, urgency, rule, account, coalesce(due, catalogue_now()), sources::int[], files::bigint[], bytes
 FROM unnest($1::task_job[], $2::int[], $3::smallint[], $4::bigint[], $5::int[], $6::timestamptz[], $7::text[], $8::text[],
     $9::bigint[]) new (job, store, urgency, rule, account, due, sources, files, bytes);
 
@@ -18,7 +18,7 @@ heads AS (
     SELECT head.*, room, sum(size) OVER (PARTITION BY store ORDER BY urgency, due, head.id) - size AS ahead
     FROM rooms, LATERAL (
         SELECT id, urgency, due, cardinality(files) AS size FROM tasks
-        WHERE job = $1 AND job <> 'copy' AND holder IS NULL AND store = rooms.store AND urgency IN (0, 1, 2) AND due <= now()
+        WHERE job = $1 AND job <> 'copy' AND holder IS NULL AND store = rooms.store AND urgency IN (0, 1, 2) AND due <= catalogue_now()
         ORDER BY urgency, due LIMIT greatest(room, 0)) head),
 turns AS (
     SELECT id, sum(size) OVER (ORDER BY ahead, urgency, due, id) - size AS before FROM heads WHERE ahead < room)
@@ -32,14 +32,14 @@ DELETE FROM tasks WHERE id = ANY($2::bigint[]) AND coalesce(holder, 0) = $1::big
 
 -- name: postpone
 -- A copy's destination answers for the waits that follow its own failures, and for the tries between two of those.
-UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due = now() + make_interval(secs => delay),
+UPDATE tasks t SET holder = NULL, deaths = 0, files = new.files::bigint[], due = catalogue_now() + make_interval(secs => delay),
     bytes = CASE WHEN cardinality(new.files::bigint[]) = cardinality(t.files) THEN t.bytes
         ELSE (SELECT coalesce(sum(d.bytes), 0) FROM dids d WHERE d.id = ANY(new.files::bigint[])) END,
     attempts = attempts + failures,
     error = CASE WHEN failures <> 0 OR attempts = 0 THEN new.error ELSE t.error END,
     blamed = CASE WHEN failures <> 0 OR attempts = 0 THEN new.blamed ELSE t.blamed END,
     (excused, excused_attempts) = (
-        SELECT excused + CASE WHEN was AND stays THEN '0' ELSE now() - due END
+        SELECT excused + CASE WHEN was AND stays THEN '0' ELSE catalogue_now() - due END
                 + CASE WHEN stays THEN '0' ELSE make_interval(secs => delay) END,
             excused_attempts + CASE WHEN stays THEN 0 ELSE failures END
         FROM (SELECT (attempts > 0 AND t.blamed = store AND strpos(t.error, no_room) = 0) IS TRUE) earlier (was),
@@ -55,7 +55,7 @@ RETURNING t.rule, t.attempts;
 -- The rests are random, so that it parts from the sound tasks that were held with it.
 UPDATE tasks SET holder = NULL, deaths = least(deaths + (holder <> $2)::int, 20),
     due = CASE WHEN holder <> $2 AND deaths >= 4
-        THEN now() + make_interval(secs => least(10 * 2 ^ (deaths - 4), 3600) * (1 + random()) / 2) ELSE due END,
+        THEN catalogue_now() + make_interval(secs => least(10 * 2 ^ (deaths - 4), 3600) * (1 + random()) / 2) ELSE due END,
     error = CASE WHEN holder <> $2 AND deaths >= 4 THEN 'Several processes in a row ended while they worked on it.' ELSE error END
 WHERE id = ANY(ARRAY(
     SELECT id FROM tasks t WHERE holder IS NOT NULL AND job = $1

@@ -11,14 +11,14 @@ KEPT = timedelta(hours=1)
 
 ADD = """
     INSERT INTO link_totals AS t
-    SELECT date_bin($7, now(), 'epoch'), *
+    SELECT date_bin($7, catalogue_now(), 'epoch'), *
     FROM unnest($1::int[], $2::int[], $3::bigint[], $4::bigint[], $5::bigint[], $6::text[])
     ON CONFLICT (bucket, source, destination) DO UPDATE SET files = t.files + excluded.files,
         bytes = t.bytes + excluded.bytes, failed = t.failed + excluded.failed,
         error = coalesce(excluded.error, t.error)"""
 TRIM = """
     DELETE FROM link_totals WHERE ctid = ANY(ARRAY(
-        SELECT ctid FROM link_totals WHERE bucket < now() - $1::interval ORDER BY bucket LIMIT 20000
+        SELECT ctid FROM link_totals WHERE bucket < catalogue_now() - $1::interval ORDER BY bucket LIMIT 20000
         FOR UPDATE SKIP LOCKED))"""
 
 

@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Mapping
-from datetime import datetime
 from typing import NamedTuple
 
 import msgspec
@@ -10,7 +9,8 @@ import msgspec
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.decisions.sightings import Report, Sighting
-from kestrel.net.clock import Trust, boot, clock, median_skew, steady
+from kestrel.model.timeline import WallTime
+from kestrel.net.clock import clock, median_skew, steady
 
 SQL = statements_beside(__file__)
 
@@ -21,7 +21,7 @@ _SIGHTINGS = msgspec.json.Decoder(dict[int, Sighting])
 
 class Pulse(NamedTuple):
     latest_event: int | None
-    now: datetime
+    wall: WallTime
     worst_arrears: dict[int, int]  # Of any live worker.
     reports: dict[int, Report]  # Of every live mover, and of any other worker that doubts a store.
     cores: float  # That all live workers use.
@@ -38,18 +38,12 @@ async def beat(
     busy: float = 0.0,
     failing: Mapping[str, str] | None = None,
 ) -> Pulse:
-    """It also sets this process's `clock`, which begins with the trust that others have left since the boot."""
-    if not clock.trust and (saved := await tx.row(SQL.trust, boot())):
-        clock.trust = Trust(*saved)
+    """It also sets the time of day of this process's `clock`."""
     asked, own_time = steady(), time.time()  # noqa: TID251 (this machine's vote)
     [(latest_event, now, worst, reports, skews, cores)] = await tx.rows(
         SQL.beat, worker, role, host, pid, arrears, SILENCE, sightings or {}, own_time, busy, failing or {}
     )
-    clock.note(now.timestamp() + median_skew(skews), asked, answered := steady())
-    clock.note_catalogue(now, asked, answered)
-    if (trust := clock.trust) and trust != clock.saved:
-        await tx.execute(SQL.save_trust, boot(), *trust)
-        clock.saved = trust
+    clock.note(now.timestamp() + median_skew(skews), asked, steady())
     by_worker = {id_: Report(is_mover, _SIGHTINGS.decode(seen)) for id_, is_mover, seen in reports}
     return Pulse(latest_event, now, dict(worst), by_worker, cores)
 

@@ -20,6 +20,7 @@ from kestrel.catalogue.policy import rules
 from kestrel.catalogue.restoring.replaced import Replaced
 from kestrel.model.files import DidKind, File
 from kestrel.model.names import Did
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -103,7 +104,8 @@ async def account_ids(tx: Tx) -> dict[str, int]:
 
 def _in_words(row: asyncpg.Record) -> str:
     rule = rules.from_row(row)
-    end = f", {'delete' if rule.erases else 'ends'} at {rule.expires_at:%F %T} UTC" if rule.expires_at else ""
+    date = rule.expires_at and clock.timeline.to_wall(rule.expires_at)
+    end = f", {'delete' if rule.erases else 'ends'} at {date:%F %T} UTC" if date else ""
     return f"{rule.terms.wish}{', locked' * rule.terms.locked}{end}"
 
 

@@ -21,6 +21,7 @@ from kestrel.catalogue.restoring.witnesses import Witnesses
 from kestrel.decisions.ending import Cause, Subject
 from kestrel.decisions.reprieving import Threat, Threatened, is_exposed, still_stands, was_saved
 from kestrel.model.names import Did, parse_did
+from kestrel.net.clock import clock
 
 SQL = statements_beside(__file__)
 
@@ -45,7 +46,7 @@ async def repeat(db: Database, witnesses: Witnesses, note: Callable[[Lost], None
                 if not all(still_stands(threat, subject, one) for one in newer):
                     notes += await db.run(call_off)
                 elif _in_doubt(witnesses, name, answers):
-                    when = f"at {threat.begins:%F %T} UTC" if threat.begins else "under way"
+                    when = f"at {clock.timeline.to_wall(threat.begins):%F %T} UTC" if threat.begins else "under way"
                     note(Lost("erasure", name, names.get(threat.account, ""), f"{threat.cause}, {when}"))
                     notes += (await db.run(call_off))[1:]
                     unconfirmed += 1

@@ -24,14 +24,14 @@ SELECT trimmed_tx, trimmed_id FROM feed FOR UPDATE SKIP LOCKED;
 SELECT tx, id FROM (
     SELECT tx, id, bool_and(old) OVER (ORDER BY tx, id) AS all_old FROM (
         SELECT tx, last_id AS id,
-            at < now() - $3::interval AND (at < now() - $5::interval OR NOT words ? 'replica.deleted') AS old
+            at < catalogue_now() - $3::interval AND (at < catalogue_now() - $5::interval OR NOT words ? 'replica.deleted') AS old
         FROM event_batches WHERE (tx, last_id) > ($1::xid8, $2::bigint)
             AND tx < pg_snapshot_xmin(pg_current_snapshot())
         ORDER BY tx, last_id LIMIT $4) first) run
 WHERE all_old ORDER BY tx DESC, id DESC LIMIT 1;
 
 -- name: begins_old
-SELECT at < now() - $1::interval FROM event_batches
+SELECT at < catalogue_now() - $1::interval FROM event_batches
 WHERE (tx, last_id) > ((SELECT trimmed_tx FROM feed), (SELECT trimmed_id FROM feed)) ORDER BY tx, last_id LIMIT 1;
 
 -- name: trim
@@ -48,4 +48,4 @@ UPDATE event_batches SET tx = '1' WHERE (SELECT max(tx) FROM event_batches) >= p
 -- name: new_epoch
 -- Event ids go on from the clock, so that none which was given out after the backup is given out again.
 UPDATE feed SET epoch = DEFAULT, trimmed_tx = DEFAULT, trimmed_id = DEFAULT
-RETURNING setval(pg_get_serial_sequence('event_batches', 'last_id'), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint);
+RETURNING setval(pg_get_serial_sequence('event_batches', 'last_id'), (extract(epoch FROM wall_clock()) * 1e6)::bigint);

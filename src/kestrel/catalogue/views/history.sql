@@ -45,13 +45,13 @@ SELECT e.* FROM unnest($1::bigint[]) file, events_of(file) e WHERE (did, id) > (
 
 -- name: forget_losses
 DELETE FROM losses WHERE id = ANY(ARRAY(
-    SELECT id FROM losses WHERE outcome > 'lost' AND found_at < now() - $1::interval LIMIT $2)) RETURNING 1;
+    SELECT id FROM losses WHERE outcome > 'lost' AND found_at < catalogue_now() - $1::interval LIMIT $2)) RETURNING 1;
 
 -- name: forget_parents
 DELETE FROM former_parents WHERE ctid = ANY(ARRAY(
-    SELECT ctid FROM former_parents WHERE until < now() - $1::interval LIMIT $2)) RETURNING 1;
+    SELECT ctid FROM former_parents WHERE until < catalogue_now() - $1::interval LIMIT $2)) RETURNING 1;
 
 -- name: forget_dark_files
 DELETE FROM dark_files WHERE state >= 'deleted' AND (store, key) IN (
-    SELECT store, key FROM dark_files WHERE state >= 'deleted' AND changed_at < now() - $1::interval LIMIT $2)
+    SELECT store, key FROM dark_files WHERE state >= 'deleted' AND changed_at < catalogue_now() - $1::interval LIMIT $2)
 RETURNING 1;

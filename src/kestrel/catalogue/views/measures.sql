@@ -1,22 +1,22 @@
 -- name: workers
 SELECT role, host, pid, started_at, (SELECT coalesce(sum(value::bigint), 0)::bigint FROM jsonb_each(arrears))
-FROM workers WHERE seen_at > now() - $1 * interval '1s' ORDER BY 1, 2, 3;
+FROM workers WHERE seen_at > catalogue_now() - $1 * interval '1s' ORDER BY 1, 2, 3;
 
 -- name: queues
 -- Work that is running, due, being retried or waiting for tape. Work that is merely set for later is left out.
-SELECT 'evaluate', coalesce(sum(size), 0)::bigint, 0::bigint, coalesce(extract(epoch FROM now() - min(turn)), 0)::float8
+SELECT 'evaluate', coalesce(sum(size), 0)::bigint, 0::bigint, coalesce(extract(epoch FROM catalogue_now() - min(turn)), 0)::float8
 FROM pending
 UNION ALL
-SELECT job::text, sum(cardinality(files)), sum(bytes)::bigint, extract(epoch FROM now() - min(since))::float8
-FROM tasks WHERE job <> 'upload' AND (due <= now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive') GROUP BY job;
+SELECT job::text, sum(cardinality(files)), sum(bytes)::bigint, extract(epoch FROM catalogue_now() - min(since))::float8
+FROM tasks WHERE job <> 'upload' AND (due <= catalogue_now() OR attempts > 0 OR holder IS NOT NULL OR job = 'archive') GROUP BY job;
 
 -- name: upload_queue
 -- Each attempt and each first `pending` adds a task, which outlasts the upload. Beyond $1 entries, the tasks are believed.
 WITH queued AS MATERIALIZED (
     SELECT *, sum(cardinality(files)) OVER (ORDER BY since, id) <= $1 AS examined FROM (
-        SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NULL AND (due <= now() OR attempts > 0)
+        SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NULL AND (due <= catalogue_now() OR attempts > 0)
         UNION ALL SELECT id, store, files, bytes, since FROM tasks WHERE job = 'upload' AND holder IS NOT NULL) t)
-SELECT 'upload', sum(files)::bigint, sum(bytes)::bigint, extract(epoch FROM now() - min(since))::float8 FROM (
+SELECT 'upload', sum(files)::bigint, sum(bytes)::bigint, extract(epoch FROM catalogue_now() - min(since))::float8 FROM (
     SELECT 1, (SELECT bytes FROM dids WHERE id = q.file), since
     FROM (SELECT store, file, min(since) AS since FROM queued, unnest(files) file WHERE examined GROUP BY 1, 2) q,
         LATERAL (SELECT FROM replicas r WHERE (r.file, r.store) = (q.file, q.store) AND state = 'uploading' LIMIT 1) open
@@ -27,14 +27,14 @@ HAVING count(*) > 0;
 SELECT count(*) FROM rules WHERE stuck_since IS NOT NULL AND announced = 'STUCK' AND NOT ended;
 
 -- name: waits
-SELECT extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
-    extract(epoch FROM now() - (SELECT min(turn) FROM pending WHERE bulk))::float8,
-    extract(epoch FROM now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8;
+SELECT extract(epoch FROM catalogue_now() - (SELECT min(turn) FROM pending WHERE NOT bulk))::float8,
+    extract(epoch FROM catalogue_now() - (SELECT min(turn) FROM pending WHERE bulk))::float8,
+    extract(epoch FROM catalogue_now() - (SELECT since FROM stirred ORDER BY id LIMIT 1))::float8;
 
 -- name: policy_waits
-SELECT extract(epoch FROM now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
-    extract(epoch FROM now() - (SELECT min(due) FROM matches WHERE due IS NOT NULL))::float8,
-    extract(epoch FROM now() - (
+SELECT extract(epoch FROM catalogue_now() - (SELECT since FROM unmatched ORDER BY id LIMIT 1))::float8,
+    extract(epoch FROM catalogue_now() - (SELECT min(due) FROM matches WHERE due IS NOT NULL))::float8,
+    extract(epoch FROM catalogue_now() - (
         SELECT min(expires_at) FROM rules WHERE expires_at IS NOT NULL AND NOT locked AND NOT ended))::float8;
 
 -- name: failing
@@ -62,7 +62,7 @@ SELECT step, items, ARRAY(
 FROM (SELECT step, count(*) AS items, min(error) AS error FROM set_aside WHERE kind <> 'pending' AND failures > 0 GROUP BY step) steps
 UNION ALL
 SELECT 'The ' || role || '''s loop ' || key, 1, array_agg(DISTINCT host), min(value) FROM workers, jsonb_each_text(failing)
-WHERE seen_at > now() - $1 * interval '1s' GROUP BY role, key;
+WHERE seen_at > catalogue_now() - $1 * interval '1s' GROUP BY role, key;
 
 -- name: refused
 SELECT (SELECT name FROM accounts WHERE id = s.account), s.name, m.matches, m.error
@@ -78,11 +78,11 @@ SELECT name FROM drains JOIN stores ON id = store WHERE NOT emptied;
 
 -- name: hidden
 SELECT (SELECT name FROM stores WHERE id = store), count(*)
-FROM (SELECT DISTINCT file FROM (SELECT file FROM outages WHERE until > now() ORDER BY until DESC LIMIT $1) latest) h,
+FROM (SELECT DISTINCT file FROM (SELECT file FROM outages WHERE until > catalogue_now() ORDER BY until DESC LIMIT $1) latest) h,
     LATERAL (
         SELECT min(store) AS store FROM replicas r WHERE r.file = h.file AND state = 'available'
         HAVING bool_and(EXISTS (
-            SELECT FROM outages o WHERE (o.file, o.incarnation) = (r.file, r.incarnation) AND until > now()))) sole
+            SELECT FROM outages o WHERE (o.file, o.incarnation) = (r.file, r.incarnation) AND until > catalogue_now()))) sole
 GROUP BY store;
 
 -- name: stored
@@ -96,12 +96,12 @@ SELECT coalesce(sum(files), 0)::bigint, coalesce(sum(bytes), 0)::bigint FROM cou
 -- name: copies
 -- The last whole minute of ten-second buckets.
 SELECT destination, sum(files)::float8 / 60, sum(bytes)::float8 / 60, sum(failed)::float8 / 60 FROM link_totals
-WHERE bucket >= date_bin('10s', now(), 'epoch') - interval '1 minute' AND bucket < date_bin('10s', now(), 'epoch')
+WHERE bucket >= date_bin('10s', catalogue_now(), 'epoch') - interval '1 minute' AND bucket < date_bin('10s', catalogue_now(), 'epoch')
 GROUP BY destination;
 
 -- name: server
 SELECT (SELECT count(*) FROM pg_stat_replication WHERE NOT starts_with(application_name, $1)),
     pg_database_size(current_database()),
-    (SELECT coalesce(extract(epoch FROM now() - min(xact_start)), 0)::float8 FROM pg_stat_activity
+    (SELECT coalesce(extract(epoch FROM wall_now() - min(xact_start)), 0)::float8 FROM pg_stat_activity
      WHERE backend_xid IS NOT NULL OR backend_xmin IS NOT NULL),
     (SELECT max(age(datfrozenxid)) FROM pg_database), current_setting('synchronous_standby_names') <> '';

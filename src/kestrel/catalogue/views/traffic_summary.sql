@@ -1,7 +1,7 @@
 -- name: recent
 -- Opens each of the other statements. Takes the span, and the sources and destinations or NULL for all.
 WITH recent AS (
-    SELECT * FROM link_totals WHERE bucket > now() - $1::interval
+    SELECT * FROM link_totals WHERE bucket > catalogue_now() - $1::interval
         AND ($2::int[] IS NULL OR source IN (SELECT unnest($2)))
         AND ($3::int[] IS NULL OR destination IN (SELECT unnest($3))))
 
@@ -10,8 +10,8 @@ SELECT at, sum(files)::bigint, sum(bytes)::bigint, sum(failed)::bigint FROM (
     SELECT date_bin($4, bucket, 'epoch') AS at, sum(files) AS files, sum(bytes) AS bytes, sum(failed) AS failed
     FROM recent GROUP BY bucket
     UNION ALL
-    SELECT at, 0, 0, 0 FROM generate_series(date_bin($4, now() - $1, 'epoch'), now(), $4) at) steps
-WHERE at > now() - $1 AND at <= now() - $4 GROUP BY at ORDER BY at;
+    SELECT at, 0, 0, 0 FROM generate_series(date_bin($4, catalogue_now() - $1, 'epoch'), catalogue_now(), $4) at) steps
+WHERE at > catalogue_now() - $1 AND at <= catalogue_now() - $4 GROUP BY at ORDER BY at;
 
 -- name: by_group
 -- The names are looked up in JSON objects, because these sessions may not use hash joins.
@@ -26,7 +26,7 @@ GROUP BY 1, 2;
 -- name: failing
 SELECT s.name, d.name, (
         SELECT sum(files)::bigint
-        FROM generate_series(date_bin($5, now() - $1, 'epoch') + $5, now(), $5) at, LATERAL (
+        FROM generate_series(date_bin($5, catalogue_now() - $1, 'epoch') + $5, catalogue_now(), $5) at, LATERAL (
             SELECT files FROM link_totals
             WHERE (bucket, source, destination) = (at, worst.source, worst.destination) OFFSET 0) each),
     failed, error

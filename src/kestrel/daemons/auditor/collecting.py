@@ -31,7 +31,7 @@ async def collect(context: Context, store: Store) -> None:
 async def _fetch(context: Context, store: Store) -> None:
     db = context.db
     entries = await context.driver.list_folder(store, DUMPS_FOLDER) or ()
-    names, now = (entry.name for entry in entries if entry.bytes is not None), clock.now()
+    names, now = (entry.name for entry in entries if entry.bytes is not None), clock.wall()
     dated = [(span, name) for name in names if (span := time_in_name(name, now))]
     path = f"{DUMPS_FOLDER}/{max(dated)[1]}" if dated else UNDATED
     known = await db.read(lambda tx: dumps.was_collected(tx, store.id, path))

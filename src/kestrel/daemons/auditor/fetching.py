@@ -57,4 +57,4 @@ class ReplicaExport:
     async def _write(self, ids: range, output: BinaryIO, start: int, tx: Tx) -> None:
         assert self._dump.earliest
         output.truncate(output.seek(start))  # An earlier try may have broken off.
-        await export.write_csv(tx, self._dump.store, ids, self._dump.earliest, output)
+        await export.write_csv(tx, self._dump.store, ids, tx.grid.timeline.from_wall(self._dump.earliest), output)

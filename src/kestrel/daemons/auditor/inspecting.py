@@ -18,6 +18,7 @@ from kestrel.decisions.dump_times import taken_between
 from kestrel.model.audit import Dump, is_data_path, tails
 from kestrel.model.errors import InvalidObject
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 from kestrel.runner.context import Context
 from kestrel.storage.errors import Failure, StorageError
 
@@ -31,7 +32,7 @@ async def inspect(context: Context, store: Store) -> None:
             with scratch_folder() as folder:
                 await fetch_dump(context.db, dump, folder / "dump", enough=START)
                 head, first_paths = await asyncio.to_thread(_read_start, folder)
-            taken = taken_between(dump.earliest, head, dump.name, dump.received_at)
+            taken = taken_between(dump.earliest, head, dump.name, clock.timeline.to_wall(dump.received_at))
             prefix = await _prefix_of(context, store, dump, first_paths)
             await context.db.run(partial(dumps.accept, dump=dump, taken=taken, prefix=prefix))
 

@@ -106,7 +106,7 @@ def parse_report(store: Store, content: bytes, name: str) -> FreeSpace:
     try:
         if not math.isfinite(made):
             raise ValueError("its timestamp is no time")
-        moment = datetime.fromtimestamp(min(made, clock.seconds()), UTC)
+        moment = min(clock.timeline.from_wall(datetime.fromtimestamp(min(made, clock.seconds()), UTC)), clock.now())
         return FreeSpace(_bounded(int(share.totalsize) - int(share.usedsize)), moment, made)
     except (ValueError, OverflowError, OSError) as error:
         raise _unreadable(store, str(error)) from None

@@ -143,7 +143,7 @@ async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]
     """What readers have reported, whatever the probe then found."""
     grid = await call.current_grid()
     stores = grid.index.checked(query.rse_expression) if query.rse_expression else grid.stores
-    since = _utc(query.younger_than or clock.now() - timedelta(days=10))
+    since = grid.timeline.from_wall(_utc(query.younger_than or clock.wall() - timedelta(days=10)))
     found = await call.read(lambda tx: reports.suspicions(tx, since, query.nattempts, stores))
     return [
         Suspicion(scope, name, grid.stores[id_].name, count, rucio_date(at)) for scope, name, id_, count, at in found

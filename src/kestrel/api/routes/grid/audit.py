@@ -134,7 +134,8 @@ async def declare_lost(call: Call, store: str, body: Declaring) -> Declaration:
         raise InvalidObject("Give either names, or after for the whole store.")
 
     async def work(tx: Tx) -> Declaration:
-        where, before = tx.grid.store_named(store), body.before or await tx.now()
+        where = tx.grid.store_named(store)
+        before = tx.grid.timeline.from_wall(body.before) if body.before else await tx.now()
         unknown: list[str] = []
         following = None
         if body.after is None:

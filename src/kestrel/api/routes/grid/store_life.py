@@ -1,6 +1,5 @@
 """A store's downtimes, and its drain."""
 
-from datetime import datetime
 from typing import Annotated
 
 import msgspec
@@ -10,9 +9,10 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import stores
+from kestrel.model.timeline import WallTime
 from kestrel.net.clock import clock
 
-Moment = Annotated[datetime, msgspec.Meta(tz=True)]
+Moment = Annotated[WallTime, msgspec.Meta(tz=True)]
 
 
 class Downtime(Input):
@@ -37,7 +37,7 @@ class Draining(Input):
 @route("GET", "/v1/stores/{name}/downtime", Who.USER)
 async def show_downtime(call: Call, name: str) -> Downtimes:
     """The present or next one, and those after it. With none, `start` is null."""
-    planned = [one for one in (await call.store(name)).downtimes if not one.over(clock.now())]
+    planned = [one for one in (await call.store(name)).downtimes if not one.over(clock.wall())]
     return Downtimes(*planned[0], [Downtime(*one) for one in planned[1:]]) if planned else Downtimes()
 
 

@@ -1,6 +1,5 @@
 """Passwords and tokens."""
 
-from datetime import datetime
 from typing import Annotated
 
 import msgspec
@@ -9,11 +8,12 @@ from kestrel.api.authentication import token_of
 from kestrel.api.call import Call
 from kestrel.api.inputs import MOST_ITEMS
 from kestrel.api.passwords import check_password
-from kestrel.api.rucio_forms import rucio_date
+from kestrel.api.rucio_forms import rucio_wall_date
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.people import access, passwords
 from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.settings import API_TOKEN_LIFE
+from kestrel.model.timeline import WallTime
 from kestrel.model.units import parse_duration
 from kestrel.net.server import Response
 
@@ -27,7 +27,7 @@ class Credentials(Input):
 class Token(msgspec.Struct):
     token: str
     account: str
-    expires_at: datetime
+    expires_at: WallTime
 
 
 class PasswordChange(Input):
@@ -43,7 +43,7 @@ class Minting(Input):
 
 class Minted(msgspec.Struct):
     tokens: dict[str, str]
-    expires_at: datetime
+    expires_at: WallTime
 
 
 async def _sign_in(call: Call, username: str, password: bytes, account: str | None) -> Token:
@@ -64,7 +64,7 @@ async def log_in_with_headers(call: Call) -> Response:
         call.request.header(f"x-rucio-{name}") for name in ("username", "password", "account")
     )
     token = await _sign_in(call, username, password.encode(), account or None)
-    expires = str(rucio_date(token.expires_at))
+    expires = rucio_wall_date(token.expires_at)
     return Response(headers={"X-Rucio-Auth-Token": token.token, "X-Rucio-Auth-Token-Expires": expires})
 
 

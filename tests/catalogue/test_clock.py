@@ -1,0 +1,108 @@
+"""The catalogue's own clock, which leaves out outages and jumps of the time of day."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.policy import rules
+from tests.support.orders import give_lifetime
+from tests.support.rig import only
+from tests.support.rule_steps import add_as, expire, sql
+from tests.support.tapes import erase, undo
+
+HOUR, NEARLY = timedelta(hours=1), timedelta(minutes=2)
+JUMPS = pytest.mark.parametrize("jump", [2 * HOUR, -2 * HOUR], ids=["ahead", "back"])
+READERS = r"""
+    SELECT name FROM (
+        SELECT adrelid::regclass::text, pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        UNION ALL SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'
+        UNION ALL SELECT proname, pg_get_functiondef(oid) FROM pg_proc
+            WHERE pronamespace = 'public'::regnamespace AND prokind = 'f'
+        UNION ALL SELECT tgrelid::regclass::text, pg_get_triggerdef(oid) FROM pg_trigger) defined (name, text)
+    WHERE text ~* '\m(now|wall_now|wall_clock|(clock|statement|transaction)_timestamp)\(\)|current_timestamp'"""
+
+
+async def test_the_schema_reads_the_time_of_day_only_where_it_is_meant(rig):
+    assert {name for (name,) in await sql(rig, READERS)} == {
+        *("wall_now", "wall_clock", "catalogue_clock", "keep_time", "raise_grid_version"),
+        *("tokens", "signing_keys", "note_departure", "revoke_people", "revoke_lapsed_tokens"),
+        *("backups", "restores"),
+    }
+
+
+async def test_it_runs_with_the_time_of_day_and_stands_within_a_transaction(rig):
+    both = "SELECT catalogue_now(), catalogue_clock(), wall_clock()"
+
+    async def twice(tx):
+        first = await tx.row(both)
+        await tx.execute("SELECT pg_sleep(0.3)")
+        return [after - before for before, after in zip(first, await tx.row(both), strict=True)]
+
+    now, running, wall = await rig.db.run(twice)
+    assert now == timedelta() and abs(running - wall) < timedelta(seconds=0.2) < running
+
+
+@JUMPS
+@pytest.mark.parametrize("noticed", [False, True])
+async def test_a_jump_counts_as_ten_seconds_at_most(rig, jump, noticed):
+    async def across(tx):
+        before = await tx.now()
+        await tx.execute("UPDATE clock SET moment = $2, reading = wall_clock() - $1::interval", jump, before)
+        return (await tx.value("SELECT keep_time()") if noticed else await tx.now()) - before
+
+    assert timedelta() <= await rig.db.run(across) < timedelta(seconds=15)
+
+
+@JUMPS
+@pytest.mark.parametrize("given", ["rule", "extension", "clause", "dataset", "upload"])
+async def test_what_is_given_under_a_wrong_clock_lasts_as_long_once_that_is_put_right(rig, jump, given):
+    await rig.set("upload.keep", "1h")
+    await rig.create("set")
+    await rig.leap(jump)
+    await add_as(rig, 1, "set", "A", lifetime=3600 if given == "rule" else None)
+    id_, uuid = only(await sql(rig, "SELECT id, uuid FROM rules"))
+    if given == "extension":
+        await rig.db.run(lambda tx: rules.set_lifetime(tx, uuid, HOUR, rig.author))
+    elif given == "clause":
+        await rig.db.run(lambda tx: rules.set_clause_lifetimes(tx, id_, (HOUR,)))
+    elif given == "dataset":
+        await give_lifetime(rig, "set", rig.author)
+    elif given == "upload":
+        await rig.upload("f", "B")
+    await rig.leap(-jump)
+    ends = "expires_at, clause_ends[1], (SELECT due FROM erasures), (SELECT keep_until FROM replicas)"
+    [(left,)] = await sql(rig, f"SELECT coalesce({ends}) - catalogue_now() FROM rules")
+    assert left == pytest.approx(timedelta(days=30) if given == "dataset" else HOUR, abs=NEARLY)
+
+
+@JUMPS
+async def test_a_rule_ends_when_its_time_has_passed_whatever_the_time_of_day_did(rig, jump):
+    await rig.create("set")
+    await add_as(rig, 1, "set", "A", lifetime=3600)
+    await rig.leap(jump)
+    for passing, left in ((HOUR - NEARLY, 1), (2 * NEARLY, 0)):
+        await rig.advance(passing)
+        await expire(rig)
+        assert len(await sql(rig, "SELECT FROM rules WHERE NOT ended")) == left
+
+
+@JUMPS
+async def test_an_undo_gives_a_rule_the_time_that_it_had_left(rig, jump):
+    await rig.create("set")
+    await add_as(rig, 1, "set", "A", lifetime=3600)
+    await rig.leap(jump)
+    await erase(rig, "set")
+    await rig.leap(-jump)
+    await undo(rig, "set")
+    [(left,)] = await sql(rig, "SELECT expires_at - catalogue_now() FROM rules WHERE NOT ended")
+    assert left == pytest.approx(HOUR, abs=NEARLY)
+
+
+async def test_an_outage_moves_the_dates_to_come_and_not_those_that_are_past(rig):
+    made = await rig.db.read(Tx.now)
+    await rig.leap(timedelta(days=3))  # So all that came before was three days ago.
+    timeline, now = rig.db.grid.timeline, datetime.now(UTC)
+    assert abs(timeline.to_wall(made) - (now - timedelta(days=3))) < NEARLY
+    assert abs(timeline.to_wall(made + HOUR) - (now + HOUR)) < NEARLY
+    assert timeline.age(made, await rig.db.read(Tx.now)) > timedelta(days=3) - NEARLY

@@ -1,0 +1,33 @@
+"""Moves a catalogue's clock. No test's is level with the time of day, so that mixing the two up shows."""
+
+from datetime import timedelta
+
+RIGS_BEHIND = timedelta(days=400)  # As after outages.
+CLUSTERS_AHEAD = timedelta(hours=3)  # A running catalogue's cannot go back, and nothing falls due in this time.
+
+
+def advancing(by):
+    """SQL by which that much time passes in the catalogue, and none by the time of day. Live workers stay so."""
+    step = f"make_interval(secs => {by.total_seconds()})"
+    return f"""DO $$ BEGIN
+        PERFORM FROM grid_version FOR UPDATE;
+        UPDATE clock SET moment = catalogue_clock() + {step}, reading = wall_clock();
+        INSERT INTO clock_gaps (moment, wall) SELECT moment, reading FROM clock;
+        UPDATE workers SET seen_at = seen_at + {step};
+    END $$"""
+
+
+def leaping(by):
+    """SQL by which the time of day seems to have jumped that far, as it also does over an outage."""
+    step = f"make_interval(secs => {by.total_seconds()})"
+    return f"""UPDATE clock SET moment = catalogue_clock(), reading = wall_clock() - {step};
+        UPDATE clock_gaps SET wall = wall - {step};
+        SELECT keep_time()"""
+
+
+def falling_behind(by):
+    """SQL for a catalogue that has only been migrated."""
+    step = f"make_interval(secs => {by.total_seconds()})"
+    return f"""UPDATE clock SET moment = wall_now() - {step}, reading = wall_now();
+        UPDATE scrubber SET moved_at = wall_now() - {step};
+        INSERT INTO clock_gaps (moment, wall) VALUES (timestamptz 'epoch' - {step}, 'epoch')"""
