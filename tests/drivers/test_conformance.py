@@ -1,6 +1,7 @@
 """What the driver must do on every kind of store, judged from the bytes there."""
 
 import asyncio
+import hashlib
 import os
 import secrets
 import time
@@ -13,12 +14,12 @@ import requests
 from rucio.rse.protocols.webdav import NoRename
 
 from kestrel.decisions.store_habits import habits_of
+from kestrel.model.stores import Seal
 from kestrel.standin.dialects import DIALECTS
 from kestrel.storage.driver import Entry, Facts
+from kestrel.storage.drivers import drivers
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tokens import url_of
-from kestrel.storage.webdav.selftest import check_store
-from kestrel.storage.webdav.uploading import UploadFolders
 from tests.support.standins import GO, Standins, speaking
 from tests.support.xrootd import running_xrootd
 
@@ -27,6 +28,11 @@ DATA = os.urandom(3000)
 
 def facts(data):
     return Facts(len(data), zlib.adler32(data))
+
+
+def drops_on_refusal(request):
+    """With `ofs.persist`, XRootD deletes the file that was in a PUT's way. So no path is ever written twice."""
+    return any(name in request.node.name for name in ("xrootd-5.9", "xrootd-synced", "real-xrootd"))
 
 
 def soon():
@@ -41,7 +47,19 @@ def standins(tmp_path_factory, issuer):
         yield standins
 
 
-@pytest.fixture(scope="module", params=[*DIALECTS, GO, pytest.param("real-xrootd", marks=pytest.mark.slow)])
+# Each driver, with the stores that it is tried at. A new driver adds its own, and a branch to `site`.
+SITES = {"webdav": [*DIALECTS, GO, pytest.param("real-xrootd", marks=pytest.mark.slow)]}
+
+
+@pytest.fixture
+async def driver(issuer):
+    """As Kestrel's processes have it, choosing by store."""
+    driver = drivers(lambda: issuer.signer, str(issuer.identity.ca_file))
+    yield driver
+    await driver.close()
+
+
+@pytest.fixture(scope="module", params=[site for sites in SITES.values() for site in sites])
 def site(request, standins, issuer, tmp_path_factory):
     if request.param in DIALECTS:
         yield standins[request.param]
@@ -108,13 +126,13 @@ async def test_a_delete_lands_only_while_its_token_lives(driver, site, path):
     assert not file.exists()
 
 
-async def test_only_reading_finds_rot(driver, site, path):
+async def test_only_reading_finds_rot(driver, site, path, request):
     file = site.plant(path, DATA)
     assert await driver.stat(site.store, path) == facts(DATA)
     before, rotten = file.stat(), DATA[::-1]
     file.write_bytes(rotten)
     os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
-    assert await driver.stat(site.store, path) == facts(DATA)
+    assert await driver.stat(site.store, path) == facts(rotten if "synced" in request.node.name else DATA)
     assert await driver.read_facts(site.store, path) == facts(rotten)
     os.utime(file, (before.st_atime, before.st_mtime + 5))
     assert await driver.stat(site.store, path) == facts(rotten)
@@ -122,8 +140,8 @@ async def test_only_reading_finds_rot(driver, site, path):
 
 async def test_a_range_gives_those_bytes_and_a_sample_the_whole_files_facts(driver, site, path):
     site.plant(path, DATA)
-    headers = {"Authorization": driver.session.store_wide(site.store, "read"), "Range": "bytes=10-19"}
-    answer = await driver.session.call(site.store, "GET", url_of(site.store, path), headers)
+    headers = {"Authorization": driver.webdav.session.store_wide(site.store, "read"), "Range": "bytes=10-19"}
+    answer = await driver.webdav.session.call(site.store, "GET", url_of(site.store, path), headers)
     assert (answer.status, answer.body) == (206, DATA[10:20])
     assert await driver.sample(site.store, path, len(DATA)) == facts(DATA)
 
@@ -140,7 +158,7 @@ async def test_folders_are_made_found_and_listed(driver, site, path):
     assert await driver.list_folder(site.store, folder) == [Entry("a", None), Entry(name, len(DATA))]
 
 
-async def test_put_streams_and_never_overwrites(driver, site, path):
+async def test_put_streams_and_never_overwrites(driver, site, path, request):
     async def chunks():
         yield DATA[:1000]
         yield DATA[1000:]
@@ -150,7 +168,7 @@ async def test_put_streams_and_never_overwrites(driver, site, path):
     file = site.plant(f"{path}2", b"precious")
     with pytest.raises(StorageError):
         await driver.put(site.store, f"{path}2", len(DATA), chunks)
-    assert file.read_bytes() == b"precious"
+    assert not file.exists() if drops_on_refusal(request) else file.read_bytes() == b"precious"
 
 
 @pytest.mark.parametrize("name", ["with space", "plus+and=sign", "caf\u00e9", "100%25"])
@@ -171,11 +189,11 @@ async def test_a_stores_token_for_an_imported_name_opens_nothing_else(
 ):
     for planted in (f"in/{name}", "in/neighbour", "outside"):
         site.plant(f"{path}/{planted}", DATA)
-    token = await driver.session.for_path(site.store, operation, f"{path}/in/{name}", soon(), site.store)
+    token = await driver.webdav.session.for_path(site.store, operation, f"{path}/in/{name}", soon(), site.store)
 
     async def opens(other):
         url = url_of(site.store, f"{path}/{other}")
-        return (await driver.session.call(site.store, method, url, {"Authorization": token})).status < 300
+        return (await driver.webdav.session.call(site.store, method, url, {"Authorization": token})).status < 300
 
     unspellable = "real-xrootd" in request.node.name and not {" ", "%"}.isdisjoint(name)
     assert [await opens(each) for each in (f"in/{name}", "in/neighbour", "outside")] == [True, unspellable, False]
@@ -204,7 +222,7 @@ async def test_many_copies_and_checks_at_once(driver, site, other, path):
 
 
 async def test_the_self_test_passes_and_leaves_no_file(driver, site, other):
-    checks = await check_store(driver, site.store, other.store)
+    checks = await driver.test(site.store, other.store)
     assert len(checks) == 12
     assert [check for check in checks if check.problem] == []
     assert [*site.root.glob(".kestrel-test/*"), *other.root.glob(".kestrel-test/*")] == []
@@ -236,14 +254,14 @@ async def test_two_real_servers_copy_to_each_other(driver, issuer, tmp_path):
         running_xrootd(tmp_path / "one", issuer.url, issuer.identity, "ONE") as one,
         running_xrootd(tmp_path / "two", issuer.url, issuer.identity, "TWO") as two,
     ):
-        assert dict(await check_store(driver, one.store, two.store))["copy"] is None
+        assert dict(await driver.test(one.store, two.store))["copy"] is None
 
 
-async def test_a_signed_url_opens_one_path_for_one_purpose(issuer, driver, site, other, path):
+async def test_a_signed_url_opens_one_path_for_one_purpose(issuer, driver, site, other, path, request):
     def status(method, url, **more):
         return requests.request(method, url, verify=issuer.identity.ca_file, timeout=10, **more).status_code
 
-    await UploadFolders(driver).prepare(site.store, path)
+    await driver.prepare_upload(site.store, path)
     no_token = 401 if site.store.kind in ("dcache", "storm") else 403
     create = issuer.signer.signed_url(site.store, "create", path, soon())
     read = issuer.signer.signed_url(site.store, "read", path, soon())
@@ -252,10 +270,48 @@ async def test_a_signed_url_opens_one_path_for_one_purpose(issuer, driver, site,
     assert status("PUT", create, data=DATA) in (200, 201)
     assert status("PROPFIND", create, headers={"Depth": "1"}) == 207
     assert status("GET", read) == 200
-    assert status("PUT", create, data=b"again") >= 400
     assert status("DELETE", create) == 403
     assert status("PUT", create.replace(path, f"{path}2", 1), data=DATA) == 403
     assert status("GET", site.store.url + path) == no_token
     elsewhere = issuer.signer.signed_url(replace(other.store, kind=site.store.kind), "read", path, soon())
     assert status("GET", f"{site.store.url}{path}?{urlsplit(elsewhere).query}") == no_token
     assert (site.root / path).read_bytes() == DATA
+    assert status("PUT", create, data=b"again") >= 400
+    assert not (site.root / path).exists() if drops_on_refusal(request) else (site.root / path).read_bytes() == DATA
+
+
+@pytest.mark.parametrize("size", [0, 1, 3_000_000])
+@pytest.mark.parametrize(("how", "relay"), [(Seal.MOVE, False), (Seal.COPY, False), (Seal.COPY, True)])
+async def test_a_sealed_upload_is_checked_and_out_of_its_writers_reach(issuer, driver, site, path, size, how, relay):
+    def status(method, url, **more):
+        return requests.request(method, url, verify=issuer.identity.ca_file, timeout=10, **more).status_code
+
+    data, final, store = os.urandom(size), f"{path}0", site.store
+    server = await driver.server_for_upload(store)
+    await driver.prepare_upload(store, path)
+    url = driver.sign(store, "create", path, soon(), server)
+    assert status("PUT", url, data=data) in (200, 201)
+    assert await driver.check(store, final, size, server) is None
+    await driver.seal(store, path, final, how, server, relay=size if relay else None)
+    assert (site.root / path).exists() == (how is Seal.COPY)
+    assert status("PUT", url.replace(path, final, 1), data=b"other") == 403
+    if how is Seal.MOVE:
+        assert status("PUT", url, data=b"other") in (200, 201)
+        await driver.seal(store, path, final, how, server)  # As after a crash.
+    assert (await driver.check(store, final, size, server)).facts == facts(data)
+    whole = await driver.check(store, final, size, server, md5=True)
+    assert (whole.facts, whole.read, whole.md5) == (facts(data), True, hashlib.md5(data).digest())
+    assert (site.root / final).read_bytes() == data
+
+
+@pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize("expected", [0, len(DATA) - 1, len(DATA) + 1])
+async def test_a_check_gives_the_true_size_of_a_wrong_file(driver, site, path, expected, whole):
+    site.plant(path, DATA)
+    assert (await driver.check(site.store, path, expected, whole=whole)).facts.bytes == len(DATA)
+
+
+async def test_a_move_makes_the_folder_that_it_needs(driver, site, path):
+    site.plant(path, DATA)
+    await driver.seal(site.store, path, final := f"{path}-folder/file", Seal.MOVE)
+    assert (site.root / final).read_bytes() == DATA

@@ -141,7 +141,7 @@ def test_a_protocol_for_reading_comes_and_goes_and_leaves_the_store_on(root):
         root.add_protocol("B", ROOT_DOOR | {"port": 1095})
     https, door = root.get_protocols("B")
     assert (https["scheme"], door["prefix"]) == ("https", "//data/")
-    assert door["domains"]["wan"] == {"read": 2, "write": 0, "delete": 0}
+    assert door["domains"]["wan"] == {"read": 2, "write": None, "delete": None}
     assert root.get_protocols("B", operation="write") == [https]
     root.delete_protocols("B", "root", "localhost", 1094)
     assert root.get_protocols("B") == [https] and root.get_rse("B")["availability_write"]

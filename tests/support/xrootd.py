@@ -1,11 +1,13 @@
 """Real XRootD from conda-forge, over https with tokens."""
 
 import os
+import shutil
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
 from urllib.parse import urlsplit
 from uuid import uuid4
 
@@ -27,6 +29,7 @@ oss.localroot {folder}/root
 all.adminpath /proc/self/cwd/run
 all.pidpath {folder}/run
 xrootd.chksum max 256 adler32
+ofs.persist auto hold 0
 http.exthandler xrdtpc libXrdHttpTPC.so
 xrd.tls {identity.cert_file} {identity.key_file}
 xrd.tlsca certfile {identity.ca_file}
@@ -65,12 +68,16 @@ def xrdcp(url):
     return subprocess.run([programs() / "xrdcp", "--silent", url, "-"], capture_output=True, timeout=120)
 
 
-def _configure(folder, port, url, issuer_url, identity, more=""):
+def _configure(folder, port, url, issuer_url, identity, more="", *, persist=True, syncing=False):
     for made in ("root/data", "run"):
         (folder / made).mkdir(parents=True)
     (folder / "authdb").touch()
     (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, port=port, issuer=issuer_url))
-    (folder / "xrootd.cfg").write_text(_SERVER.format(port=port, folder=folder, identity=identity) + more)
+    text = _SERVER.format(port=port, folder=folder, identity=identity) + more
+    if syncing:
+        program = shutil.copy(Path(__file__).parents[2] / "deploy/kestrel-checksum", folder)
+        text = text.replace("adler32", f"adler32 cksum {program} {folder}/root {folder}/run/.ofs/posc.log")
+    (folder / "xrootd.cfg").write_text(text if persist else text.replace("ofs.persist", "#"))
     unprivileged.hand_over(folder)
 
 
@@ -95,11 +102,14 @@ def _running(program, folder, port=None):
 
 
 @contextmanager
-def running_xrootd(folder, issuer_url, identity, name="XROOTD", export=""):
-    """Yields a Site. `identity` is from `Authority.issue`, by the authority that the issuer and the peers use."""
+def running_xrootd(folder, issuer_url, identity, name="XROOTD", export="", **how):
+    """Yields a Site. `identity` is from `Authority.issue`, by the authority that the issuer and the peers use.
+
+    `syncing` gives it Kestrel's checksum program, and `persist=False` leaves out a line that the docs ask for.
+    """
     [port] = free_ports(1)
     url = f"https://127.0.0.1:{port}/data/"
-    _configure(folder, port, url, issuer_url, identity, export and f"all.export /data{export}\n")
+    _configure(folder, port, url, issuer_url, identity, export and f"all.export /data{export}\n", **how)
     with _running("xrootd", folder, port):
         yield Site(Store(next(store_ids), name, url), folder / "root/data", folder)
 

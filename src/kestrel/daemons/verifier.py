@@ -20,6 +20,7 @@ from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
+from kestrel.verification.abilities import Trials
 from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import RollCall, mark_new_stores
@@ -314,6 +315,7 @@ async def main(context: Context) -> None:
         context.repeat(RollCall(context).step, every=1),
         context.repeat(Survey(context).step, every=1),
         context.repeat(Search(context).step, every=1),
+        context.repeat(Trials(context).step, every=1),
         context.repeat(SpaceWatch(context).step, every=1),
         context.repeat(partial(context.db.run, scrubbing.step), every=2),
     )

@@ -34,15 +34,23 @@ class Habits(NamedTuple):
     move_shuts_out: bool = True
     # A rename needs `storage.modify`. Such a store heeds `Overwrite: F`, which XRootD does not.
     moves_by_modifying: bool = False
+    # It holds the GET of a file that is being written, and answers nothing.
+    holds_readers: bool = False
+    # The site can have its checksums made by a program, such as Kestrel's.
+    runs_programs: bool = False
+    # It takes any token for a MOVE, and then goes by the rights of the token's account.
+    moves_by_account: bool = False
 
 
+_XROOTD = Habits(holds_readers=True, runs_programs=True)
 _HABITS: dict[StoreKind | None, Habits] = defaultdict(
     Habits,
     {
         None: Habits(move_shuts_out=False),
         StoreKind.OTHER: Habits(move_shuts_out=False),
         StoreKind.STANDIN: Habits(slow_tape_api=False),
-        StoreKind.XROOTD_CLUSTER: Habits(redirects_uploads=True, needs_short_tokens=True),
+        StoreKind.XROOTD: _XROOTD,
+        StoreKind.XROOTD_CLUSTER: _XROOTD._replace(redirects_uploads=True, needs_short_tokens=True),
         StoreKind.DCACHE: Habits(keeps_keys=timedelta(hours=6), plain_data_servers=True, queues_copies=True),
         StoreKind.EOS: Habits(
             token_parameter="authz=Bearer%20",
@@ -52,6 +60,7 @@ _HABITS: dict[StoreKind | None, Habits] = defaultdict(
             needs_short_tokens=True,
             plain_data_servers=True,
             move_shuts_out=False,
+            moves_by_account=True,
             moves_by_modifying=True,
         ),
         StoreKind.STORM: Habits(
@@ -74,10 +83,21 @@ def is_redirector(store: Store) -> bool:
     return store.kind is StoreKind.XROOTD_CLUSTER
 
 
-def seal_of(store: Store) -> Seal:
-    """How an upload is put out of its writer's reach there. No store moves before it has passed the test for that."""
-    wanted = store.seal or (Seal.MOVE if habits_of(store).move_shuts_out and not store.tape else Seal.COPY)
-    return wanted if store.moves_safely else Seal.COPY
+def seal_of(store: Store, server: str = "") -> Seal:
+    """How an upload is put out of its writer's reach there. No store moves before it has passed the trial for that."""
+    wanted = store.seal or (Seal.MOVE if habits_of(store).move_shuts_out else Seal.COPY)
+    return wanted if store.moves_safely and may_move_at(store, server) else Seal.COPY
+
+
+def may_move_at(store: Store, server: str) -> bool:
+    """Each data server has a configuration of its own."""
+    return not (server and store.moving_servers) or server in store.moving_servers
+
+
+def needs_trial(store: Store) -> bool:
+    """Kestrel knows its own stand-in."""
+    known = store.kind is StoreKind.STANDIN
+    return not known and (habits_of(store).move_shuts_out or store.seal is Seal.MOVE)
 
 
 def needs_preparing(store: Store) -> bool:

@@ -24,7 +24,7 @@ Scalar = str | bool | int | float
 Count = Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
 KEPT = "setting.kept"  # The kind of a difference that applying the file leaves as it is.
 _CHOICES = {
-    "StoreEntry": {"type": "disk or tape", "kind": f"one of {', '.join(StoreKind)}"},
+    "StoreEntry": {"type": "disk or tape", "seal": "move or copy", "kind": f"one of {', '.join(StoreKind)}"},
     "AccountEntry": {"kind": "user, group or service"},
 }
 
@@ -42,6 +42,8 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     space_report: str | None = None  # An empty one is removed.
     cache: bool | None = None
     settling: str | None = None
+    seal: Literal["move", "copy", ""] | None = None  # An empty one is removed.
+    fresh_sums: bool | None = None
     max_inbound: Count | None = None
     max_outbound: Count | None = None
     standin: dict[str, Any] | None = None  # The launcher reads it, and leaves an empty table in each stand-in's entry.
@@ -62,13 +64,15 @@ class StoreEntry(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
             "attributes": self._attributes(old.attributes if old else {}),
             "kind": self.kind,
             "cache": self.cache,
+            "fresh_sums": self.fresh_sums,
             "settling": None if settling is None else read_duration(settling),
             "max_inbound": self.max_inbound,
             "max_outbound": self.max_outbound,
         }
         capacity = {} if self.capacity is None else {"capacity": parse_limit(self.capacity)}
         base = {} if self.token_base is None else {"token_base": self.token_base or None}
-        return {name: value for name, value in fields.items() if value is not None} | capacity | base
+        seal = {} if self.seal is None else {"seal": self.seal or None}
+        return {name: value for name, value in fields.items() if value is not None} | capacity | base | seal
 
     def _attributes(self, old: Mapping[str, str]) -> dict[str, str]:
         own_keys = {"site": self.site, "continent": self.continent}

@@ -37,6 +37,19 @@ class FreeSpace(NamedTuple):
     stamp: float | None = None  # The time that it names.
 
 
+class Abilities(NamedTuple):
+    """What a trial has found at a store."""
+
+    moves_safely: bool = False  # A move puts an upload out of its writer's reach.
+    moving_servers: tuple[str, ...] = ()  # Behind a redirector: the roots at the data servers where it does.
+    move_problem: str | None = None
+    syncs: bool = False  # Kestrel's checksum program answers there.
+
+    @property
+    def tried(self) -> bool:
+        return self.moves_safely or self.move_problem is not None
+
+
 class Downtime(NamedTuple):
     start: WallTime
     end: WallTime | None = None  # None until it is cancelled.
@@ -86,14 +99,18 @@ class Store:
     token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
     failed_test: str | None = None  # What its last `kestrel store test` found wrong.
     seal: Seal | None = None  # The operator's choice. See `decisions.store_habits.seal_of`.
-    moves_safely: bool = False  # It has passed the test of sealing by a move.
-    fresh_sums: bool = False  # It reads the file for each checksum that it gives.
+    fresh_sums: bool = False  # The site's word that it reads the file for each checksum that it gives.
+    moves_safely: bool = False  # These four are its `abilities`.
+    moving_servers: tuple[str, ...] = ()
+    move_problem: str | None = None
+    syncs: bool = False
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:
         """The catalogue gives plain lists and text."""
         object.__setattr__(self, "read_urls", tuple(self.read_urls))
         object.__setattr__(self, "marked_at", tuple(self.marked_at))
+        object.__setattr__(self, "moving_servers", tuple(self.moving_servers))
         object.__setattr__(self, "unmarked", tuple(self.unmarked))
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
@@ -102,6 +119,20 @@ class Store:
     @property
     def site(self) -> str:
         return self.attributes.get("site", self.name)
+
+    @property
+    def abilities(self) -> Abilities:
+        return Abilities(self.moves_safely, self.moving_servers, self.move_problem, self.syncs)
+
+    @property
+    def dialect(self) -> tuple[object, ...]:
+        """When any of this changes, earlier tests of it no longer count."""
+        return self.url, self.kind, self.token_base, self.tape
+
+    @property
+    def sums_afresh(self) -> bool:
+        """Each request for a checksum costs it a reading of the file, and finds rot."""
+        return (self.fresh_sums or self.syncs) and not self.tape
 
     @property
     def lost_markers(self) -> set[str]:

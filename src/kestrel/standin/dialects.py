@@ -1,6 +1,9 @@
 """The habits and traps of real storage systems, as switches."""
 
+from typing import Literal
+
 import msgspec
+from msgspec.structs import replace
 
 
 class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -48,6 +51,15 @@ class Dialect(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     copies_from_one_source: int = 0
     reports_failed_archival: bool = False  # As an error beside the locality DISK.
     open_recalls: int = 0  # Requests that have not been ended, then 429.
+    open_files: Literal["refused", "held", "served"] = "refused"  # What the GET of a file that is being written gets.
+    refused_put_deletes: bool = False  # The file that was in its way.
+    relays_source_status: bool = False  # A COPY whose source fails gets that status, and not 500.
+    moving_right: Literal["create", "modify", "any"] = "create"  # With "any", only the account's rights count.
+    moves_on_tape: bool = True
+    heeds_overwrite: bool = True  # Else a MOVE replaces a file whenever its token may.
+    read_only_subject: str | None = None
+    checksum_program: bool = False  # Reads the file for each checksum, syncs it, and gives it as UNIXcksum too.
+    least_bytes: int = 0  # Of a file that is written.
 
 
 DIALECTS = {
@@ -62,6 +74,9 @@ DIALECTS = {
         stale_digest=True,
         delete_status=200,
         creates_beneath=True,
+        open_files="held",  # This and the next come with `ofs.persist auto hold 0`, as docs/storage.md asks.
+        refused_put_deletes=True,
+        heeds_overwrite=False,
     ),
     "xrootd-5.5": Dialect(
         marker_seconds=5,
@@ -76,6 +91,8 @@ DIALECTS = {
         delete_status=200,
         creates_beneath=True,
         digest_with_range=False,
+        open_files="served",
+        heeds_overwrite=False,
     ),
     "dcache": Dialect(
         copy_status=202,
@@ -114,6 +131,9 @@ DIALECTS = {
         sums_when_written=True,
         copies_at_once=50,
         copies_from_one_source=25,
+        open_files="served",
+        moving_right="modify",
+        moves_on_tape=False,
         creates_beneath=True,
     ),
     "eos": Dialect(
@@ -133,5 +153,10 @@ DIALECTS = {
         put_needs_folder=True,
         plain_data_server=True,
         reports_failed_archival=True,
+        moving_right="any",
+        read_only_subject="kestrel-read-only",
     ),
 }
+DIALECTS["xrootd-synced"] = replace(
+    DIALECTS["xrootd-5.9"], checksum_program=True, stale_digest=False, relays_source_status=True
+)

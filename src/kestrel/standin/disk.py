@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import fcntl
 import io
 import os
 import stat
@@ -18,6 +19,7 @@ from kestrel.standin.spec import StoreSpec
 from kestrel.standin.syncs import Syncs
 
 _ATTRIBUTE = "user.kestrel.adler32"
+SYNCED = "user.kestrel.synced"  # The attribute of a file that the checksum program has seen.
 _CACHED = struct.Struct("<qqI")  # The mtime and size when the checksum was taken, and the checksum.
 UNFINISHED, FINISHED = 0o600, 0o644  # File modes, where a dialect tells the two apart.
 
@@ -57,6 +59,19 @@ class Disk:
     def is_unfinished(self, path: str) -> bool:
         return stat.S_IMODE(os.stat(self.locate(path)).st_mode) == UNFINISHED
 
+    def is_being_written(self, path: str) -> bool:
+        """Its writer holds a lock, which every process of the store sees, and which ends with the writer."""
+        with open(self.locate(path), "rb", buffering=0) as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+        return False
+
+    def path_of(self, descriptor: int) -> str:
+        """An open file's name, which a move may have changed."""
+        return os.path.relpath(os.readlink(f"/proc/self/fd/{descriptor}"), os.path.realpath(self.spec.root))
+
     def open(self, path: str, found: Found) -> BinaryIO:
         if found.background is not None:
             return io.BytesIO(synthetic.content(found.background))
@@ -76,6 +91,9 @@ class Disk:
         """It vouches only for what is durable: the process that wrote the file may have died before it synced."""
         if found.background is None:
             await self.durable(self.locate(path), self.spec.root)
+        if self.spec.dialect.checksum_program and found.background is None:
+            os.setxattr(self.locate(path), SYNCED, b"")
+            return await asyncio.to_thread(self._sum, path, found)
         cached = self.cached_adler32(path, found)
         return await asyncio.to_thread(self._sum, path, found) if cached is None else cached
 
@@ -90,6 +108,20 @@ class Disk:
     def create(self, path: str, overwrite: bool) -> int:
         """Opens a file under its final name, as real stores do. Returns the descriptor."""
         return _create(self.locate(path), os.O_TRUNC if overwrite else os.O_EXCL)
+
+    async def move(self, path: str, to: str, overwrite: bool) -> None:
+        if not (found := self.find(path)) or found.background is not None:
+            raise FileNotFoundError
+        old, new, adler32 = self.locate(path), self.locate(to), self.cached_adler32(path, found)
+        if self.find(to) and not overwrite:
+            self.log.record("move", to, "exists", source=path)
+            raise FileExistsError
+        os.makedirs(os.path.dirname(new), exist_ok=True)
+        os.rename(old, new)
+        self.log.record("move", to, "ok", found.size, adler32, path)
+        if path in self.stranded:
+            self.stranded.add(to)
+        await self.durable(new, self.spec.root)
 
     async def delete(self, path: str) -> bool:
         found = self.find(path)

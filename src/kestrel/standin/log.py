@@ -7,13 +7,14 @@ from pathlib import Path
 import msgspec
 
 
-class Event(msgspec.Struct, frozen=True):
+class Event(msgspec.Struct, frozen=True, omit_defaults=True):
     time: float
-    op: str  # put, copy or delete
+    op: str  # put, copy, move or delete
     path: str
     bytes: int | None
     adler32: int | None
     outcome: str  # ok, failed (nothing is left), partial (something is), exists, missing or denied
+    source: str | None = None  # Of a move. Its `path` is the new name.
 
 
 class Log:
@@ -23,8 +24,17 @@ class Log:
         self.file = f"{state_folder}/log.jsonl"
         self._descriptor = os.open(self.file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
 
-    def record(self, op: str, path: str, outcome: str, size: int | None = None, adler32: int | None = None) -> None:
-        os.write(self._descriptor, msgspec.json.encode(Event(time.time(), op, path, size, adler32, outcome)) + b"\n")
+    def record(
+        self,
+        op: str,
+        path: str,
+        outcome: str,
+        size: int | None = None,
+        adler32: int | None = None,
+        source: str | None = None,
+    ) -> None:
+        event = Event(time.time(), op, path, size, adler32, outcome, source)
+        os.write(self._descriptor, msgspec.json.encode(event) + b"\n")
 
 
 def read_log(state_folder: str | Path) -> list[Event]:

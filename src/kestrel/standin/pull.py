@@ -7,6 +7,7 @@ from collections.abc import AsyncGenerator, Mapping
 from kestrel.net.client import Http, Reply
 from kestrel.net.server import Request, Response, text
 from kestrel.net.wire import HttpError
+from kestrel.standin.dialects import Dialect
 from kestrel.standin.disk import Disk
 from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Link
@@ -17,7 +18,13 @@ _FIRST_MARKER = 0.25  # A copy that is over sooner gets its whole answer in one 
 
 
 class SourceFailed(Exception):
-    pass
+    def __init__(self, why: str, status: int = 500) -> None:
+        super().__init__(why)
+        self.status = status
+
+
+def too_small(dialect: Dialect) -> str:
+    return f"File too small: minimum size {dialect.least_bytes} bytes"
 
 
 class Pull:
@@ -85,6 +92,8 @@ class Pull:
                 with await self._ask_source("GET") as reply:
                     await self._write.receive(reply.chunk, self._link)
                 self._compare_digest(reply, self._write)
+                if self._write.size < self._dialect.least_bytes:
+                    raise SourceFailed(too_small(self._dialect))
                 await self._write.finish()
         except FileExistsError:
             self._refusal = text(self._dialect.exists_status, "file exists")
@@ -95,7 +104,7 @@ class Pull:
         except (HttpError, SourceFailed, OSError) as error:
             cause = (error.strerror if isinstance(error, OSError) else None) or str(error)
             if not self._write:
-                self._refusal = text(500, cause)
+                self._refusal = text(error.status if isinstance(error, SourceFailed) else 500, cause)
             return f"failure: {cause}"
         return "success: Created"
 
@@ -110,6 +119,8 @@ class Pull:
             raise SourceFailed(f"cannot read the source: {error}") from None
         if reply.status != 200:
             with reply:
+                if self._dialect.relays_source_status:
+                    raise SourceFailed(f"remote host returned '{reply.status} Error'", reply.status)
                 raise SourceFailed(f"Remote side failed with status code {reply.status}")
         return reply
 

@@ -6,6 +6,7 @@ import re
 from collections.abc import AsyncGenerator, Awaitable
 from itertools import islice
 from typing import BinaryIO
+from urllib.parse import unquote, urlsplit
 
 from kestrel.net.client import Http
 from kestrel.net.server import Request, Response, text
@@ -15,7 +16,8 @@ from kestrel.standin.disk import Disk, Found
 from kestrel.standin.library import Library
 from kestrel.standin.limits import CopyQueue
 from kestrel.standin.link import Link, Uplink
-from kestrel.standin.pull import Pull
+from kestrel.standin.paths import inside_root
+from kestrel.standin.pull import Pull, too_small
 from kestrel.standin.writing import Write
 
 _ANY_RIGHT = ("read", "create", "modify", "stage")
@@ -37,6 +39,7 @@ class WebDav:
             "GET": self.get,
             "PUT": self.put,
             "COPY": self.copy,
+            "MOVE": self.move,
             "DELETE": self.delete,
             "MKCOL": self.mkcol,
             "PROPFIND": self.propfind,
@@ -58,7 +61,10 @@ class WebDav:
 
     async def head(self, request: Request, path: str, grant: Grant) -> Response:
         grant.require(path, *_ANY_RIGHT)
-        return Response(headers=await self._headers(request, path, self._find(path)))
+        found = self._find(path)
+        if self._library and request.header("want-digest") and self._withholds(path, found):
+            return text(423, "")
+        return Response(headers=await self._headers(request, path, found))
 
     async def get(self, request: Request, path: str, grant: Grant) -> Response:
         grant.require(path, "read")
@@ -69,6 +75,11 @@ class WebDav:
             return text(200, "This is a folder. PROPFIND lists it.\n")
         if self._library and not self._library.locality(path, found).readable:
             return text(409, "the file is only on tape, and must be staged first")
+        while self._withholds(path, found):
+            if self._dialect.open_files == "refused" or not request.wire.open:
+                return text(423, "the file is being written")
+            await asyncio.sleep(0.1)
+            found = self._find(path)
         headers = await self._headers(request, path, found)
         if self._dialect.stray_digest:
             headers.setdefault("Digest", "adler32=0badc0de")
@@ -86,6 +97,8 @@ class WebDav:
         self._require_writing(path, grant)
         if self._dialect.refuses_chunked and not request.header("content-length"):
             return text(400, "PUT needs a Content-Length")
+        if int(request.header("content-length") or self._dialect.least_bytes) < self._dialect.least_bytes:
+            return text(400, too_small(self._dialect))
         try:
             write = Write(self._disk, "put", path, overwrite=self._may_replace(path, grant))
         except FileExistsError:
@@ -103,6 +116,26 @@ class WebDav:
         self._require_replacing(path, grant)
         pull = Pull(self._disk, self._inbound, self._http, request, path, self._queue)
         return await pull.run(self._may_replace(path, grant))
+
+    async def move(self, request: Request, path: str, grant: Grant) -> Response:
+        to, dialect = inside_root(unquote(urlsplit(request.header("destination")).path)), self._dialect
+        if dialect.moving_right == "any":
+            grant.require(path, *_ANY_RIGHT)
+            if grant.subject in (dialect.write_once_subject, dialect.read_only_subject):
+                raise Denied("this account may rename nothing")
+        else:
+            for name in (path, to):
+                grant.require(name, dialect.moving_right, "modify")
+        if self._library and not dialect.moves_on_tape:
+            return text(400, "nothing is moved in a storage area with tape")
+        may_replace = dialect.moving_right == "any" or self._may_replace(to, grant)
+        try:
+            await self._disk.move(
+                path, to, may_replace and not (dialect.heeds_overwrite and request.header("overwrite") == "F")
+            )
+        except FileExistsError:
+            return text(412 if dialect.heeds_overwrite else 403, "file exists")
+        return Response(201)
 
     async def delete(self, request: Request, path: str, grant: Grant) -> Response:
         grant.require(path, "modify")
@@ -131,6 +164,10 @@ class WebDav:
         grant.require(path, *_ANY_RIGHT)
         listing = listings.multistatus(self._disk, path, self._find(path), request.header("depth") or "1")
         return Response(207, listing.encode(), {"Content-Type": "text/xml; charset=utf-8"})
+
+    def _withholds(self, path: str, found: Found) -> bool:
+        real = found.background is None and not found.folder
+        return real and self._dialect.open_files != "served" and self._disk.is_being_written(path)
 
     def _may_replace(self, path: str, grant: Grant) -> bool:
         return grant.allows(path, "modify") and grant.subject != self._dialect.write_once_subject
@@ -173,7 +210,9 @@ class WebDav:
                 while request.wire.open:
                     await asyncio.sleep(1)
             adler32 = await self._disk.adler32(path, found)
-            headers["Digest"] = f"adler32={adler32:x}" if self._dialect.short_digest else f"adler32={adler32:08x}"
+            by_program = self._dialect.checksum_program and request.header("want-digest").startswith("UNIXcksum")
+            value = f"{adler32:x}" if self._dialect.short_digest else f"{adler32:08x}"
+            headers["Digest"] = f"{'UNIXcksum' if by_program else 'adler32'}={value}"
         return headers
 
     async def _content(self, file: BinaryIO, size: int) -> AsyncGenerator[bytes]:

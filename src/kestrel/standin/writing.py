@@ -1,5 +1,6 @@
 """One write to a store, by PUT or by COPY."""
 
+import fcntl
 import os
 import zlib
 from collections.abc import Awaitable, Callable
@@ -24,7 +25,13 @@ class Write:
             self._file = open(disk.create(path, overwrite), "wb", buffering=0)  # noqa: SIM115
         except FileExistsError:
             disk.log.record(op, path, "exists")
+            there = disk.find(path) if op == "put" and disk.spec.dialect.refused_put_deletes else None
+            if there and not there.folder:
+                disk.log.record("delete", path, "ok", there.size, disk.cached_adler32(path, there))
+                os.unlink(disk.locate(path))
+                disk.release(there.size)
             raise
+        fcntl.flock(self._file, fcntl.LOCK_EX)
         if disk.spec.dialect.sums_when_written:
             os.fchmod(self._file.fileno(), UNFINISHED)
         if disk.spec.tape and get_fault(disk.spec.state) == "archival-fails":
@@ -37,12 +44,17 @@ class Write:
         with self._file:
             if self._finished:
                 return
+            self._follow_move()
             keep = self._disk.spec.dialect.leaves_partial
             if not keep and os.fstat(self._file.fileno()).st_nlink:  # Once deleted, the name may be another's.
                 with suppress(FileNotFoundError):
                     os.unlink(self._disk.locate(self._path))
                     self._disk.release(self.size)
             self._disk.log.record(self._op, self._path, "partial" if keep else "failed", self.size, self.adler32)
+
+    def _follow_move(self) -> None:
+        if not self._disk.find(self._path) and os.fstat(self._file.fileno()).st_nlink:
+            self._path = self._disk.path_of(self._file.fileno())
 
     async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link | Uplink) -> None:
         while chunk := await next_chunk():
@@ -59,6 +71,7 @@ class Write:
     async def finish(self) -> None:
         descriptor = self._file.fileno()
         status = os.fstat(descriptor)
+        self._follow_move()
         self._disk.log.record(self._op, self._path, "ok" if status.st_nlink else "failed", self.size, self.adler32)
         self._finished = True
         await self._disk.durable(self._disk.locate(self._path), self._disk.spec.root)

@@ -5,6 +5,7 @@ from enum import StrEnum
 
 # Stores repeat signed URLs and headers in their error texts.
 _SECRET = re.compile(r"eyJ[\w.-]+|(?<=\?)[^\s\"'<>]*=[^\s\"'<>]+")
+_TOO_SMALL = re.compile(r"File too small: minimum size (\d{1,18}) bytes")
 
 
 class Failure(StrEnum):
@@ -37,6 +38,20 @@ class StillOpen(StorageError):
 
 class CanOverwrite(StorageError):
     """An uploader's token can do more there than make its own file."""
+
+
+class TooSmall(StorageError):
+    """The store takes no file of less than `least` bytes, as StoRM can be set to. It is well otherwise."""
+
+    least: int
+
+    @classmethod
+    def told_in(cls, message: str, store: int) -> "TooSmall | None":
+        if not (told := _TOO_SMALL.search(message)):
+            return None
+        error = cls(message, store=store, kind=Failure.OTHER)
+        error.least = int(told[1])
+        return error
 
 
 class NoServerWithRoom(StorageError):

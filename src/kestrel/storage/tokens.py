@@ -27,8 +27,10 @@ _RIGHTS: dict[Operation, tuple[str, ...]] = {
     "stage": ("stage",),
 }
 # Where only `storage.modify` may write, a writer's token has a subject of its own. The site maps that to an account
-# which can create a file, and can neither change nor delete one. `storage.uploading` makes sure that it has.
+# which can create a file, and can neither change nor delete one. `webdav.uploading` makes sure that it has.
 WRITE_ONCE = "kestrel-write-once"
+# Where any token may rename what its account may, a reader's has a third subject, whose account can only read.
+READ_ONLY = "kestrel-read-only"
 _END_OF_KEY = "-----END PRIVATE KEY-----\n"
 _NEEDS_ESCAPING = re.compile(r"[^\w.~+=@/-]")
 _PLAIN = re.compile(r"[A-Za-z0-9_.~/-]*")  # What `quote` leaves as it is, at several times the cost.
@@ -87,10 +89,15 @@ class Signer:
     def _rsa(self) -> jwt.PyJWK:
         return jwt.PyJWK(RSAAlgorithm.to_jwk(_load_rsa(self.key), as_dict=True), "RS256")
 
-    def token(self, store: Store, operation: Operation, paths: Sequence[str], expires: float) -> str:
+    def token(
+        self, store: Store, operation: Operation, paths: Sequence[str], expires: float, *, lent: bool = True
+    ) -> str:
+        """One that is not `lent` is shown only to the store itself."""
         habits, subject, rights = habits_of(store), "kestrel", _RIGHTS[operation]
         if habits.writes_by_modifying and operation == "create":
             subject, rights = WRITE_ONCE, ("modify", "read")
+        elif habits.moves_by_account and operation == "read" and lent:
+            subject = READ_ONLY
         if store.token_base:
             root = scope_root(store)
             paths = [(root + path).rstrip("/") for path in paths]

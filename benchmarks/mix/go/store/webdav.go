@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -23,6 +24,7 @@ var (
 		"GET":      (*store).get,
 		"PUT":      (*store).put,
 		"COPY":     (*store).copy,
+		"MOVE":     (*store).move,
 		"DELETE":   (*store).delete,
 		"MKCOL":    (*store).mkcol,
 		"PROPFIND": (*store).propfind,
@@ -92,6 +94,37 @@ func (s *store) put(r *request) error {
 		return err
 	}
 	s.tally.countWrite(r, s.url, len(r.Body))
+	return r.answer(201, "", nil)
+}
+
+// move replaces nothing. A PUT has all its bytes before it makes its file, so no writer can keep hold of one.
+func (s *store) move(r *request) error {
+	destination, err := url.Parse(r.Header("Destination"))
+	if err != nil {
+		return refusal{400, "MOVE needs a Destination"}
+	}
+	to, err := insideRoot(destination.EscapedPath())
+	if err != nil {
+		return err
+	}
+	if !r.grant.allows(r.path, "create", "modify") || !r.grant.allows(to, "create", "modify") {
+		return denied("the token lacks storage.create for one of these paths")
+	}
+	file, err := s.disk.find(r.path)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	if err = os.Link(s.disk.root.locate(r.path), s.disk.root.locate(to)); os.IsExist(err) {
+		return refusal{412, "file exists"}
+	} else if err != nil {
+		return refusal{409, "no such folder"}
+	}
+	sum, _ := file.adler32()
+	s.disk.log.record("move", to, "ok", &facts{file.size, sum})
+	if err = s.disk.root.unlink(r.path); err != nil {
+		return err
+	}
 	return r.answer(201, "", nil)
 }
 

@@ -17,7 +17,7 @@ from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import NO_REPORT, Downtime, Store, StoreKind
+from kestrel.model.stores import NO_REPORT, Abilities, Downtime, Store, StoreKind
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
 
@@ -85,8 +85,13 @@ async def state_kinds(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
 async def note_test(tx: Tx, tested: Store, failure: str | None) -> None:
     """A test of a store that has since been removed, moved or given another kind says nothing of it."""
     now = (await hold(tx)).get(tested.name)
-    if now and (now.url, now.kind, now.token_base) == (tested.url, tested.kind, tested.token_base):
+    if now and now.dialect == tested.dialect:
         await save(tx, {tested.name: {"failed_test": failure}})
+
+
+async def note_abilities(tx: Tx, tried: Store, found: Abilities) -> None:
+    if (now := (await hold(tx)).get(tried.name)) and now.dialect == tried.dialect:
+        await save(tx, {tried.name: found._asdict()})
 
 
 async def contents(tx: Tx, ids: Iterable[int]) -> dict[int, tuple[int, int]]:
@@ -103,6 +108,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     stores = old | {
         name: _checked(replace(old.get(name) or Store(0, name, ""), **fields)) for name, fields in changes.items()
     }
+    stores |= {name: _untried(stores[name]) for name in changes if _is_another(old.get(name), stores[name])}
     _refuse_overlaps(stores.values())
     for name, id_ in await tx.for_all(SQL.add, [(name, stores[name].url) for name in changes if name not in old]):
         stores[name] = replace(stores[name], id=id_)
@@ -117,6 +123,7 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     await tx.for_all(SQL.save_read_urls, [(store.id, " ".join(store.read_urls)) for store in changed])
     await tx.for_all(SQL.save, map(_columns, changed))
     await tx.for_all(SQL.save_dialect, [(store.id, store.token_base, store.failed_test) for store in changed])
+    await tx.for_all(SQL.save_sealing, map(_sealing, changed))
     return stores
 
 
@@ -143,6 +150,21 @@ async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None
         if unmoved and in_use and await tx.value(SQL.switch_off, twin.id):
             detail = f"It shows the same storage as {other.name}, so it is switched off."
             tx.events.append(Event("store.overlapping", store=twin.id, detail=detail))
+
+
+def _is_another(old: Store | None, new: Store) -> bool:
+    return not old or old.dialect != new.dialect
+
+
+def _untried(store: Store) -> Store:
+    """Only Kestrel's own stand-in needs no trial."""
+    known = store.kind is StoreKind.STANDIN
+    return replace(store, moves_safely=known, moving_servers=(), move_problem=None, syncs=False)
+
+
+def _sealing(store: Store) -> tuple[object, ...]:
+    found = store.moves_safely, " ".join(store.moving_servers), store.move_problem, store.syncs
+    return store.id, store.seal, store.fresh_sums, *found
 
 
 def _columns(store: Store) -> tuple[object, ...]:

@@ -25,6 +25,7 @@ _PAGED = (
 _STATED = [  # Of a store.
     *("url", "tape", "attributes", "capacity", "cache", "settling", "max_inbound", "max_outbound", "can_read"),
     *("can_write", "can_delete", "draining", "downtimes", "read_urls", "space_report", "kind", "token_base"),
+    *("seal", "fresh_sums"),
 ]
 
 

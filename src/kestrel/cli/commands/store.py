@@ -13,7 +13,7 @@ from kestrel.model.stores import StoreKind
 STORE_HEADINGS = ["store", "type", "site", "files", "size", "full", "state", "why"]
 GRID_KEYS = (
     *("kind", "token_base", "read_urls", "capacity", "space_report"),
-    *("cache", "settling", "max_inbound", "max_outbound"),
+    *("cache", "settling", "max_inbound", "max_outbound", "seal", "fresh_sums"),
 )
 SWITCHES = ("read", "write", "delete")
 SPACE_REPORT = click.option(
@@ -72,6 +72,8 @@ def show(name: str) -> None:
         "Type": one["type"],
         "Kind": one["kind"] or "not stated, so it is believed least",
         "Token base": one.get("token_base"),
+        "Uploads": uploads_at(one),
+        "Checksums": "read afresh each time" if one["fresh_sums"] else None,
         "State": one["state"],
         "Why": one["reason"],
         "Holds": f"{output.plural(one['files'], 'file')}, {output.size(one['bytes'])}",
@@ -81,6 +83,11 @@ def show(name: str) -> None:
         "Attributes": " ".join(f"{key}={value}" for key, value in sorted(one["attributes"].items())) or None,
     }
     output.show(one, lambda _: output.fields(shown))
+
+
+def uploads_at(one: dict[str, Any]) -> str:
+    synced = " and synced" if one["syncs"] else ""
+    return f"sealed by a {one['seal']}{synced}. {one['move_problem'] or ''}".strip()
 
 
 def _space_report(one: dict[str, Any]) -> str | None:
@@ -116,6 +123,13 @@ def add(name: str, **entry: object) -> None:
 @SPACE_REPORT
 @click.option("--cache/--no-cache", default=None, help="Keep unlocked replicas until their room is needed.")
 @click.option("--settling", metavar="DURATION", help="How long after a write the store may still lose it.")
+@click.option(
+    "--seal",
+    type=click.Choice(["move", "copy", "auto"]),
+    callback=lambda _, __, how: "" if how == "auto" else how,
+    help="How uploads are put out of their writers' reach. No store moves before it has passed the trial for that.",
+)
+@click.option("--fresh-sums/--no-fresh-sums", default=None, help="It reads the file for each checksum that it gives.")
 @click.option("--max-inbound", type=int, help="Copies in flight to it.")
 @click.option("--max-outbound", type=int, help="Copies in flight from it.")
 @READ_URLS

@@ -1,7 +1,7 @@
 import click
 
 from kestrel.cli import connect, output
-from kestrel.cli.commands.store import store
+from kestrel.cli.commands.store import store, uploads_at
 from kestrel.cli.root import Exit
 from kestrel.client import route
 
@@ -22,3 +22,4 @@ def try_store(name: str, peer: str | None) -> None:
     )
     if any(check["problem"] for check in checks):
         click.get_current_context().exit(Exit.FAILED)
+    click.echo(f"Uploads are {uploads_at(connect().store(name))}", err=True)

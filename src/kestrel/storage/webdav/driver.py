@@ -12,9 +12,9 @@ from typing import Literal
 from urllib.parse import unquote, urlsplit
 from xml.etree import ElementTree
 
-from kestrel.decisions.store_habits import habits_of, is_redirector
+from kestrel.decisions.store_habits import habits_of, is_redirector, may_move_at
 from kestrel.decisions.store_kinds import trust_in
-from kestrel.model.stores import FreeSpace, Seal, Store
+from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
 from kestrel.net.clock import clock
 from kestrel.storage.busy import PATIENCE, Busy
 from kestrel.storage.driver import UNSUMMED, Check, Checked, Driver, Entry, Facts, Node, Permit
@@ -22,6 +22,8 @@ from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, Storage
 from kestrel.storage.markers import Roll
 from kestrel.storage.tokens import Signer, url_of
 from kestrel.storage.webdav import sealing, space
+from kestrel.storage.webdav.abilities import abilities_of
+from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in
 from kestrel.storage.webdav.mounts import Mounts
 from kestrel.storage.webdav.redirectors import Redirectors, at_server
 from kestrel.storage.webdav.selftest import check_store
@@ -31,12 +33,10 @@ from kestrel.storage.webdav.tape import TapeApi
 from kestrel.storage.webdav.third_party import Pull, token_ahead
 from kestrel.storage.webdav.uploading import UploadFolders
 
-_ADLER32 = re.compile(r"\badler32=([0-9a-f]{1,8})\b", re.IGNORECASE)
 _WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 _NOT_XML = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")  # XRootD lists the raw bytes of a name.
 _NO_PARENT = (400, 404, 409)
 _MOST_TRIES = 8  # At finding a data server that shows its marker, if the redirector has named no other.
-_SUMMING_RATE = 20e6  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
 
 
 class WebDav:
@@ -74,12 +74,12 @@ class WebDav:
     async def stat(self, store: Store, path: str, expected_bytes: int | None = None) -> Facts | None:
         url = url_of(store, path)
         headers = {"Authorization": self.session.store_wide(store, "read"), "Want-Digest": "adler32"}
-        answer = await self.session.call(store, "HEAD", url, headers, patience=(expected_bytes or 0) / _SUMMING_RATE)
+        answer = await self.session.call(store, "HEAD", url, headers, patience=(expected_bytes or 0) / SUMMING_RATE)
         if answer.status == 404:
             return None
-        size, digest = answer.header("content-length"), _ADLER32.search(answer.header("digest"))
-        if answer.status == 200 and digest and size.isdecimal():
-            return Facts(int(size), int(digest[1], 16))
+        size, digest = answer.header("content-length"), adler32_in(answer.header)
+        if answer.status == 200 and digest is not None and size.isdecimal():
+            return Facts(int(size), digest)
         # An uploader's token opens all that is beneath its path, so there may be a folder, which is not the file.
         if failure_of(answer.status) is Failure.OTHER and await self.has_folder(store, path):
             return None
@@ -104,12 +104,12 @@ class WebDav:
         url = url_of(store, path)
         headers = {"Authorization": self.session.store_wide(store, "read"), "Want-Digest": "adler32"}
         headers["Range"] = f"bytes={expected_bytes - 1}-{expected_bytes - 1}"
-        patience = expected_bytes / _SUMMING_RATE
+        patience = expected_bytes / SUMMING_RATE
         answer = await self.session.call(store, "GET", url, headers, patience=patience, longest=1024)
         served = answer.status in (200, 206) and bool(answer.body)
-        size, digest = _WHOLE_SIZE.fullmatch(answer.header("content-range")), _ADLER32.search(answer.header("digest"))
-        if served and size and digest and int(size[1]) == expected_bytes:
-            return Facts(expected_bytes, int(digest[1], 16))
+        size, digest = _WHOLE_SIZE.fullmatch(answer.header("content-range")), adler32_in(answer.header)
+        if served and size and digest is not None and int(size[1]) == expected_bytes:
+            return Facts(expected_bytes, digest)
         facts = await self.stat(store, path, expected_bytes)
         if not served and facts and facts.bytes == expected_bytes:
             raise StorageError(str(refusal(store, "GET", url, answer)), store=store.id, kind=Failure.OTHER)
@@ -314,17 +314,31 @@ class WebDav:
             return await self.put(place, final, relay, lambda: self.get(place, path), not_after or inf)
         if how is Seal.COPY:
             return await self.copy(place, path, place, final, None, None, not_after)
+        if not may_move_at(store, server):
+            return None
         status, folder = await sealing.move(self.session, place, path, final, not_after), final.rpartition("/")[0]
         if status >= 300 and folder != path.rpartition("/")[0]:  # Stores differ in how they say that it is missing.
             await self.make_folder(place, folder)
             await sealing.move(self.session, place, path, final, not_after)
 
     async def check(
-        self, store: Store, path: str, size: int, server: str = "", *, whole: bool = False, md5: bool = False
+        self,
+        store: Store,
+        path: str,
+        size: int,
+        server: str = "",
+        *,
+        adler32: int | None = None,
+        whole: bool = False,
+        md5: bool = False,
+        listed: bool = False,
     ) -> Checked | None:
         place = at_server(store, server)
+        checking = sealing.Checking(self, place, path, size, adler32)
+        if listed:
+            return await checking.run(whole=whole, md5=md5)
         async with self.mounted(place):
-            checked = await sealing.check(self, place, path, size, whole=whole, md5=md5)
+            checked = await checking.run(whole=whole, md5=md5)
         if checked:
             await self.require_own_mount(place, path)
         return checked
@@ -374,6 +388,9 @@ class WebDav:
 
     async def test(self, store: Store, peer: Store | None = None) -> list[Check]:
         return await check_store(self, store, peer)
+
+    async def abilities(self, store: Store) -> Abilities:
+        return await abilities_of(self, store)
 
     async def describe(self, store: Store, path: str, server: str = "") -> Node | None:
         return next(iter((await self._describe(store, path, depth=0, root=server) or {}).values()), None)

@@ -1,21 +1,28 @@
-"""Renames an upload out of its writer's reach, and checks that nobody still has it open."""
+"""Renames an upload out of its writer's reach, and checks a file in a way that one which is still open cannot pass."""
 
 import hashlib
+import re
 import zlib
+from collections.abc import Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.stores import Store
-from kestrel.storage.driver import Checked, Facts
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.driver import UNSUMMED, Checked, Facts
+from kestrel.storage.errors import Failure, StillOpen, StorageError
 from kestrel.storage.tokens import Operation, url_of
-from kestrel.storage.webdav.session import Session, refusal
+from kestrel.storage.webdav.digests import SUMMING_RATE, adler32_in, program_sum_in
+from kestrel.storage.webdav.session import Answer, Session, answer_of, refusal
 
 if TYPE_CHECKING:
     from kestrel.storage.webdav.driver import WebDav
 
+_LOCKED = 423
+_WHOLE_SIZE = re.compile(r"bytes \d+-\d+/(\d+)")
 
-async def move(session: Session, store: Store, path: str, final: str, not_after: float | None) -> int:
+
+async def move(session: Session, store: Store, path: str, final: str, not_after: float | None = None) -> int:
     """The store's status, unless it says that the store is away. A repeat is refused, and replaces nothing."""
     url = url_of(store, path)
     right: Operation = "delete" if habits_of(store).moves_by_modifying else "create"
@@ -26,17 +33,101 @@ async def move(session: Session, store: Store, path: str, final: str, not_after:
     return answer.status
 
 
-async def check(driver: "WebDav", store: Store, path: str, size: int, *, whole: bool, md5: bool) -> Checked | None:
-    if not (whole or md5):
-        facts = await (driver.stat if store.tape else driver.sample)(store, path, size)
-        return facts and Checked(facts, read=False, synced=False)
-    count, adler32, hashed = 0, 1, hashlib.md5(usedforsecurity=False)
-    try:
-        async for chunk in driver.get(store, path):
-            count, adler32 = count + len(chunk), zlib.adler32(chunk, adler32)
-            hashed.update(chunk)
-    except StorageError as error:
-        if error.kind is Failure.MISSING:
+class Checking:
+    """One check of one file. Mostly it is one request.
+
+    A store shows that nobody writes a file by serving it or, if it serves open files too, by giving its checksum.
+    """
+
+    def __init__(self, driver: "WebDav", store: Store, path: str, size: int, adler32: int | None) -> None:
+        self._driver, self._store, self._path, self._size, self._adler32 = driver, store, path, size, adler32
+        self._url = url_of(store, path)
+        self._timeout = driver.session.timeout + size / SUMMING_RATE
+        self._headers = {"Want-Digest": "UNIXcksum, adler32" if habits_of(store).runs_programs else "adler32"}
+
+    async def run(self, *, whole: bool = False, md5: bool = False) -> Checked | None:
+        try:
+            if whole or md5:
+                return await self._read(md5)
+            return await (self._ask() if self._store.tape or not self._size else self._sample())
+        except StorageError as error:
+            if error.kind is Failure.TIMEOUT and habits_of(self._store).holds_readers and await self._is_shown():
+                raise self._open() from None
+            raise
+
+    async def _ask(self) -> Checked | None:
+        """A GET at a tape store could start a recall. That of an empty file can have no range."""
+        if not self._store.tape:
+            return await self._read(md5=False)
+        with_head = self._driver.session.reading(self._store, "HEAD", self._url, self._headers, self._timeout)
+        async with with_head as reply:
+            answer = await answer_of(reply)
+        if answer.status != 200:
+            return await self._refused(answer)
+        return await self._judge(answer.header, answer.header("content-length"))
+
+    async def _sample(self) -> Checked | None:
+        headers = self._headers | {"Range": f"bytes={self._size - 1}-{self._size - 1}"}
+        async with self._driver.session.reading(self._store, "GET", self._url, headers, self._timeout) as reply:
+            answer = await answer_of(reply)
+        if answer.status not in (200, 206) or not answer.body:
+            return await self._refused(answer)
+        whole = _WHOLE_SIZE.fullmatch(answer.header("content-range"))
+        return await self._judge(answer.header, whole[1] if whole else "")
+
+    async def _read(self, md5: bool) -> Checked | None:
+        size, adler32, hashed = 0, 1, hashlib.md5(usedforsecurity=False)
+        async with self._driver.session.reading(self._store, "GET", self._url, self._headers, self._timeout) as reply:
+            answer = Answer(200, reply.header, b"") if reply.status == 200 else await answer_of(reply)
+            while answer.status == 200 and size <= self._size and (chunk := await reply.chunk()):
+                size, adler32 = size + len(chunk), zlib.adler32(chunk, adler32)
+                if md5:
+                    hashed.update(chunk)
+        if answer.status != 200:
+            return await self._refused(answer)
+        if size > self._size:  # The rest was not read.
+            return await self._of_another_size(answer)
+        if size == self._size and habits_of(self._store).sums_when_written and adler32_in(answer.header) is None:
+            raise self._open()
+        synced = program_sum_in(answer.header) == adler32
+        return Checked(Facts(size, adler32), read=True, synced=synced, md5=hashed.digest() if md5 else None)
+
+    async def _judge(self, header: Callable[[str], str], size: str) -> Checked | None:
+        summed, by_program = adler32_in(header), program_sum_in(header)
+        if summed is None and habits_of(self._store).sums_when_written:
+            if size in ("", str(self._size)):
+                raise self._open()
+            return Checked(Facts(int(size), UNSUMMED), read=False, synced=False)
+        if by_program is not None and by_program == self._adler32:  # Any other may be a true `cksum`.
+            summed = by_program
+        facts: Facts | None
+        if summed is not None and size.isdecimal():
+            facts = Facts(int(size), summed)
+        elif not (facts := await self._driver.stat(self._store, self._path, self._size)):
             return None
-        raise
-    return Checked(Facts(count, adler32), read=True, synced=False, md5=hashed.digest() if md5 else None)
+        synced = by_program == facts.adler32
+        return Checked(facts, read=(synced or self._store.fresh_sums) and not self._store.tape, synced=synced)
+
+    async def _refused(self, answer: Answer) -> Checked | None:
+        if answer.status == 404:
+            return None
+        if answer.status == _LOCKED:
+            raise self._open()
+        return await self._of_another_size(answer)
+
+    async def _of_another_size(self, answer: Answer) -> Checked | None:
+        """Or a folder. A HEAD can pass a file that is open or on a dead disk, so here it can only fail one."""
+        facts = await self._driver.stat(self._store, self._path, self._size + 1)
+        if facts and facts.bytes == self._size:
+            message = str(refusal(self._store, "HEAD" if self._store.tape else "GET", self._url, answer))
+            raise StorageError(message, store=self._store.id, kind=Failure.OTHER)
+        return facts and Checked(facts, read=False, synced=False)
+
+    async def _is_shown(self) -> bool:
+        with suppress(StorageError):
+            return await self._driver.exists(self._store, self._path)
+        return False
+
+    def _open(self) -> StillOpen:
+        message = f"{self._store.name} holds back {self._path}, as it does while a file is being written."
+        return StillOpen(message, store=self._store.id, kind=Failure.BUSY)

@@ -14,17 +14,18 @@ from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError
 from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.driver import Check, Facts
-from kestrel.storage.errors import Failure, StorageError
+from kestrel.storage.errors import Failure, StorageError, TooSmall
 from kestrel.storage.tape import Locality
 from kestrel.storage.tokens import url_of
 from kestrel.storage.webdav.session import no_answer
-from kestrel.storage.webdav.uploading import prove_write_once
+from kestrel.storage.webdav.uploading import prove_out_of_reach, prove_write_once
 
 if TYPE_CHECKING:
     from kestrel.storage.webdav.driver import WebDav
 
 FOLDER = ".kestrel-test"  # No scope starts with a dot.
 _UNSIGNED_LOOKS = 10
+_LARGEST = 256 << 20  # Bytes, of a file for a store that takes no small ones.
 _ADVICE = {
     Failure.UNREACHABLE: "Check the URL, the firewall, and that the store's certificate names its host and is trusted.",
     Failure.TIMEOUT: "Check that the store is running and not overloaded.",
@@ -68,16 +69,36 @@ async def _run(name: str, step: Callable[[], Awaitable[None]]) -> Check:
     return Check(name, None)
 
 
+async def put_large_enough(
+    driver: "WebDav", store: Store, new_path: Callable[[], str], size: int = 4096
+) -> tuple[str, bytes]:
+    """Writes random bytes at a new path, and more of them if the store asks for that."""
+    path, data = new_path(), os.urandom(size)
+
+    async def chunks() -> AsyncIterator[bytes]:
+        yield data
+
+    try:
+        await driver.put(store, path, size, chunks)
+    except TooSmall as error:
+        if not size < error.least <= _LARGEST:
+            raise
+        return await put_large_enough(driver, store, new_path, error.least)
+    return path, data
+
+
 class _Trial:
     def __init__(self, driver: "WebDav", store: Store, peer: Store) -> None:
         self._driver, self._store, self._peer = driver, store, peer
-        self._data = os.urandom(4096)
-        self._facts = Facts(len(self._data), zlib.adler32(self._data))
         self._written: list[tuple[Store, str]] = []
-        self._path = self._new_path(store)
+        self._path, self._data = "", b""
+
+    @property
+    def _facts(self) -> Facts:
+        return Facts(len(self._data), zlib.adler32(self._data))
 
     async def write(self) -> None:
-        await self._put(self._path, self._data)
+        self._path, self._data = await put_large_enough(self._driver, self._store, lambda: self._new_path(self._store))
 
     async def checksum(self) -> None:
         self._expect_intact(await self._driver.stat(self._store, self._path))
@@ -115,7 +136,9 @@ class _Trial:
 
     async def no_overwriting(self) -> None:
         place = await self._driver.place_for_upload(self._store)
-        await prove_write_once(self._driver, place, self._new_path(place))
+        await prove_write_once(self._driver, place, self._new_path(place), self._data)
+        await self._driver.put(place, listed := self._new_path(place), len(self._data), self._chunks)
+        await prove_out_of_reach(self._driver, place, listed, self._new_path(place), self._data)
 
     async def tape(self) -> None:
         localities = await self._driver.tape(self._store).localities(self._store, [self._path])
@@ -124,13 +147,13 @@ class _Trial:
 
     async def tokens_required(self) -> None:
         path = self._new_path(self._store)
-        await self._put(path, self._data)
+        await self._put(path)
         await self._status("DELETE", url_of(self._store, path))
         await self._expect_kept(path, "Anyone can delete files at this store without a token.")
 
     async def tokens_expire(self) -> None:
         path = self._new_path(self._store)
-        await self._put(path, self._data)
+        await self._put(path)
         ago = timedelta(minutes=1) + trust_in(self._store).token_overrun
         expires = clock.seconds() - ago.total_seconds()
         expired = "Bearer " + self._driver.session.signer().token(self._store, "delete", [path], expires)
@@ -167,11 +190,11 @@ class _Trial:
         self._written.append((store, f"{FOLDER}/{secrets.token_hex(8)}"))
         return self._written[-1][1]
 
-    async def _put(self, path: str, data: bytes) -> None:
-        async def chunks() -> AsyncIterator[bytes]:
-            yield data
+    async def _put(self, path: str) -> None:
+        await self._driver.put(self._store, path, len(self._data), self._chunks)
 
-        await self._driver.put(self._store, path, len(data), chunks)
+    async def _chunks(self) -> AsyncIterator[bytes]:
+        yield self._data
 
     async def _status(self, method: str, url: str) -> int:
         return (await self._driver.session.call(self._store, method, url, {})).status

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass
 from itertools import count
 from typing import NamedTuple
@@ -14,7 +14,7 @@ from kestrel.net.client import LINE, Body, Http, Reply
 from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, Silent
 from kestrel.storage.busy import TOO_MANY, Busy
-from kestrel.storage.errors import Failure, StorageError, failure_of
+from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
 from kestrel.storage.tokens import Operation, Signer, nameable_folder, needs_decoding, scope_root, url_of
 
 TOKEN_LIFE = int(COPY_TOKEN_LIFE.total_seconds())
@@ -116,6 +116,7 @@ class Session:
         self.timeout = timeout
         self._calls: dict[int, _Lane] = {}
         self._downloads: dict[int, _Lane] = {}  # Apart, so that long ones hold up no call.
+        self._checks: dict[int, _Lane] = {}
         self._lines: dict[int, _Lane] = {}
         self._lines_in_use: set[tuple[str, int]] = set()
         self._tokens: dict[tuple[object, ...], tuple[str, Signer | None, float]] = {}
@@ -141,7 +142,7 @@ class Session:
         purpose = store.url, store.kind, store.token_base, operation
         value, signed_by, minted = self._tokens.get(purpose, ("", None, 0.0))
         if signed_by is not signer or not 0 <= now - minted < _TOKEN_REUSE:
-            value = "Bearer " + signer.token(store, operation, [""], now + TOKEN_LIFE)
+            value = "Bearer " + signer.token(store, operation, [""], now + TOKEN_LIFE, lent=False)
             self._tokens[purpose] = (value, signer, now)
         return value
 
@@ -203,20 +204,33 @@ class Session:
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
     async def download(self, store: Store, url: str, timeout: float) -> AsyncGenerator[bytes]:
+        async with self._opened(self._downloads, store, "GET", url, {}, timeout) as reply:
+            if reply.status != 200:
+                raise refusal(store, "GET", url, await answer_of(reply))
+            while chunk := await reply.chunk():
+                yield chunk
+
+    def reading(
+        self, store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
+    ) -> AbstractAsyncContextManager[Reply]:
+        """For a request that the store may hold while the file is being written. It then holds up no other kind."""
+        return self._opened(self._checks, store, method, url, headers, timeout)
+
+    @asynccontextmanager
+    async def _opened(
+        self, lanes: dict[int, _Lane], store: Store, method: str, url: str, headers: Mapping[str, str], timeout: float
+    ) -> AsyncIterator[Reply]:
         give_up, plain = None, habits_of(store).plain_data_servers
         while True:
             if self.busy.paces:
                 await self.busy.turn(store)
-            with await _lane_to(store, self._downloads).turn(store, "GET", url):
-                headers = {"Authorization": self.store_wide(store, "read")}
-                with await self.http.send("GET", url, headers, timeout, None, plain) as reply:
-                    if reply.status == 200:
-                        while chunk := await reply.chunk():
-                            yield chunk
+            with await _lane_to(store, lanes).turn(store, method, url):
+                signed = {"Authorization": self.store_wide(store, "read"), **headers}
+                with await self.http.send(method, url, signed, timeout, None, plain) as reply:
+                    if reply.status != TOO_MANY:
+                        yield reply
                         return
                     answer = await answer_of(reply)
-                    if answer.status != TOO_MANY:
-                        raise refusal(store, "GET", url, answer)
             give_up = await self.busy.sit_out(store, answer.header("retry-after"), give_up)
 
 
@@ -232,4 +246,6 @@ def no_answer(store: Store, method: str, url: str, error: HttpError) -> StorageE
 def refusal(store: Store, method: str, url: str, answer: Answer) -> StorageError:
     text = answer.body[:4096].decode(errors="replace")
     message = f"{store.name} answered {answer.status} to {method} {url}: {text}".removesuffix(": ")
+    if too_small := TooSmall.told_in(message, store.id):
+        return too_small
     return StorageError(message, store=store.id, kind=failure_of(answer.status))

@@ -12,15 +12,16 @@ from kestrel.net.clock import clock
 from kestrel.net.wire import HttpError, NoConnection, Silent
 from kestrel.storage.busy import TOO_MANY
 from kestrel.storage.driver import Permit
-from kestrel.storage.errors import Failure, StorageError, failure_of
+from kestrel.storage.errors import Failure, StorageError, TooSmall, failure_of
 from kestrel.storage.tokens import needs_decoding, url_of
 from kestrel.storage.webdav.session import TOKEN_LIFE, Answer, Session, SharedToken, answer_of, no_answer
 
 _MARKER = b"Stripe Bytes Transferred:"
 _STALLED = "Failed to open local resource"  # XRootD's words when it would have had to wait.
+_NO_LOOPBACK = "local/private addresses is forbidden"
 _LONGEST_LINE = 1 << 16
 LONGEST_QUEUE = TOKEN_LIFE - 600  # Seconds that a copy may wait for its turn. It still needs its token for the source.
-_SOURCE_STATUS = re.compile(r"(?:status code|rejected GET:|Error fetching .*:) (\d{3})\b")
+_SOURCE_STATUS = re.compile(r"(?:status code |rejected GET: |Error fetching .*: |remote host returned ')(\d{3})\b")
 _FULL = re.compile(r"no space left|quota exceeded|insufficient storage", re.IGNORECASE)
 _EXISTS = re.compile(r"file exists|already exists", re.IGNORECASE)
 
@@ -83,7 +84,10 @@ class Pull:
         try:
             with await self.session.http.send("COPY", url, headers, self.stall) as reply:
                 if reply.status >= 300:
-                    return await answer_of(reply)
+                    answer = await answer_of(reply)
+                    if _SOURCE_STATUS.search(text := answer.body.decode(errors="replace")):
+                        raise self._failed(text)  # From 5.9.3 on, XRootD gives its source's status as its own.
+                    return answer
                 await self._follow(reply)
                 return None
         except HttpError as error:
@@ -94,7 +98,9 @@ class Pull:
 
     def refused(self, answer: Answer) -> StorageError:
         text = f"{answer.status} {answer.body.decode(errors='replace')}"
-        if answer.status == 500:
+        if _NO_LOOPBACK in text:
+            return self._error(f"{text}. It needs `tpc.allow local`.", self.destination, Failure.OTHER)
+        if answer.status == 500 or TooSmall.told_in(text, self.destination.id):
             if _STALLED in text and not self.root:
                 advice = f"If {self.destination.name} is a redirector, give it the kind xrootd-cluster."
                 return self._error(f"{_STALLED}. {advice}", self.destination, Failure.OTHER)
@@ -142,6 +148,8 @@ class Pull:
             if int(status[1]) == TOO_MANY:
                 self.session.busy.slow_down(self.source)
             return self._error(text, self.source, failure_of(int(status[1])))
+        if too_small := TooSmall.told_in(str(self._error(text, None, Failure.OTHER)), self.destination.id):
+            return too_small
         if _FULL.search(text):
             return self._error(text, self.destination, Failure.FULL)
         if _EXISTS.search(text):

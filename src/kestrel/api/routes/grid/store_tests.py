@@ -5,6 +5,7 @@ import msgspec
 from kestrel.api.call import Call
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import stores
+from kestrel.decisions.store_habits import needs_trial
 from kestrel.model.errors import Conflict
 from kestrel.storage.errors import StorageError
 
@@ -30,8 +31,12 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
         own = checks = await driver.test(store, peer)
         if peer and any(check.problem for check in checks):
             own = await driver.test(store)
+        passed = not any(check.problem for check in own)
+        found = await driver.abilities(store) if passed and needs_trial(store) else None
     except StorageError as error:
         raise Conflict(f"{error} The test has no result. Try again later.") from None
     failure = next((f"{check.name}: {check.problem}" for check in own if check.problem), None)
     await call.write(lambda tx: stores.note_test(tx, store, failure))
+    if found:
+        await call.write(lambda tx: stores.note_abilities(tx, store, found))
     return [Outcome(*check) for check in checks]

@@ -131,7 +131,7 @@ def _for_reading(address: str, priority: int) -> Protocol:
         port=url.port or 0,
         prefix=url.path,
         impl=f"rucio.rse.protocols.{module}.Default",
-        domains={domain: {"read": priority, "write": 0, "delete": 0} for domain in ("lan", "wan")},
+        domains={domain: {"read": priority, "write": None, "delete": None} for domain in ("lan", "wan")},
     )
 
 

@@ -13,10 +13,11 @@ from kestrel.api.table import Who, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.views import measures
 from kestrel.decisions.problems import Problem, problems
+from kestrel.decisions.store_habits import seal_of
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Contents, Queue, Worker
 from kestrel.model.settings import DELETION_PAUSED
-from kestrel.model.stores import Store, StoreKind
+from kestrel.model.stores import Seal, Store, StoreKind
 
 MOST_CASES = 50
 
@@ -43,6 +44,10 @@ class StoreInfo(msgspec.Struct):
     reason: str | None
     kind: StoreKind | None
     token_base: str | None
+    seal: Seal  # As it is done now.
+    move_problem: str | None  # Why the store, or one of its data servers, does not seal by a move.
+    fresh_sums: bool
+    syncs: bool
 
 
 class Status(msgspec.Struct):
@@ -79,6 +84,10 @@ def _stores(grid: Grid, contents: Mapping[int, Contents], time: datetime) -> lis
             *_state(store, time),
             store.kind,
             store.token_base,
+            seal_of(store),
+            store.move_problem,
+            store.sums_afresh,
+            store.syncs,
         )
         for store in sorted(grid.stores.values(), key=lambda store: store.name)
     ]

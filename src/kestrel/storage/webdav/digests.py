@@ -1,0 +1,18 @@
+"""The checksums in a store's answer."""
+
+import re
+from collections.abc import Callable
+
+SUMMING_RATE = 20e6  # Bytes a second. XRootD reads the whole file when first asked for its checksum.
+
+_ADLER32 = re.compile(r"\badler32=([0-9a-f]{1,8})\b", re.IGNORECASE)
+_BY_PROGRAM = re.compile(r"\bUNIXcksum=([0-9a-f]{8})\b", re.IGNORECASE)
+
+
+def adler32_in(header: Callable[[str], str]) -> int | None:
+    return int(found[1], 16) if (found := _ADLER32.search(header("digest"))) else None
+
+
+def program_sum_in(header: Callable[[str], str]) -> int | None:
+    """If this equals the file's adler32, `deploy/kestrel-checksum` has just read the file and synced it."""
+    return int(found[1], 16) if (found := _BY_PROGRAM.search(header("digest"))) else None
