@@ -13,6 +13,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Sentences: the plain meaning, or a refusal](sentences.md)
 - [Luck that belongs to the dataset, and leaving a full store](placing-together.md)
 - [Matching a thousand subscriptions](subscriptions.md)
+- [Subscriptions decide once](decide-once.md)
 - [Metadata as one indexed row for each key](metadata-index.md)
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)

@@ -12,3 +12,5 @@ One from an earlier release [remembers nothing](narrowed-filter-ignored-after-up
 **Cost.** A column. The latest 20 sets of values are kept. A key that only the new filter has is judged by today's value.
 
 **Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_new_filter_judges_a_waiting_match_by_the_metadata_for_which_it_was_taken` and the two after it. The first two were seen to fail without the fix.
+
+**Since then** this fix has gone, with the tests of its notes. Subscriptions [decide once](../decide-once.md), and no filter judges a waiting match's metadata.

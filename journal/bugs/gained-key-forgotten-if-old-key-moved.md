@@ -6,6 +6,6 @@
 
 **Cause.** The values that a change [queues for waiting matches](new-filter-key-sees-only-today.md) are matched as a whole. Only a try lays the match's own notes over the values.
 
-**Fix.** None: it is open. `match_new` would have to read each such match's notes and judge the offer as `_taken_by` does, within its limits of time and size. That was not attempted.
+**Fix.** A new filter no longer judges a waiting match by metadata at all: subscriptions [decide once](../decide-once.md).
 
-**Test.** `test_a_waiting_match_remembers_a_gained_key_though_an_older_one_has_moved_on` in `tests/catalogue/test_nothing_missed.py`, which is expected to fail.
+**Test.** `test_a_waiting_match_remembers_a_gained_key_though_an_older_one_has_moved_on` in `tests/catalogue/test_nothing_missed.py`, which failed without the fix.

@@ -12,3 +12,5 @@ Not done: keeping only the filters' keys in the row. A key that a filter gained 
 **Cost.** Such a change still queues the metadata twice, and each change looks for one match of each subscription whose filter has ever changed.
 
 **Test.** In `tests/catalogue/test_nothing_missed.py`, `test_a_change_of_metadata_is_queued_once_for_all_the_matches_that_wait_under_a_new_filter` and the one after it. Both failed without the fix.
+
+**Since then** this fix has gone, with the tests of its notes. Subscriptions [decide once](../decide-once.md), and no filter judges a waiting match's metadata.

@@ -15,4 +15,6 @@ The first must get its rule, and a spare rule is better than a missing one.
 
 **Cost.** The migrations write each waiting match once or twice, and look up the history of each one whose filter has a metadata key.
 
-**Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_filter_that_is_narrowed_by_metadata_drops_a_match_of_the_last_release`, whose last case is expected to fail, and `test_what_the_last_release_did_not_record_stays_unknown_when_it_matches_again`. Both were seen to fail without the fix. The two tests after the first guard against dropping too much.
+**How it ended.** It is no bug any more. Subscriptions [decide once](../decide-once.md), so no filter drops a waiting match for its metadata, whichever release took it.
+
+**Test.** `test_a_new_filter_drops_a_waiting_match_only_for_what_cannot_change` in `tests/catalogue/test_nothing_missed.py`.

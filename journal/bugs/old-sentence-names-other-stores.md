@@ -15,3 +15,5 @@ A new word for it, such as "either", was considered: it would have two readings 
 **Test.** `test_an_or_of_the_first_release_still_binds_before_other_conditions` in `tests/catalogue/test_old_sentences.py`, which failed without the fix.
 Of another 20,000 generated sentences that 0.1 takes, rich in "or" and "not", 163 named other stores without the note and none with it.
 Those refused as having two readings fell from 13,134 to 5,081, nearly all for a "not".
+
+**Since then** the mark has gone. Subscriptions [decide once](../decide-once.md), and `tests/catalogue/test_old_sentences.py` compares the upgrade with each release's own reading.

@@ -1,7 +1,5 @@
 # Going back to a subscription's sentence from 0.2 remakes a removed rule
 
-**Open.**
-
 **Found by** an independent test of the fixes to subscriptions, by a model, from reading.
 
 **How it shows.** A rule that a subscription made under 0.2 is removed. The subscription gets another sentence and is applied, then gets the first one back and is applied again. The rule is back.
@@ -11,4 +9,6 @@
 **Tried.** Keeping `stated` ends it, but the history has a rule's copies and places, and not its lifetime. A dataset that once had "one copy at B for 1 day" then
 got no rule from a later "one copy at B". A missing rule is worse than a spare one, so that was not kept.
 
-**Test.** `test_going_back_to_a_sentence_of_the_last_release_brings_no_removed_rule_back` in `tests/catalogue/test_nothing_missed.py` is expected to fail.
+**Fix.** The upgrade fills `made` once, and weighs how long each rule lasted. `stated` is gone. See [decide once](../decide-once.md).
+
+**Test.** `tests/catalogue/test_old_matches.py`.

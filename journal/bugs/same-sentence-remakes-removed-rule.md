@@ -11,3 +11,5 @@
 **Cost.** Where the two readings differ, typing the same words anew and applying them gives no second rule to a collection that already had the first.
 
 **Test.** `test_sending_a_sentence_of_the_first_release_again_brings_no_removed_rule_back` in `tests/catalogue/test_nothing_missed.py`, which failed without the fix.
+
+**Since then** the mark has gone. Subscriptions [decide once](../decide-once.md), and `tests/catalogue/test_old_sentences.py` compares the upgrade with each release's own reading.

@@ -11,3 +11,5 @@
 **Cost.** One more statement for each waiting match after a change of the filter.
 
 **Test.** `tests/catalogue/test_nothing_missed.py`, `test_a_waiting_match_remembers_the_value_of_a_key_that_the_filter_gained`. Seen to fail without the fix.
+
+**Since then** this fix has gone, with the tests of its notes. Subscriptions [decide once](../decide-once.md), and no filter judges a waiting match's metadata.

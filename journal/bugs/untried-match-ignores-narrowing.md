@@ -11,3 +11,5 @@
 **Cost.** The upgrade reads the history of each waiting match whose filter has a metadata key. With 100,000 of them, on a busy machine, the cluster was up in 21 s, against 9 s without the migration.
 
 **Test.** `test_a_narrowed_filter_drops_a_match_that_the_last_release_had_not_tried` in `tests/catalogue/test_nothing_missed.py`, which failed without the fix.
+
+**Since then** this fix has gone, with the tests of its notes. Subscriptions [decide once](../decide-once.md), and no filter judges a waiting match's metadata.

@@ -1,4 +1,4 @@
-# The upgrade misses uploads' rules that stood in (partly open)
+# The upgrade misses uploads' rules that stood in
 
 **Found by** an independent test of the fixes to subscriptions, by a model.
 
@@ -12,9 +12,8 @@ the upload, whatever it says now. A sentence with accents, and a rule that was c
 
 **Cost.** More erasures [wait for a rule that never stood in](upgrade-cancels-delete-after.md).
 
-**What is open.** A removed subscription leaves no matches, so only marking every upload's rule would cover it, and no "delete after" on older data would then happen.
-A rule that an erasure had ended before the upgrade is not marked either: the erasure goes on, and an undo brings the rule back as an upload's.
-`subscription apply` is no upgrade step, since it also gives rules to data that is older than the subscription.
+**That was not enough.** A removed subscription leaves no matches, and a rule that an erasure had already ended was not marked.
 
-**Test.** `test_the_upgrade_marks_the_rule_of_an_upload_that_may_have_stood_in` in `tests/catalogue/test_twins.py`.
-`test_the_upgrade_marks_a_rule_that_stood_in_for_a_removed_subscription` is expected to fail.
+**How it ended.** Fixed. Migration 0484 no longer guesses: it marks every upload's rule that can have stood in, ended ones too, and lets a "delete after" that had ended one lapse. See [decide once](../decide-once.md).
+
+**Test.** Those named `test_the_upgrade_marks_…` in `tests/catalogue/test_twins.py`, and `tests/launcher/test_old_subscriptions.py` with each release's own processes.

@@ -17,7 +17,7 @@ from kestrel.model.subscriptions import Template
 from tests.catalogue.test_races import uncommitted
 from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.rig import did
-from tests.support.rule_steps import expire, locked_at, revising, sql
+from tests.support.rule_steps import expire, new_account, sql
 
 
 async def test_the_first_subscription_sees_a_dataset_that_was_being_made(rig):
@@ -64,9 +64,10 @@ async def test_a_subscription_that_is_off_during_the_upgrade_keeps_its_backlog(r
     await update(rig, active=False)
     await rig.create("raw_off")
     await sql(rig, "UPDATE subscriptions SET active_until = NULL")
-    await sql(rig, "ALTER TABLE subscriptions DROP passed_over")
+    await sql(rig, "ALTER TABLE subscriptions DROP passed_over CASCADE")
     [migration] = (one.read_text() for one in MIGRATIONS if one.stem == "0401_offers_passed_over")
     await rig.db.run(lambda tx: tx.connection.execute(migration))
+    await sql(rig, "CREATE VIEW live_subscriptions AS SELECT * FROM subscriptions WHERE active")
     await update(rig, active=True)
     assert list(await ruled(rig)) == ["raw_on"]
 
@@ -118,27 +119,6 @@ async def test_a_file_does_not_have_the_history_of_a_rule_that_ended_before_it_j
     assert {event.rule for page in pages for event in page if event.rule} == {overlapping.hex}
 
 
-@pytest.mark.parametrize("asked_anew", [False, True])
-async def test_a_match_that_waited_at_the_upgrade_does_not_remake_a_removed_rule(rig, asked_anew):
-    await rig.set_quota("C", 1)
-    await subscribe(rig, rules=[Template("one copy at B"), Template("one copy at C")])
-    await rig.create("raw1")
-    await rig.upload("f", "A", dataset="raw1")
-    await rig.remove_rule((await ruled(rig))["raw1"])
-    await sql(rig, "UPDATE matches SET made = '{}'")
-    await sql(rig, "ALTER TABLE matches DROP stated")
-    await sql(rig, "UPDATE migrations SET applied_at = catalogue_now()")
-    [script] = [one.read_text() for one in MIGRATIONS if one.stem == "0220_matches_from_before"]
-    await rig.db.run(lambda tx: tx.connection.execute(script))
-    await rig.set_quota("C", 7)
-    await sql(rig, "UPDATE matches SET due = catalogue_now()")
-    if asked_anew:
-        await sql(rig, "INSERT INTO unmatched (did, anew) SELECT did, true FROM matches")
-    await ruled(rig)
-    await rig.evaluate()
-    assert await locked_at(rig, "f") == ("BC" if asked_anew else "C")
-
-
 async def update(rig, **fields):
     await rig.db.run(lambda tx: _update(tx, fields))
 
@@ -154,15 +134,12 @@ async def rules_of(rig):
     return [tuple(row) for row in await sql(rig, live)]
 
 
-@pytest.mark.parametrize("concluded_by", ["today", "0.2"])
-async def test_applying_a_changed_subscription_gives_its_old_matches_the_new_rules_only(rig, concluded_by):
+async def test_applying_a_changed_subscription_gives_its_old_matches_the_new_rules_only(rig):
     removed, brief = Template(copies=1, rse_expression="A"), Template(copies=1, rse_expression="B", lifetime=3600)
     await subscribe(rig, rules=[removed, brief])
     await rig.create("raw1")
     assert await rules_of(rig) == [("A", False), ("B", True)]
     await rig.remove_rule(*(await sql(rig, "SELECT uuid FROM rules WHERE expires_at IS NULL"))[0])
-    if concluded_by == "0.2":
-        await sql(rig, "UPDATE matches SET made = '{}'")
     await update(rig, rules=[removed, brief, Template(copies=1, rse_expression="C")])
     await describe(rig, stage="raw")
     assert await rules_of(rig) == [("B", True)]
@@ -171,15 +148,6 @@ async def test_applying_a_changed_subscription_gives_its_old_matches_the_new_rul
         assert await rules_of(rig) == [("B", True), ("C", False)]
     await update(rig, rules=[Template(copies=1, rse_expression="B")], retroactive=True)
     assert (await rules_of(rig))[2:] == [("B&*", False)]
-
-
-async def test_a_rule_of_the_last_release_that_was_moved_since_is_not_made_again(rig):
-    await subscribe(rig)
-    await rig.create("raw1")
-    await rig.db.run(revising((await ruled(rig))["raw1"], "C"))
-    await sql(rig, "UPDATE matches SET made = '{}'")
-    await update(rig, retroactive=True)
-    assert await rules_of(rig) == [("C", False)]
 
 
 async def test_a_waiting_match_is_dropped_if_the_filter_no_longer_takes_it(rig):
@@ -242,14 +210,6 @@ async def waiting_for_quota(rig, **fields):
     await rig.upload("f", "A", dataset="raw1")
 
 
-async def upgrade(rig):
-    """The matches are as the migrations leave those of 0.2."""
-    await sql(rig, "UPDATE matches SET taken_as = DEFAULT")
-    scripts = {one.stem: one for one in MIGRATIONS}
-    for name in ("0360_matches_of_unknown_metadata", "0388_metadata_that_was_set_once"):
-        await sql(rig, scripts[name].read_text())
-
-
 async def with_quota(rig):
     await rig.set_quota("B", 100)
     await sql(rig, "UPDATE matches SET due = catalogue_now() WHERE due IS NOT NULL")
@@ -265,11 +225,16 @@ async def with_quota(rig):
         ({"stage": None}, {"stage": None, "pattern": "raw"}, True),
         ({"stage": ["valid", "checked"]}, {"stage": "checked"}, True),
         ({"stage": "valid"}, {"stage": "valid", "pattern": "sim"}, False),
-        ({"stage": "valid"}, {"stage": "valid", "stream": None}, False),
-        ({"stage": ["valid", "golden"]}, {"stage": "golden"}, False),
+        ({"stage": "valid"}, {"stage": "valid", "stream": None}, True),
+        ({"stage": ["valid", "golden"]}, {"stage": "golden"}, True),
+        ({"stage": "valid"}, {"excluded_pattern": "raw"}, False),
+        ({"stage": "valid"}, {"scope": "other"}, False),
+        ({"stage": "valid"}, {"did_type": "CONTAINER"}, False),
+        ({"stage": "valid"}, {"account": "bob"}, False),
+        ({"stage": "valid"}, {"account": "ada", "scope": "t", "did_type": "DATASET"}, True),
     ],
 )
-async def test_a_new_filter_judges_a_waiting_match_by_the_metadata_for_which_it_was_taken(rig, old, new, kept):
+async def test_a_new_filter_drops_a_waiting_match_only_for_what_cannot_change(rig, old, new, kept):
     await waiting_for_quota(rig, filter=old)
     for stage in ("valid", "checked", "published"):
         await describe(rig, stage=stage, stream="muon")
@@ -290,15 +255,23 @@ async def test_a_waiting_match_stands_if_the_new_filter_took_it_while_it_rested(
     assert await with_quota(rig) == ["B"]
 
 
-@pytest.mark.parametrize(("pattern", "kept"), [("raw", True), ("sim", False)])
-async def test_a_match_of_the_last_release_is_not_dropped_for_metadata_that_it_did_not_record(rig, pattern, kept):
-    await waiting_for_quota(rig, filter={"stage": "valid"})
-    for stage in ("valid", "published"):
-        await describe(rig, stage=stage)
+async def test_a_waiting_match_stands_if_its_collection_was_handed_over_since(rig):
+    await waiting_for_quota(rig, filter={"account": "ada"})
     assert await ruled(rig) == {}
-    await upgrade(rig)
-    await update(rig, filter={"stage": "valid", "pattern": pattern})
-    assert await with_quota(rig) == ["B"] * kept
+    heir = await new_account(rig, "bob", {"*": None})
+    await sql(rig, "UPDATE dids SET owner = $1, inherited = 1 WHERE kind = 'dataset'", heir)
+    await update(rig, filter={"account": "ada", "pattern": "raw"})
+    assert await with_quota(rig) == ["B"]
+
+
+async def test_a_match_stands_if_filter_and_metadata_change_while_it_is_being_recorded(rig):
+    await subscribe(rig)
+    await rig.create("raw1")
+    await describe(rig, stage="valid")
+    async with uncommitted(rig, matching.match_new):
+        await update(rig, filter={"pattern": "raw", "stage": "valid"})
+        await describe(rig, stage="published")
+    assert list(await ruled(rig)) == ["raw1"]
 
 
 async def test_a_match_that_was_dropped_half_served_gets_the_rest_when_it_matches_again(rig):
@@ -317,7 +290,6 @@ async def test_a_filter_that_is_narrowed_during_apply_brings_no_removed_rule_bac
     await subscribe(rig)
     await rig.create("raw1")
     await rig.remove_rule((await ruled(rig))["raw1"])
-    await sql(rig, "UPDATE matches SET made = '{}'")  # As 0.2 left it.
     await update(rig, rules=[Template("one copy at B"), Template("one copy at C")], retroactive=True)
     await rig.db.run(matching.match_existing)
     await update(rig, filter={"pattern": "raw9"})
@@ -352,51 +324,6 @@ async def test_a_waiting_match_remembers_the_value_of_a_key_that_the_filter_gain
     assert await with_quota(rig) == ["B"]
 
 
-@pytest.mark.parametrize(("stage", "kept"), [("valid", True), ("bad", False)])
-async def test_it_does_so_while_the_subscription_is_inactive(rig, stage, kept):
-    await waiting_for_quota(rig)
-    await describe(rig, stage=stage)
-    assert await ruled(rig) == {}
-    await update(rig, filter={"pattern": "raw", "stage": "valid"}, active=False)
-    await describe(rig, stage="published")
-    assert await with_quota(rig) == []
-    await update(rig, active=True)
-    assert await with_quota(rig) == ["B"] * kept
-
-
-async def test_no_other_subscription_takes_what_a_waiting_match_remembers(rig):
-    await waiting_for_quota(rig)
-    other = {"filter": {"stage": "golden"}, "rules": [Template("one copy at C")]}
-    await rig.db.run(lambda tx: subscriptions.add(tx, 1, "other", retroactive=True, **other))
-    await describe(rig, stage="valid")
-    assert await ruled(rig) == {}
-    await sql(rig, """UPDATE subscriptions SET filter = '{"stage": "valid"}', filter_version = 1""")
-    await describe(rig, stage="published")
-    assert await with_quota(rig) == ["B"]
-
-
-async def test_a_change_of_metadata_is_queued_once_for_all_the_matches_that_wait_under_a_new_filter(rig):
-    await waiting_for_quota(rig)
-    for name in ("second", "third"):
-        fields = {"filter": {"pattern": "raw"}, "rules": [Template("one copy at B")], "retroactive": True}
-        await rig.db.run(partial(subscriptions.add, account=1, name=name, **fields))
-    await describe(rig, stage="valid")
-    assert await ruled(rig) == {}
-    await sql(rig, """UPDATE subscriptions SET filter = '{"stage": "valid"}', filter_version = filter_version + 1""")
-    await describe(rig, stage="published")
-    assert await sql(rig, "SELECT metadata ->> 'stage' FROM unmatched ORDER BY id") == [("valid",), ("published",)]
-    await sql(rig, "UPDATE matches SET due = catalogue_now()")
-    assert await ruled(rig) == {}
-    assert [one.waiting for one in await rig.db.read(subscriptions.listed)] == [1, 1, 1]
-
-
-async def test_the_first_filter_of_a_subscription_is_no_change(rig):
-    """Or each change of metadata would look for its match."""
-    await subscribe(rig, filter={"pattern": "raw"})
-    assert await sql(rig, "SELECT filter_version FROM subscriptions") == [(0,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gained-key-forgotten-if-old-key-moved")
 async def test_a_waiting_match_remembers_a_gained_key_though_an_older_one_has_moved_on(rig):
     await waiting_for_quota(rig, filter={"stream": "muon"})
     for stream in ("muon", "merged"):
@@ -405,88 +332,4 @@ async def test_a_waiting_match_remembers_a_gained_key_though_an_older_one_has_mo
     await sql(rig, "UPDATE matches SET due = catalogue_now() + '1 hour'")
     await update(rig, filter={"stream": "muon", "stage": "valid"})
     await describe(rig, stage="published")
-    assert await with_quota(rig) == ["B"]
-
-
-async def test_sending_a_sentence_of_the_first_release_again_brings_no_removed_rule_back(rig):
-    await subscribe(rig, rules=[Template("one copy at A or B", or_binds_first=True)])
-    await rig.create("raw1")
-    await rig.remove_rule((await ruled(rig))["raw1"])
-    await update(rig, rules=[Template("one copy at A or B")], retroactive=True)
-    assert await rules_of(rig) == []
-
-
-async def test_a_narrowed_filter_drops_a_match_that_the_last_release_had_not_tried(rig):
-    await waiting_for_quota(rig, filter={"stream": ".*"})
-    await describe(rig, stream="test")
-    await ruled(rig)
-    await sql(rig, "UPDATE matches SET error = NULL, attempts = 0")
-    await upgrade(rig)
-    await update(rig, filter={"stream": "muon"})
-    assert await with_quota(rig) == []
-
-
-UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="narrowed-filter-ignored-after-upgrade")
-
-
-@pytest.mark.parametrize(
-    ("old", "streams", "kept"),
-    [
-        ({}, ["muon"], True),
-        ({}, ["test"], False),
-        ({"stream": ".*"}, ["muon"], True),
-        ({"stream": ".*"}, ["test"], False),
-        ({"stream": ".*"}, ["muon", "test"], True),
-        pytest.param({"stream": ".*"}, ["cosmic", "test"], False, marks=UNRECORDED),
-    ],
-)
-async def test_a_filter_that_is_narrowed_by_metadata_drops_a_match_of_the_last_release(rig, old, streams, kept):
-    await waiting_for_quota(rig, filter={"pattern": "raw"} | old)
-    for stream in streams:
-        await describe(rig, stream=stream)
-    assert await ruled(rig) == {}
-    await upgrade(rig)
-    await update(rig, filter={"pattern": "raw", "stream": "muon"})
-    assert await with_quota(rig) == ["B"] * kept
-
-
-async def test_a_match_of_the_last_release_stands_if_it_was_taken_before_its_key_was_set(rig):
-    await waiting_for_quota(rig, filter={"stream": None})
-    assert await ruled(rig) == {}
-    await describe(rig, stream="test")
-    await upgrade(rig)
-    await update(rig, filter={"pattern": "raw", "stream": None})
-    assert await with_quota(rig) == ["B"]
-
-
-async def test_or_if_the_start_of_its_history_has_gone(rig):
-    await waiting_for_quota(rig, filter={"stream": ".*"})
-    await describe(rig, stream="muon")
-    assert await ruled(rig) == {}
-    await sql(rig, "DELETE FROM event_batches")
-    await describe(rig, stream="test")
-    await upgrade(rig)
-    await update(rig, filter={"stream": "muon"})
-    assert await with_quota(rig) == ["B"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-sentence-remakes-removed-rule")
-async def test_going_back_to_a_sentence_of_the_last_release_brings_no_removed_rule_back(rig):
-    await subscribe(rig)
-    await rig.create("raw1")
-    await rig.remove_rule((await ruled(rig))["raw1"])
-    await sql(rig, "UPDATE matches SET made = '{}'")  # As 0.2 left it.
-    for store in "CB":
-        await update(rig, rules=[Template(f"one copy at {store}")], retroactive=True)
-        assert await rules_of(rig) == [("C", False)]
-
-
-async def test_what_the_last_release_did_not_record_stays_unknown_when_it_matches_again(rig):
-    await waiting_for_quota(rig, filter={"stage": ["valid", "checked"]})
-    await describe(rig, stage="valid")
-    assert await ruled(rig) == {}
-    await upgrade(rig)
-    await describe(rig, stage="checked")
-    assert await ruled(rig) == {}
-    await update(rig, filter={"stage": "valid"})
     assert await with_quota(rig) == ["B"]

@@ -16,7 +16,7 @@ from kestrel.model.metadata import condition
 from kestrel.model.subscriptions import Template
 from tests.catalogue.test_quota_promise import container_of
 from tests.support.rig import did, eventually
-from tests.support.rule_steps import locked_at, sql
+from tests.support.rule_steps import change_store, locked_at, sql
 
 
 async def subscribe(rig, **options):
@@ -60,6 +60,43 @@ async def test_a_subscription_outlives_a_store_that_it_names(rig, template):
     await rig.evaluate()
     assert await locked_at(rig, "f") == "B"
     assert [one.error for one in await rig.db.read(subscriptions.listed)] == [None]
+
+
+async def test_a_sentence_keeps_its_meaning_when_the_stores_would_give_it_another(rig):
+    await change_store(rig, "B", attributes={"city": "Lyon"})
+    await subscribe(rig, rules=[Template("one copy at Lyon")])
+    await change_store(rig, "C", attributes={"campus": "Lyon"})
+    for name, comment in (("raw1", None), ("raw2", "the same words, sent again")):
+        await give_rules(rig, Template("one copy at Lyon", comment=comment))
+        await rig.create(name)
+        await ruled(rig)
+    assert await sql(rig, "SELECT clauses -> 0 ->> 'expression' FROM rules") == [("city=Lyon",)] * 2
+    await change_store(rig, "B", attributes={})
+    [standing] = await rig.db.read(subscriptions.listed)
+    assert standing.error == "No store matches 'city=Lyon'."
+    await give_rules(rig, Template("one copy at Lyon"))
+    [standing] = await rig.db.read(subscriptions.listed)
+    assert (standing.error, standing.subscription.wishes) == (None, ["1 of campus=Lyon"])
+
+
+async def give_rules(rig, *templates):
+    async def change(tx):
+        await subscriptions.change(tx, await subscriptions.take(tx, 1, "raw"), rules=list(templates))
+
+    await rig.db.run(change)
+
+
+@pytest.mark.parametrize(("first", "left"), [("forever", ["B"]), ("until 2090-01-01", [])])
+async def test_a_date_that_has_passed_ends_only_its_own_clause(rig, first, left):
+    await subscribe(rig, rules=[Template(f"one copy at B {first}, one at C until 2090-01-01")])
+    await sql(
+        rig, "UPDATE subscriptions SET readings = regexp_replace(readings::text, '20[89].-', '2020-', 'g')::jsonb"
+    )
+    await rig.create("raw1")
+    await ruled(rig)
+    made = await sql(rig, "SELECT clause ->> 'expression' FROM rules, jsonb_array_elements(clauses) clause")
+    [standing] = await rig.db.read(subscriptions.listed)
+    assert [where for (where,) in made] == left and ("has passed" in (standing.error or "")) == (not left)
 
 
 @pytest.mark.parametrize(

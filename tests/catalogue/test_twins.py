@@ -5,7 +5,6 @@ from datetime import timedelta
 import pytest
 
 from kestrel.catalogue.admin import draining
-from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.catalogue.people import accounts
 from kestrel.catalogue.policy import planning, rules, subscriptions, twins
 from kestrel.model.errors import DuplicateRule, InvalidRSEExpression
@@ -14,6 +13,7 @@ from kestrel.model.rules import Clause, Grouping, RuleRequest, Terms
 from kestrel.model.subscriptions import Template
 from tests.catalogue.test_nothing_missed import update
 from tests.catalogue.test_subscriptions import ruled, subscribe
+from tests.support.old_data import migrate_again
 from tests.support.rig import did, only
 from tests.support.rule_steps import add_as, expire, locked_at, pass_time, revising, settle, sql
 from tests.support.tapes import DATA, erase, on_two_tapes, reap, rig_with_tapes, undo
@@ -143,7 +143,13 @@ async def upgrade_with_only_the_uploads_rule(rig):
     await sql(rig, "UPDATE rules SET by_upload = subscription IS NULL")
     for (own,) in await sql(rig, "SELECT uuid FROM rules WHERE NOT by_upload"):
         await rig.remove_rule(own)
-    await sql(rig, only([one.read_text() for one in MIGRATIONS if one.stem == "0400_uploads_that_stood_in"]))
+    await upgrade(rig)
+
+
+async def upgrade(rig):
+    """As from 0.2."""
+    await sql(rig, "UPDATE migrations SET applied_at = (SELECT max(created_at) FROM dids)")
+    await migrate_again(rig, "all_uploads_that_may_have_stood_in")
 
 
 async def locks_after_delete_after(rig):
@@ -164,23 +170,6 @@ async def test_delete_after_waits_as_long_as_a_subscription_keeps_the_copy_of_th
     assert await locked_at(rig, "f") == "A" * (words == "forever")
 
 
-@pytest.mark.parametrize(
-    ("template", "stood_in"),
-    [
-        (Template("one copy at A"), True),
-        (Template("One copy at A."), True),
-        (Template("one copy at Á"), True),
-        (Template(copies=1, rse_expression="A"), True),
-        (Template("one copy at B"), False),
-        (Template(copies=2, rse_expression="A|B"), False),
-    ],
-)
-async def test_the_upgrade_finds_the_rules_of_uploads_that_stood_in(rig, template, stood_in):
-    await uploaded_and_subscribed(rig, template)
-    await upgrade_with_only_the_uploads_rule(rig)
-    assert await locks_after_delete_after(rig) == "A" * stood_in
-
-
 @pytest.mark.parametrize("how", ["spaced", "repointed", "shrunk", "pointed away", "namesake"])
 async def test_the_upgrade_marks_the_rule_of_an_upload_that_may_have_stood_in(rig, how):
     a, b = Template("one copy at A"), Template("one copy at B")
@@ -199,27 +188,58 @@ async def test_the_upgrade_marks_the_rule_of_an_upload_that_may_have_stood_in(ri
     assert await locked_at(rig, "f") == ""
 
 
-async def test_the_upgrade_needs_no_history_to_leave_a_rule_at_a_store_that_is_not_named(rig):
-    await uploaded_and_subscribed(rig, Template("one copy at B"))
-    await sql(rig, "UPDATE subscriptions SET name = 'not in the history'")
-    await upgrade_with_only_the_uploads_rule(rig)
-    assert await locks_after_delete_after(rig) == ""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade-misses-stand-in")
-async def test_the_upgrade_marks_a_rule_that_stood_in_for_a_removed_subscription(rig):
+@pytest.mark.parametrize("history", ["whole", "begins later", "empty"])
+async def test_the_upgrade_marks_a_rule_that_stood_in_for_a_removed_subscription(rig, history):
     await uploaded_and_subscribed(rig, Template("one copy at A"))
     await unsubscribe(rig)
+    if history != "whole":
+        await sql(rig, "DELETE FROM event_batches")
+    if history == "begins later":
+        await rig.create("later")
     await upgrade_with_only_the_uploads_rule(rig)
     assert await locks_after_delete_after(rig) == "A"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade-cancels-delete-after")
-async def test_the_upgrade_leaves_the_rule_of_an_upload_that_never_stood_in(rig):
-    await uploaded_and_subscribed(rig, Template("one copy at B"))
-    await update(rig, rules=[Template("one copy at B"), Template("one copy on tape")])
+async def test_the_upgrade_marks_a_rule_that_stood_in_for_a_match_that_was_forgotten(rig):
+    await uploaded_and_subscribed(rig, Template("one copy at A"), Template("one copy at B"))
+    await update(rig, active=False)
+    await sql(rig, "DELETE FROM matches")
     await upgrade_with_only_the_uploads_rule(rig)
-    assert await locks_after_delete_after(rig) == ""
+    assert await locks_after_delete_after(rig) == "A"
+
+
+@pytest.mark.parametrize("why", ["no subscription", "not matched", "removed before", "made under 0.3"])
+async def test_the_upgrade_leaves_the_rule_of_an_upload_that_cannot_have_stood_in(rig, why):
+    if why != "no subscription":
+        await subscribe(rig, filter={"pattern": "other" if why == "not matched" else "raw"})
+    if why == "removed before":
+        await unsubscribe(rig)
+    await rig.create("raw1")
+    await rig.upload("f", "A", DATA, "raw1")
+    await add_as(rig, 1, "raw1", "A", by_upload=True)
+    await ruled(rig)
+    if why == "made under 0.3":
+        await unsubscribe(rig)
+        await sql(rig, "UPDATE migrations SET applied_at = (SELECT created_at FROM accounts WHERE id = 1)")
+        await migrate_again(rig, "all_uploads_that_may_have_stood_in")
+    else:
+        await upgrade(rig)
+    assert await sql(rig, "SELECT by_upload FROM rules WHERE subscription IS NULL") == [(True,)]
+
+
+@pytest.mark.parametrize("erasure", ["delete after", "by hand"])
+async def test_the_upgrade_marks_a_rule_that_stood_in_and_that_an_erasure_has_ended(rig, erasure):
+    await uploaded_and_subscribed(rig, Template("one copy at A"))
+    await sql(rig, "UPDATE rules SET by_upload = true")
+    if erasure == "by hand":
+        await erase(rig, "raw1")
+    else:
+        assert await locks_after_delete_after(rig) == ""
+    await upgrade(rig)
+    await (undo(rig, "raw1") if erasure == "by hand" else expire(rig))
+    await settle(rig)
+    assert await sql(rig, "SELECT FROM erasures") == []
+    assert await locks_after_delete_after(rig) == "A"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="twin-holds-up-drain")

@@ -646,10 +646,11 @@ MUTATIONS = {
         "pass",
         "catalogue/test_payers.py::test_locks_that_were_planned_under_no_limit_do_not_pass_a_change_of_it",
     ),
-    "match-from-before": skipping(
+    "handed-over-match-stands": Mutation(
         "catalogue/policy/matching.py",
-        "terms.wish in stated",
-        "catalogue/test_nothing_missed.py::test_a_match_that_waited_at_the_upgrade_does_not_remake_a_removed_rule",
+        "by_owner=did not in inherited",
+        "by_owner=True",
+        "catalogue/test_nothing_missed.py::test_a_waiting_match_stands_if_its_collection_was_handed_over_since",
     ),
     "report-taken-once": Mutation(
         "catalogue/grid/space_reports.py",

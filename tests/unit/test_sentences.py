@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from kestrel.model.errors import InvalidObject
 from kestrel.model.expressions import StoreIndex
 from kestrel.model.rules import Clause
-from kestrel.model.sentences import Sentence, parse_sentence
+from kestrel.model.sentences import parse_sentence
 from kestrel.model.stores import Store
 
 STORES = [
@@ -26,7 +26,7 @@ PLACES |= {"outside Europe": {3, 4, 5}, "but not at São Paulo": {1, 2, 3, 4}, "
 def test_the_sentence_of_the_manual():
     text = "two copies on tape at different sites, one on disk in Asia, delete after 180 days"
     clauses = Clause(2, "type=tape", True), Clause(1, "type=disk&continent=asia")
-    assert parse_sentence(text, INDEX) == Sentence(clauses, timedelta(days=180), erases=True)
+    assert parse_sentence(text, INDEX)[:4] == (clauses, timedelta(days=180), True, None)
 
 
 @pytest.mark.parametrize(
@@ -40,7 +40,7 @@ def test_the_sentence_of_the_manual():
     ],
 )
 def test_other_wordings_never_erase(text, clauses, days):
-    assert parse_sentence(text, INDEX) == Sentence(tuple(clauses), days and timedelta(days=days), erases=False)
+    assert parse_sentence(text, INDEX)[:4] == (tuple(clauses), days and timedelta(days=days), False, None)
 
 
 @pytest.mark.parametrize(

@@ -190,7 +190,7 @@ def _lost_right(subject: Subject, order: Order) -> str | None:
     """Anyone may put anyone's file in a dataset, so the right is tested for each file too."""
     giver, owners = order.giver, subject.owners(order.serial)
     if not giver.account:
-        return "an earlier version of Kestrel did not record who asked for it"
+        return "an earlier version of Kestrel did not record who asked for it, or what it must wait for"
     if not giver.active:
         return f"the account {giver.name}, which asked for it, is no longer active"
     if not giver.admin and giver.account not in owners:

@@ -150,7 +150,6 @@ class Matcher:
                 self._if_unset[key].append(id_)
         self._keys = {key: _Patterns(patterns) for key, patterns in owners.items()}
         self.metadata_keys = self._keys.keys() - set(OWN_KEYS)
-        self.keys_of = {id_: one.metadata_keys for id_, one in filters.items()}
         self._needed = {id_: len(one.patterns.keys() - {"excluded_pattern"}) for id_, one in filters.items()}
         self._always = {id_ for id_, needed in self._needed.items() if not needed}
 

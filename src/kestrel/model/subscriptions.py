@@ -1,7 +1,9 @@
 """A subscription: a standing order for rules on every new collection that matches a filter."""
 
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
-from datetime import datetime
+from datetime import datetime, timedelta
 from hashlib import blake2b
 from typing import Any, Literal
 
@@ -11,12 +13,20 @@ from kestrel.model.errors import InvalidObject, InvalidRSEExpression, KestrelErr
 from kestrel.model.grid import Grid
 from kestrel.model.rules import DEFAULT_ACTIVITY, DEFAULT_PRIORITY, Clause, Grouping, Terms
 from kestrel.model.sentences import Sentence, parse_sentence
-from kestrel.model.stores import Store
+from kestrel.model.sentences.lifetimes import FOREVER
 from kestrel.model.units import lifetime_of
 
 
+class Reading(msgspec.Struct, frozen=True):
+    """What a template meant when it was given. Its words are never read again."""
+
+    digest: int  # By which the subscription's matches know the rule.
+    clauses: tuple[Clause, ...]  # There are none if the upgrade could not read an old sentence.
+    ends: tuple[float | datetime | None, ...]  # Of each clause: seconds from the making of a rule, a moment, or never.
+
+
 class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
-    """One of the rules to make: a sentence, or else copies and an expression."""
+    """One of the rules to make, as it was given: a sentence, or else copies and an expression."""
 
     sentence: str | None = None
     copies: int | Literal["*"] | None = None
@@ -30,34 +40,54 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     locked: bool = False
     purge_replicas: bool = False
     comment: str | None = None
-    or_binds_first: bool = False  # In its sentence, as in version 0.1.
 
-    @property
-    def digest(self) -> int:
-        """The same words are the same rule, whichever version they were given to."""
-        unmarked = msgspec.structs.replace(self, or_binds_first=False)
-        return int.from_bytes(blake2b(msgspec.json.encode(unmarked), digest_size=8).digest(), signed=True)
-
-    def meaning(self, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
-        wish = self._wish(grid, now)
-        options = (self.grouping, self.weight, self.source_replica_expression, self.activity, self.priority)
-        return Terms(wish.clauses, *options, self.locked, self.purge_replicas, self.comment), wish
-
-    def _wish(self, grid: Grid, now: datetime) -> Sentence:
+    def read(self, grid: Grid, now: datetime, earlier: Sequence[tuple["Template", Reading]] = ()) -> Reading:
+        """A sentence among the `earlier` ones keeps its meaning, unless no rule can be made of that any more."""
+        digest = int.from_bytes(blake2b(msgspec.json.encode(self), digest_size=8).digest(), signed=True)
+        digest = next((reading.digest for template, reading in earlier if template == self), digest)
         if self.sentence is not None and (self.copies, self.rse_expression, self.lifetime) == (None, None, None):
-            sentence = parse_sentence(
-                self.sentence, grid.index, grid.timeline.to_wall(now), or_binds_first=self.or_binds_first
-            )
-            if sentence.erases:
+            for reading in (reading for template, reading in earlier if template.sentence == self.sentence):
+                with suppress(KestrelError):
+                    self.meaning(reading, grid, now)
+                    return Reading(digest, reading.clauses, reading.ends)
+            wall = grid.timeline.to_wall(now)
+            if (sentence := parse_sentence(self.sentence, grid.index, wall)).erases:
                 raise InvalidObject('A subscription never erases. Say "for 180 days" in place of "delete after".')
-            return sentence
+            ends = (now + (end - wall) if isinstance(end, datetime) else end for end in sentence.ends)
+            return Reading(digest, sentence.clauses, tuple(map(_stored, ends)))
         if self.sentence is not None or self.copies is None or self.rse_expression is None:
             raise InvalidObject("A subscription's rule has a sentence, or else copies and an rse_expression.")
-        stores = map(grid.stores.__getitem__, grid.index.checked(self.rse_expression))
-        copies = (
-            sum(store.takes_rules and not store.draining for store in stores) if self.copies == "*" else self.copies
-        )
-        return Sentence((Clause(copies, self.rse_expression),), lifetime_of(self.lifetime or None))
+        lifetime_of(self.lifetime)
+        grid.index.checked(self.rse_expression)
+        clause = Clause(0 if self.copies == "*" else self.copies, self.rse_expression)
+        return Reading(digest, (clause,), (self.lifetime or None,))
+
+    def meaning(self, reading: Reading, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
+        """The rule to make now. It lacks the clauses whose date has passed."""
+        if not reading.clauses:
+            raise InvalidObject(f"A place in {self.sentence!r} was unknown or unclear at the upgrade. Give it again.")
+        if (source := self.source_replica_expression) and not grid.index.matching(source):
+            raise InvalidRSEExpression(f"No store matches the source {source!r}, so its rules could never copy a file.")
+        clauses, lengths = [], []
+        for clause, end in zip(reading.clauses, reading.ends, strict=True):
+            if isinstance(end, datetime) and end <= now:
+                continue
+            if not (ids := grid.index.matching(clause.expression)):
+                raise InvalidRSEExpression(f"No store matches {clause.expression!r}.")
+            if self.copies == "*":
+                stores = map(grid.stores.__getitem__, ids)
+                clause = replace(clause, copies=sum(store.takes_rules and not store.draining for store in stores))
+            clauses.append(clause)
+            lengths.append(end - now if isinstance(end, datetime) else FOREVER if end is None else timedelta(0, end))
+        if not clauses:
+            raise InvalidObject(f"The date in {self.sentence!r} has passed.")
+        options = (self.grouping, self.weight, self.source_replica_expression, self.activity, self.priority)
+        terms = Terms(tuple(clauses), *options, self.locked, self.purge_replicas, self.comment)
+        return terms, Sentence.lasting(terms.clauses, lengths)
+
+
+def _stored(end: timedelta | datetime | None) -> float | datetime | None:
+    return end.total_seconds() if isinstance(end, timedelta) else end
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +98,7 @@ class Subscription:
     filter: dict[str, Any]
     filter_version: int
     rules: list[Template]
+    readings: list[Reading]  # One for each of `rules`.
     comment: str | None
     priority: int  # 1 is served first.
     active: bool
@@ -76,23 +107,13 @@ class Subscription:
     expires_at: datetime | None
     created_at: datetime
     updated_at: datetime
-    former_stores: list[Store]  # Removed since its rules were given.
-    former_digests: dict[str, int]  # The first digest of each rule that a drain has reworded, by its present one.
 
-    def digest(self, template: Template) -> int:
-        """By which its matches know the rule."""
-        return self.former_digests.get(str(template.digest), template.digest)
+    @property
+    def wishes(self) -> list[str]:
+        return [
+            f"* of {template.rse_expression}" if template.copies == "*" else Terms(reading.clauses).wish
+            for template, reading in zip(self.rules, self.readings, strict=True)
+        ]
 
-    def meaning(self, template: Template, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
-        """Words that name a store which has gone mean what they did. It is no longer among their choices."""
-        if (source := template.source_replica_expression) and not grid.index.matching(source):
-            raise InvalidRSEExpression(f"No store matches the source {source!r}, so its rules could never copy a file.")
-        try:
-            return template.meaning(grid, now)
-        except KestrelError:
-            names = {store.name for store in grid.stores.values()}
-            if not (
-                gone := {one.name: replace(one, draining=True) for one in self.former_stores if one.name not in names}
-            ):
-                raise
-        return template.meaning(Grid([*grid.stores.values(), *gone.values()]), now)
+    def meaning(self, position: int, grid: Grid, now: datetime) -> tuple[Terms, Sentence]:
+        return self.rules[position].meaning(self.readings[position], grid, now)

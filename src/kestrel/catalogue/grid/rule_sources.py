@@ -3,12 +3,9 @@
 from collections.abc import Callable
 from uuid import UUID
 
-import msgspec
-
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.model.events import Event
-from kestrel.model.subscriptions import Template
 
 SQL = statements_beside(__file__)
 
@@ -28,13 +25,8 @@ async def subscriptions(tx: Tx, concerned: Callable[[str], bool]) -> list[tuple[
 async def widen_subscriptions(tx: Tx, concerned: Callable[[str], bool], widened: Callable[[str], str]) -> bool:
     """Returns whether there were any."""
     found = [row for row in await tx.rows(SQL.of_subscriptions) if concerned(row[-1])]
-    for id_, _, name, position, rule, source in found:
-        old, new = (
-            msgspec.convert(rule | {"source_replica_expression": one}, Template) for one in (source, widened(source))
-        )
-        await tx.execute(
-            SQL.set_of_subscription, id_, position, source, widened(source), str(old.digest), str(new.digest)
-        )
+    for id_, _, name, position, _, source in found:
+        await tx.execute(SQL.set_of_subscription, id_, position, source, widened(source))
         tx.events.append(Event("subscription.changed", detail=f"{name}: source {source} -> {widened(source)}"[:1000]))
     return bool(found)
 

@@ -19,7 +19,6 @@ WHERE rule ->> 'source_replica_expression' <> '' AND coalesce(s.expires_at > cat
 
 -- name: set_of_subscription
 UPDATE subscriptions SET rules = jsonb_set(rules, ARRAY[$2::int::text, 'source_replica_expression'], to_jsonb($4::text)),
-    former_digests = former_digests || jsonb_build_object($6::text, coalesce(former_digests -> $5::text, $5::text::jsonb)),
     updated_at = catalogue_now()
 WHERE id = $1 AND rules -> $2::int ->> 'source_replica_expression' = $3;
 

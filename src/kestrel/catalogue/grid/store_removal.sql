@@ -28,8 +28,5 @@ lost AS (DELETE FROM losses WHERE store = $1),
 stored AS (DELETE FROM counters WHERE kind = 'stored' AND subject = $1),
 present AS (DELETE FROM counters WHERE kind = 'present' AND part = $1 AND part > 0),
 charged AS (DELETE FROM counters WHERE kind IN ('usage', 'held', 'fresh', 'spare') AND part = $1),
-remembered AS (
-    UPDATE subscriptions SET former_stores = former_stores
-        || (SELECT jsonb_build_object('id', id, 'name', name, 'url', '', 'tape', tape, 'attributes', attributes) FROM stores WHERE id = $1)),
 limited AS (DELETE FROM limits WHERE expression = $2)
 DELETE FROM stores WHERE id = $1;

@@ -9,7 +9,6 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.dids import Author, Entry
 from kestrel.model.errors import KeyNotFound, RequestTooLarge
 from kestrel.model.events import Event
-from kestrel.model.files import DidKind
 from kestrel.model.metadata import MOST_KEYS, encoded
 
 SQL = statements_beside(__file__)
@@ -43,8 +42,6 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
     if not values:
         return
     rows = [(entry.id, key, encoded(key, values[key])) for key in sorted(values)]
-    if entry.kind is not DidKind.FILE:
-        await tx.execute(SQL.offer_to_waiting, entry.id)
     await tx.for_all(SQL.put, (row for row in rows if row[2] != "null"))
     if removed := [key for key, value in values.items() if value is None]:
         await tx.execute(SQL.remove, entry.id, removed)

@@ -19,13 +19,6 @@ SELECT count(*) FROM metadata WHERE did = $1;
 INSERT INTO unmatched (did, anew, metadata)
 SELECT id, $2, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = $1) FROM collections WHERE id = $1;
 
--- name: offer_to_waiting
--- A waiting match has no record of the keys that its filter has gained since its last try.
-INSERT INTO unmatched (did, only_for, metadata)
-SELECT $1, array_agg(s.id), (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM metadata WHERE did = $1)
-FROM subscriptions s, LATERAL (SELECT due, filter_version FROM matches WHERE (subscription, did) = (s.id, $1) OFFSET 0) m
-WHERE s.filter_version > 0 AND m.due IS NOT NULL AND m.filter_version <> s.filter_version HAVING count(*) > 0;
-
 -- name: in_use
 SELECT wanted FROM unnest($1::text[]) wanted, LATERAL (SELECT FROM metadata WHERE key = wanted ORDER BY text LIMIT 1) m;
 

@@ -4,12 +4,14 @@ A collection is queued in the transaction that makes it or changes its metadata,
 since the first may be committing. It is matched with its metadata of then, and of now. The evaluator turns that into a
 match, and the match into rules, so no crash loses one. The rules of a match that are refused are tried again, and so
 are those of a subscription that is inactive or has expired. A match is never deleted: it knows which rules were given.
+
+Metadata is judged only then. So a new filter drops a match that waits only for what cannot have changed since.
 """
 
 import asyncio
 import json
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -21,7 +23,7 @@ from kestrel.catalogue.names import metadata
 from kestrel.catalogue.policy import subscriptions, twins
 from kestrel.catalogue.queues.aside import WHOLE, Share
 from kestrel.model.errors import DataIdentifierNotFound, DuplicateRule, KestrelError, Lengthy
-from kestrel.model.filters import Candidate, Filter, Matcher
+from kestrel.model.filters import OWN_KEYS, Candidate, Filter, Matcher
 from kestrel.model.names import Did
 from kestrel.model.rules import RuleRequest, Terms
 from kestrel.model.sentences import Sentence
@@ -32,7 +34,6 @@ SQL = statements_beside(__file__)
 MATCHED_AT_ONCE = 1000
 MOST_MATCHES = 10_000  # After so many, a transaction takes no further collection.
 MATCHING_TIME = 2.0  # Seconds, after which it takes none either.
-MOST_NOTED = 10_000_000  # Characters of the metadata that its matches remember. Likewise.
 VALUES_AT_ONCE = 200  # Of metadata. As the catalogue spells numbers, one can have 100 kB.
 APPLIED_AT_ONCE = 50
 # Seconds by which a match stands back in the queue, so that one that comes alone passes a crowd. Neither is a wait.
@@ -41,7 +42,6 @@ EXISTING_BEHIND = 600.0
 
 Match = tuple[int, int]  # A subscription and a collection.
 Offer = tuple[int, int | None]  # A collection, and its row in the queue.
-Note = dict[str, list[object] | None]  # One of a match's `taken_as`. By key: its value, none if unset, None if unknown.
 
 
 async def has_work(tx: Tx) -> bool:
@@ -69,9 +69,7 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         return False
     since = {row["id"]: row["since"] for row in offered}
     anew = {row["did"] for row in offered if row["anew"]}
-    only_for = {row["id"]: set(row["only_for"]) for row in offered if row["only_for"]}
-    named = list(set[int]().union(*only_for.values()))
-    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()), named)}
+    live = {row["id"]: row for row in await tx.rows(SQL.filters, min(since.values()))}
 
     def was_live(id_: int, then: datetime) -> bool:
         end = live[id_]["expires_at"]
@@ -79,31 +77,26 @@ async def match_new(tx: Tx, share: Share = WHOLE) -> bool:
         return bool(active) and (not end or then <= end)
 
     def is_for(id_: int, did: int, offer: int | None) -> bool:
-        if offer in only_for:
-            return id_ in only_for[offer]
         if any(span.lower <= offer < span.upper for span in live[id_]["passed_over"]):
             return False
         return (did in anew or did >= live[id_]["first_did"]) and was_live(id_, since[offer])
 
     matcher = await asyncio.to_thread(_matcher_of_all, tuple((id_, row["filter"]) for id_, row in live.items()))
-    matches: dict[Match, list[str]] = defaultdict(list)
+    matches: set[Match] = set()
     accounts: dict[int, str] = {}
-    passed, noted = [], 0
+    passed = []
     async for (did, offer), states in _candidates(tx, [(row["did"], row["id"]) for row in offered], matcher):
         passed.append(offer)
         for candidate in states:
             accounts[did] = candidate.account
-            for id_ in (id_ for id_ in matcher.matching(candidate) if is_for(id_, did, offer)):
-                matches[id_, did].insert(0, note := json.dumps(_note(candidate, matcher.keys_of[id_])))
-                noted += len(note)
-        if len(matches) >= MOST_MATCHES or noted >= MOST_NOTED:
+            matches.update((id_, did) for id_ in matcher.matching(candidate) if is_for(id_, did, offer))
+        if len(matches) >= MOST_MATCHES:
             break
     ahead: Counter[tuple[int, str]] = Counter()  # By the subscription's account and the collection's.
     rows = []
     for id_, did in sorted(matches, key=lambda match: (live[match[0]]["priority"], match[1])):
         crowd = live[id_]["account"], accounts[did]
-        taken_as = f"[{','.join(dict.fromkeys(matches[id_, did]))}]"
-        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"], taken_as))
+        rows.append((id_, did, ahead[crowd] * STAGGER, live[id_]["filter_version"]))
         ahead[crowd] += 1
     await tx.for_all(SQL.match, sorted(rows))
     if again := [row for row in rows if row[1] in anew]:  # Only now, since `match` locks the rows in order.
@@ -123,48 +116,18 @@ async def match_existing(tx: Tx, share: Share = WHOLE) -> bool:
     else:
         page = await tx.column(SQL.collections_from, row["next_did"], MATCHED_AT_ONCE)
         ids = [did for did, _ in await share.take_from(tx, [(did, row["id"]) for did in page])]
-    matcher, matched, seen = _matcher_of(subscription.filter), dict[int, str](), 0
+    matcher, matched, seen = _matcher_of(subscription.filter), list[int](), 0
     async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
         seen += 1
         if any(map(matcher.matching, states)):
-            matched[did] = json.dumps([_note(states[0], matcher.metadata_keys)])
-    digests = list(map(subscription.digest, subscription.rules))
-    await tx.execute(SQL.reopen, row["id"], list(matched), digests, EXISTING_BEHIND)
-    await tx.for_all(
-        SQL.match, [(row["id"], did, EXISTING_BEHIND, row["filter_version"], matched[did]) for did in matched]
-    )
+            matched.append(did)
+    digests = [reading.digest for reading in subscription.readings]
+    await tx.execute(SQL.reopen, row["id"], matched, digests, EXISTING_BEHIND)
+    await tx.for_all(SQL.match, [(row["id"], did, EXISTING_BEHIND, row["filter_version"]) for did in matched])
     if not share.alone:
         next_page = page[-1] + 1 if len(page) == MATCHED_AT_ONCE else None
         await tx.execute(SQL.advance, row["id"], ids[seen] if seen < len(ids) else next_page)
     return True
-
-
-def _note(candidate: Candidate, keys: Iterable[str]) -> Note:
-    return {key: [candidate.metadata[key]] if key in candidate.metadata else [] for key in keys}
-
-
-async def _taken_by(tx: Tx, subscription: Subscription, ids: Sequence[int]) -> dict[int, bool]:
-    """Whether it takes each of its waiting matches, as that is or as it was taken. For as many as there is time.
-
-    One that stands is matched again, so that it remembers the values of the keys that the filter has gained.
-    """
-
-    @cache
-    def without(*unknown: str) -> Matcher:
-        return _matcher_of({key: value for key, value in subscription.filter.items() if key not in unknown})
-
-    def takes(candidate: Candidate, note: Note) -> bool:
-        then = candidate._replace(metadata={key: value for key in note for value in note[key] or ()})
-        return bool(without(*(key for key in note if note[key] is None)).matching(then))
-
-    matcher, verdicts = without(), {}
-    async for (did, _), states in _candidates(tx, [(id_, None) for id_ in ids], matcher):
-        notes: list[Note] = [{}, *await tx.value(SQL.taken_as, subscription.id, did)]  # The first leaves it as it is.
-        ways = ((now, _note(now, matcher.metadata_keys) | note) for now in states for note in notes)
-        if taken_as := [note for now, note in ways if takes(now, note)]:
-            await tx.for_all(SQL.match, [(subscription.id, did, 0, subscription.filter_version, json.dumps(taken_as))])
-        verdicts[did] = bool(taken_as)
-    return verdicts
 
 
 async def _candidates(
@@ -185,17 +148,23 @@ async def _candidates(
             return
 
 
-async def _still_taken(tx: Tx, live: Mapping[int, Subscription], versions: Mapping[Match, int]) -> dict[Match, bool]:
-    """Whether each match stands under today's filter. One is left out if there was no time to tell."""
-    stale, verdicts = defaultdict(list), {}
-    for (id_, did), version in versions.items():
-        if id_ in live and version != live[id_].filter_version:
-            stale[id_].append(did)
-        else:
-            verdicts[id_, did] = True
-    for id_, ids in stale.items():
-        verdicts |= {(id_, did): taken for did, taken in (await _taken_by(tx, live[id_], ids)).items()}
-    return verdicts
+async def _left_out(tx: Tx, live: Mapping[int, Subscription], versions: Mapping[Match, int]) -> set[Match]:
+    """The matches that a later filter leaves out by name, scope or type, or by an owner that is still the first."""
+    stale = [
+        (id_, did) for (id_, did), version in versions.items() if id_ in live and version != live[id_].filter_version
+    ]
+    if not (ids := [did for _, did in stale]):
+        return set()
+    found = {row["id"]: Candidate._make((*row, {})) for row in await tx.rows(SQL.candidates, ids)}
+    inherited = set(await tx.column(SQL.inherited, ids))
+
+    @cache
+    def matcher(id_: int, *, by_owner: bool) -> Matcher:
+        keys = (key for key in OWN_KEYS if key in live[id_].filter and (by_owner or key != "account"))
+        return _matcher_of({key: live[id_].filter[key] for key in keys})
+
+    present = ((id_, did) for id_, did in stale if did in found)
+    return {(id_, did) for id_, did in present if not matcher(id_, by_owner=did not in inherited).matching(found[did])}
 
 
 async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
@@ -204,28 +173,27 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     if not (due := [(id_, did, *rest) for did, id_, *rest in taken]):
         return False
     live = {row["id"]: subscriptions.from_row(row) for row in await tx.rows(SQL.live, list({row[0] for row in due}))}
-    standing = await _still_taken(tx, live, {(row[0], row[1]): row[-1] for row in due})
-    due, now = [row[:-1] for row in due if row[:2] in standing], await tx.now()
+    dropped = await _left_out(tx, live, {(row[0], row[1]): row[-1] for row in due})
+    due, now = [row[:-1] for row in due], await tx.now()
 
     @cache
     def meaning(id_: int, position: int) -> tuple[Terms, Sentence]:
-        return live[id_].meaning(live[id_].rules[position], tx.grid, now)
+        return live[id_].meaning(position, tx.grid, now)
 
     errors = {(row[0], row[1]): "The subscription is inactive or has expired." for row in due if row[0] not in live}
     made = {(row[0], row[1]): set[int](row[-1]) for row in due}
     requests: list[tuple[Match, int, RuleRequest]] = []
-    served = sorted((row for row in due if row[0] in live and standing[row[:2]]), key=lambda row: live[row[0]].priority)
-    for id_, did, scope, name, stated, _ in served:
-        for position, template in enumerate(live[id_].rules):
-            if (digest := live[id_].digest(template)) in made[id_, did]:  # A removed rule must not come back.
+    served = sorted(
+        (row for row in due if row[0] in live and row[:2] not in dropped), key=lambda row: live[row[0]].priority
+    )
+    for id_, did, scope, name, _ in served:
+        for position, reading in enumerate(live[id_].readings):
+            if (digest := reading.digest) in made[id_, did]:  # A removed rule must not come back.
                 continue
             try:
                 terms, wish = meaning(id_, position)
             except KestrelError as refusal:
                 errors[id_, did] = refusal.message
-                continue
-            if terms.wish in stated:  # Likewise, but an earlier version made it.
-                made[id_, did].add(digest)
                 continue
             request = RuleRequest(
                 Did(scope, name),
@@ -256,6 +224,6 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
     await share.leave(tx, ((did, id_) for id_, did in lengthy))
     await tx.for_all(
         SQL.conclude,
-        ((*one, errors.get(one), array_text(made[one]), not standing[one]) for one in made.keys() - lengthy),
+        ((*one, errors.get(one), array_text(made[one]), one in dropped) for one in made.keys() - lengthy),
     )
     return len(taken) == APPLIED_AT_ONCE

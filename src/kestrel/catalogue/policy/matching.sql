@@ -4,14 +4,14 @@ SELECT EXISTS (SELECT FROM unmatched) OR EXISTS (SELECT FROM matches WHERE due <
 
 -- name: filters
 SELECT id, filter::text, filter_version, first_did, account, priority, active, active_until, expires_at, passed_over
-FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= $1, true) OR id = ANY($2::bigint[])
+FROM subscriptions WHERE (active OR active_until >= $1) AND coalesce(expires_at >= $1, true)
 ORDER BY id;
 
 -- name: live
 SELECT * FROM live_subscriptions WHERE id = ANY($1::bigint[]);
 
 -- name: take_offered
-SELECT did, id, anew, since, only_for FROM unmatched
+SELECT did, id, anew, since FROM unmatched
 WHERE in_share(ARRAY[did], $2, $3) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED;
 
 -- name: pass_offered
@@ -26,33 +26,26 @@ SELECT id, (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(
 FROM unmatched WHERE id = ANY($1::bigint[]) AND metadata IS NOT NULL;
 
 -- name: begin_anew
-UPDATE matches SET due = catalogue_now(), turn = catalogue_now() + make_interval(secs => new.behind), made = '{}', stated = '{}'
+UPDATE matches SET due = catalogue_now(), turn = catalogue_now() + make_interval(secs => new.behind), made = '{}'
 FROM unnest($1::bigint[], $2::bigint[], $3::float8[]) new (subscription, did, behind)
 WHERE (matches.subscription, matches.did) = (new.subscription, new.did);
 
 -- name: match
--- One that waits keeps its place, and remembers the latest 20 ways in which it was taken.
-INSERT INTO matches AS m (subscription, did, turn, filter_version, taken_as)
-SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version, ARRAY(SELECT jsonb_array_elements(taken_as::jsonb))
-FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[], $5::text[]) new (subscription, did, behind, filter_version, taken_as)
+-- One that waits keeps its place, and one that is served stays so.
+INSERT INTO matches AS m (subscription, did, turn, filter_version)
+SELECT subscription, did, catalogue_now() + make_interval(secs => behind), filter_version
+FROM unnest($1::bigint[], $2::bigint[], $3::float8[], $4::int[]) new (subscription, did, behind, filter_version)
 ON CONFLICT (subscription, did) DO UPDATE
 SET due = coalesce(m.due, catalogue_now()), turn = CASE WHEN m.due IS NULL THEN excluded.turn ELSE m.turn END, dropped = false,
-    filter_version = excluded.filter_version, taken_as = ARRAY(
-        SELECT one FROM unnest(excluded.taken_as || m.taken_as) WITH ORDINALITY known (one, n) GROUP BY one ORDER BY min(n) LIMIT 20)
-WHERE m.dropped OR m.due IS NOT NULL AND NOT (m.filter_version = excluded.filter_version AND m.taken_as @> excluded.taken_as);
-
--- name: taken_as
-SELECT taken_as FROM matches WHERE (subscription, did) = ($1, $2);
+    filter_version = excluded.filter_version
+WHERE m.dropped OR m.due IS NOT NULL AND m.filter_version < excluded.filter_version;
 
 -- name: reopen
--- Version 0.2 forgot what a finished match had made. The history has those that were removed or changed since.
-UPDATE matches m SET due = coalesce(due, catalogue_now()), turn = catalogue_now() + make_interval(secs => $4),
-    stated = CASE WHEN due IS NOT NULL OR dropped OR made <> '{}' THEN stated ELSE ARRAY(
-        SELECT substring(detail FROM '^(.*) for ') FROM events_of(m.did) e
-        WHERE kind = 'rule.added' AND actor = 'subscription ' || (SELECT name FROM subscriptions WHERE id = $1)
-            AND (NOT EXISTS (SELECT FROM rules WHERE uuid = e.rule AND NOT ended)
-                 OR e.rule IN (SELECT rule FROM events_of(m.did) WHERE kind = 'rule.changed'))) END
+UPDATE matches SET due = coalesce(due, catalogue_now()), turn = catalogue_now() + make_interval(secs => $4)
 WHERE subscription = $1 AND did = ANY($2::bigint[]) AND NOT made @> $3::bigint[];
+
+-- name: inherited
+SELECT id FROM dids WHERE id = ANY($1::bigint[]) AND inherited IS NOT NULL;
 
 -- name: take_retroactive
 SELECT * FROM subscriptions WHERE id IN (SELECT id FROM live_subscriptions) AND next_did IS NOT NULL
@@ -69,15 +62,13 @@ UPDATE subscriptions SET next_did = $2 WHERE id = $1;
 
 -- name: take_due
 -- The sum keeps the plan off the index of `due`, with which each batch would sort the whole queue.
-SELECT m.did, m.subscription, d.scope, d.name, m.stated, m.made, m.filter_version
+SELECT m.did, m.subscription, d.scope, d.name, m.made, m.filter_version
 FROM (SELECT * FROM matches WHERE due IS NOT NULL AND due + '0' <= catalogue_now() AND in_share(ARRAY[did, subscription], $2, $3)
       ORDER BY turn LIMIT $1 FOR UPDATE SKIP LOCKED) m
 JOIN dids d ON d.id = m.did;
 
 -- name: conclude
 UPDATE matches m SET attempts = attempts + 1, error = new.error, made = new.made::bigint[], dropped = new.dropped,
-    taken_as = CASE WHEN new.error IS NULL THEN '{}' ELSE taken_as END,
-    stated = CASE WHEN new.error IS NULL AND NOT new.dropped THEN '{}' ELSE stated END,
     due = CASE WHEN new.error IS NOT NULL THEN catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9)) END,
     turn = catalogue_now() + make_interval(secs => 2 ^ least(attempts, 9))
 FROM unnest($1::bigint[], $2::bigint[], $3::text[], $4::text[], $5::boolean[]) new (subscription, did, error, made, dropped)

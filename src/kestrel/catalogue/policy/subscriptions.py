@@ -17,8 +17,7 @@ from kestrel.model.events import Event
 from kestrel.model.filters import OWN_KEYS, Filter, check_spelling, fault_of
 from kestrel.model.grid import Grid
 from kestrel.model.measures import Refused
-from kestrel.model.stores import Store
-from kestrel.model.subscriptions import Subscription, Template
+from kestrel.model.subscriptions import Reading, Subscription, Template
 
 SQL = statements_beside(__file__)
 
@@ -39,7 +38,7 @@ class Standing(NamedTuple):
 def from_row(row: asyncpg.Record) -> Subscription:
     columns = {name: row[name] for name in Subscription.__slots__}
     columns["rules"] = msgspec.convert(row["rules"], list[Template])
-    columns["former_stores"] = [Store(**one) for one in row["former_stores"]]
+    columns["readings"] = msgspec.convert(row["readings"], list[Reading])
     return Subscription(**columns)
 
 
@@ -49,17 +48,17 @@ async def listed(tx: Tx, account: int | None = None, name: str | None = None) ->
     now, found = await tx.now(), []
     for row in rows:
         one = from_row(row)
-        error = fault_of(one.filter) or row["error"] or _unreadable(one, tx.grid, now)
+        error = fault_of(one.filter) or row["error"] or _unusable(one, tx.grid, now)
         unused = [key for key, value in one.filter.items() if key not in used and value is not False]
         found.append(Standing(one, row["owner"], row["waiting"], error, unused, row["live"]))
     return found
 
 
-def _unreadable(subscription: Subscription, grid: Grid, now: datetime) -> str | None:
+def _unusable(subscription: Subscription, grid: Grid, now: datetime) -> str | None:
     """Its rules were sound when they were given, but stores come and go, and dates pass."""
     try:
-        for template in subscription.rules:
-            subscription.meaning(template, grid, now)
+        for position in range(len(subscription.rules)):
+            subscription.meaning(position, grid, now)
     except KestrelError as refusal:
         return refusal.message
     return None
@@ -102,15 +101,24 @@ async def change(
     start = 0 if retroactive else old.first_did if mended else None
     if not 1 <= len(new.rules) <= MOST_RULES or not 1 <= new.priority <= 5:
         raise InvalidObject(f"A subscription has 1 to {MOST_RULES} rules, and a priority from 1 to 5.")
-    for template in new.rules if "rules" in fields else ():
-        rules.check_terms(template.meaning(tx.grid, await tx.now())[0], tx.grid)
-    texts = [msgspec.json.encode(value).decode() for value in (new.filter, new.rules, new.comment)]
+    if "rules" in fields:
+        new = replace(new, readings=_read(new.rules, old, tx.grid, await tx.now()))
+    texts = [msgspec.json.encode(value).decode() for value in (new.filter, new.rules, new.readings, new.comment)]
     if any("\\u0000" in text for text in texts):
         raise InvalidObject("A subscription's text may not hold a NUL.")
     await tx.execute(SQL.pass_over, new.id)
-    await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, start)
+    await tx.execute(SQL.change, new.id, *texts[:2], new.comment, new.priority, new.active, lifetime, start, texts[2])
     tx.events.append(Event("subscription.changed", detail=f"{new.name}: {texts[0]} -> {texts[1]}"[:1000]))
     return new.id
+
+
+def _read(templates: list[Template], old: Subscription, grid: Grid, now: datetime) -> list[Reading]:
+    readings = [one.read(grid, now, list(zip(old.rules, old.readings, strict=True))) for one in templates]
+    for template, reading in zip(templates, readings, strict=True):
+        terms, _ = template.meaning(reading, grid, now)
+        # Its clauses have been checked, but may name a store that has gone since.
+        rules.check_terms(terms, grid, replace(terms, source_expression=None))
+    return readings
 
 
 async def remove(tx: Tx, subscription: Subscription) -> None:

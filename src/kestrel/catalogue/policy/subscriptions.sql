@@ -24,13 +24,12 @@ FROM (SELECT least(CASE WHEN NOT active THEN coalesce(active_until, '-infinity')
 WHERE s.id = $1 AND live.until < catalogue_clock();
 
 -- name: change
--- One without rules is being added, so its filter is the first.
 UPDATE subscriptions SET filter = $2::text::jsonb, rules = $3::text::jsonb, comment = $4, priority = $5, active = $6,
     expires_at = coalesce(catalogue_now() + $7::interval, expires_at), updated_at = catalogue_now(),
     active_until = CASE WHEN active AND NOT $6 THEN catalogue_clock() ELSE active_until END,
-    filter_version = filter_version + (filter <> $2::text::jsonb AND rules <> '[]')::int,
+    filter_version = filter_version + (filter <> $2::text::jsonb)::int,
     next_did = coalesce($8, next_did), first_did = coalesce($8, first_did),
-    former_stores = CASE WHEN rules = $3::text::jsonb THEN former_stores ELSE '[]' END
+    readings = $9::text::jsonb
 WHERE id = $1;
 
 -- name: remove

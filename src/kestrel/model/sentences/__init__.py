@@ -29,14 +29,20 @@ class Sentence(NamedTuple):
     lifetime: timedelta | None = None
     erases: bool = False  # It said "delete after", not "for".
     clause_lifetimes: ClauseLifetimes = None
+    ends: tuple[timedelta | datetime | None, ...] = ()  # Of each clause, as it was said.
+
+    @classmethod
+    def lasting(cls, clauses: tuple[Clause, ...], lengths: list[timedelta]) -> "Sentence":
+        """The rule lasts as long as its longest clause."""
+        longest = max(lengths)
+        own = tuple(length if length < longest else None for length in lengths)
+        return cls(clauses, None if longest == FOREVER else longest, False, own if min(lengths) < longest else None)
 
 
-def parse_sentence(
-    text: str, index: StoreIndex, now: datetime | None = None, *, or_binds_first: bool = False
-) -> Sentence:
+def parse_sentence(text: str, index: StoreIndex, now: datetime | None = None) -> Sentence:
     if len(text) > LONGEST:
         raise InvalidObject(f"A sentence may have {LONGEST:,} characters; this has {len(text):,}.")
-    wishes, overall = _read(Words(text), index, now or datetime.now(UTC), or_binds_first=or_binds_first)
+    wishes, overall = _read(Words(text), index, now or datetime.now(UTC))
     if not wishes:
         raise InvalidObject('The sentence asks for no copies. Start it like "two copies on disk".')
     for before, wish in pairwise(wishes):
@@ -49,22 +55,18 @@ def parse_sentence(
     if overall and all(wish.span for wish in wishes):
         raise InvalidObject('A clause may be given its end only once: by "for", "until", "forever" or "delete after".')
     overall = overall or Span(FOREVER)
-    lengths = [(wish.span or overall).length for wish in wishes]
-    if (longest := max(lengths)) > overall.length:
+    spans = [wish.span or overall for wish in wishes]
+    if any(span.length > overall.length for span in spans):
         raise InvalidObject("A clause cannot last longer than the whole sentence. Give each clause its own lifetime.")
-    own = tuple(length if length < longest else None for length in lengths)
-    return Sentence(
-        tuple(wish.clause for wish in wishes),
-        None if longest == FOREVER else longest,
-        overall.erases,
-        own if own.count(None) < len(own) else None,
-    )
+    sentence = Sentence.lasting(tuple(wish.clause for wish in wishes), [span.length for span in spans])
+    ends = tuple(span.date or (None if span.length == FOREVER else span.length) for span in spans)
+    return sentence._replace(erases=overall.erases, ends=ends)
 
 
-def _read(words: Words, index: StoreIndex, now: datetime, *, or_binds_first: bool) -> tuple[list[Wish], Span | None]:
+def _read(words: Words, index: StoreIndex, now: datetime) -> tuple[list[Wish], Span | None]:
     """The clauses, and the end that is given for them all, first or last."""
     places = places_of(index)
-    reader, wishes = ClauseReader(words, places, now, or_binds_first=or_binds_first), list[Wish]()
+    reader, wishes = ClauseReader(words, places, now), list[Wish]()
     overall, leading, joint = None, False, ""
     words.take("please")
     words.take(*_OPENINGS)

@@ -118,9 +118,8 @@ def _either(wanted: list[Condition]) -> str:
 
 
 class ClauseReader:
-    def __init__(self, words: Words, places: Places, now: datetime, *, or_binds_first: bool) -> None:
+    def __init__(self, words: Words, places: Places, now: datetime) -> None:
         self._words, self._places, self._now = words, places, now
-        self._or_binds_first = or_binds_first  # It then joins just the places beside it, and so has one reading.
 
     def read(self, joint: str, *, first: bool) -> Wish:
         start = self._words.position
@@ -151,8 +150,7 @@ class ClauseReader:
         wish.said = self._words.since(start)
         if verb == "archive to" and not wish.settles_medium:
             raise ambiguous(wish.said, 'Add "on tape" or "on disk".')
-        if not self._or_binds_first:
-            self._check_alternatives(wish)
+        self._check_alternatives(wish)
         return wish
 
     def _count(self, joint: str, *, first: bool) -> Wish:
@@ -208,7 +206,7 @@ class ClauseReader:
                 same_kind = last.is_medium and not repeated
             else:
                 same_kind = not last.is_medium and (place.key == STORE) == (last.keys == {STORE})
-            if same_kind or self._or_binds_first:
+            if same_kind:
                 last.places.append(place)
             else:
                 wish.wanted.append(Condition([place], follows_or=True))

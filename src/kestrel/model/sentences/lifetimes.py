@@ -19,6 +19,7 @@ _DATE = re.compile(r"\d{4}-\d\d-\d\d")
 class Span(NamedTuple):
     length: timedelta  # FOREVER if it has no end.
     erases: bool = False
+    date: datetime | None = None  # If it was given as one.
 
 
 FOREVER = timedelta.max
@@ -30,7 +31,8 @@ def read_span(words: Words, now: datetime) -> Span | None:
     if words.take("for", "with a lifetime of", "lifetime of", "lifetime"):
         return Span(_duration(words))
     if words.take("until"):
-        return Span(_time_until(words.take_any("a date such as 2027-12-31"), now))
+        last = _last_moment(words.take_any("a date such as 2027-12-31"), now)
+        return Span(last - now, date=last)
     return None
 
 
@@ -50,7 +52,7 @@ def _duration(words: Words) -> timedelta:
     return parse_duration(f"{amount} {unit}".strip())
 
 
-def _time_until(text: str, now: datetime) -> timedelta:
+def _last_moment(text: str, now: datetime) -> datetime:
     """A day counts whole, since keeping copies a day too long does less harm than the opposite."""
     try:
         last = datetime.combine(date.fromisoformat(text), time(23, 59, 59), UTC) if _DATE.fullmatch(text) else None
@@ -62,4 +64,4 @@ def _time_until(text: str, now: datetime) -> timedelta:
     if last <= now:
         raise InvalidObject(f"{text} has passed.")
     lifetime_of((last - now).total_seconds())
-    return last - now
+    return last

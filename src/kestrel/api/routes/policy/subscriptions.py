@@ -68,6 +68,7 @@ class SubscriptionInfo(msgspec.Struct, kw_only=True):
     lifetime: str | None
     created_at: str | None
     updated_at: str | None
+    wishes: list[str]  # What each of the rules means: copies, and an expression for their stores.
     catching_up: bool  # It is still being applied to existing data.
     waiting: int  # Collections whose rules are not all made.
     error: str | None
@@ -130,6 +131,7 @@ async def _listed(call: Call, account: str | None = None, name: str | None = Non
             lifetime=rucio_date(one.expires_at),
             created_at=rucio_date(one.created_at),
             updated_at=rucio_date(one.updated_at),
+            wishes=one.wishes,
             catching_up=one.next_did is not None,
             waiting=waiting,
             error=error,
