@@ -13,7 +13,9 @@ from benchmarks.transfers import stage
 
 STORES = [f"S{n}" for n in range(10)]
 TRICKLE_RATE, LONGEST = 3, 400
+AFTERMATH = 30  # Seconds in which rules that have become stuck are tried again.
 SHARED = f"{stage.SCOPE}:shared"
+WAITING = "SELECT FROM pending p JOIN dids d ON d.id = p.did WHERE d.scope = %s LIMIT 1"
 
 
 def popular(cluster, size):
@@ -67,7 +69,43 @@ def stuck(cluster, size):
     return None, rules
 
 
-SHAPES = {shape.__name__.replace("_", "-"): shape for shape in (popular, same_files, many_datasets, chain, stuck)}
+def no_quota(cluster, size):
+    """`size` rules of an account with 1 kB of quota, on its dataset, which gains 200 files that nothing else keeps."""
+    loose, top = Dataset("loose", 200, (STORES[0],), ruled=False, attached=False), "mei:popular"
+    background.load(cluster.database_url, stage.SCOPE, [loose])
+    _accounts(cluster, ["mei"], "1kB")
+    with cluster.client_as("mei", "mei's password") as mei:
+        mei.create_dataset(top)
+        wishes = [{"did": top, "where": f"{STORES[0]}|site=x{n}", "account": "mei"} for n in range(size)]
+        _until(cluster, _state(cluster, wishes), _is_ok)
+        began = time.monotonic()
+        mei.attach(top, _names(loose))
+    cluster.wait_until(lambda: not cluster.sql(WAITING, ["mei"]), LONGEST)
+    print(f"All {200 * size:,} locks are made or refused after {time.monotonic() - began:.1f} s.")
+    time.sleep(AFTERMATH)
+    return began, []
+
+
+def many_accounts(cluster, size):
+    """A rule for each of `size` accounts, at once, on the same 100 files, where they are."""
+    background.load(cluster.database_url, stage.SCOPE, [Dataset("shared", 100, (STORES[0],))])
+    _accounts(cluster, names := [f"user{n}" for n in range(size)], "1TB")
+    return time.monotonic(), _state(cluster, [{"did": SHARED, "where": STORES[0], "account": name} for name in names])
+
+
+SHAPES = {
+    shape.__name__.replace("_", "-"): shape
+    for shape in (popular, same_files, many_accounts, no_quota, many_datasets, chain, stuck)
+}
+
+
+def _accounts(cluster, names, quota):
+    """The first has a scope, and a password."""
+    own = f"""scopes = ["{names[0]}"]\npassword = "{names[0]}'s password"\n"""
+    (grid := cluster.dir / "more.toml").write_text(
+        "".join(f'[accounts.{name}]\nquotas = {{ "*" = "{quota}" }}\n{own * (name == names[0])}' for name in names)
+    )
+    cluster.cli("apply", grid, "--yes")
 
 
 def _ten_files(cluster):
@@ -117,13 +155,14 @@ def _until(cluster, rules, reached):
         time.sleep(0.05 if waiting else 0)
 
 
-def _idle_cores(cluster):
-    def used():
-        return stage.cpu_seconds(cluster, "evaluator") + stage.cpu_seconds(cluster, "catalogue")
+def _cpu(cluster):
+    return stage.cpu_seconds(cluster, "evaluator"), stage.cpu_seconds(cluster, "catalogue")
 
-    before = used()
+
+def _idle_cores(cluster):
+    before = sum(_cpu(cluster))
     time.sleep(20)
-    return (used() - before) / 20
+    return (sum(_cpu(cluster)) - before) / 20
 
 
 @click.command(help="\n\n".join([__doc__, *(f"{name}: {shape.__doc__}" for name, shape in SHAPES.items())]))
@@ -143,10 +182,10 @@ def crowds(shape, size, folder):
                 if not finished.is_set():
                     others.add("small", dataset.name, store, "ada", start + n / TRICKLE_RATE)
 
-        sending = thread.submit(trickle)
+        sending, idle = thread.submit(trickle), _cpu(cluster)
         try:
             began, rules = SHAPES[shape](cluster, size)
-            if began:
+            if began and rules:
                 _until(cluster, rules, _is_ok)
                 print(f"All {len(rules):,} rules are OK after {time.monotonic() - began:.2f} s.")
         finally:
@@ -154,6 +193,8 @@ def crowds(shape, size, folder):
             sending.result()
             others.finish(30)
             print(f"Another account: {others.summary('small')}")
+        evaluator, catalogue = (after - before for before, after in zip(idle, _cpu(cluster), strict=True))
+        print(f"In all, the evaluator used {evaluator:.1f} s of CPU, and the catalogue {catalogue:.1f} s.")
         for _ in range(0 if began else 3):
             print(f"The evaluator and the catalogue use {_idle_cores(cluster):.2f} cores.")
         cluster.check()
