@@ -13,7 +13,6 @@ AS_BEFORE = (
     "ALTER TABLE subscriptions ADD former_stores jsonb DEFAULT '[]', ADD former_digests jsonb DEFAULT '{}'",
     "ALTER TABLE matches ADD stated text[] DEFAULT '{}'",
     "UPDATE matches SET made = '{}'",
-    "UPDATE migrations SET applied_at = (SELECT max(created_at) FROM dids)",
 )
 
 

@@ -147,8 +147,6 @@ async def upgrade_with_only_the_uploads_rule(rig):
 
 
 async def upgrade(rig):
-    """As from 0.2."""
-    await sql(rig, "UPDATE migrations SET applied_at = (SELECT max(created_at) FROM dids)")
     await migrate_again(rig, "all_uploads_that_may_have_stood_in")
 
 
@@ -220,10 +218,8 @@ async def test_the_upgrade_leaves_the_rule_of_an_upload_that_cannot_have_stood_i
     await ruled(rig)
     if why == "made under 0.3":
         await unsubscribe(rig)
-        await sql(rig, "UPDATE migrations SET applied_at = (SELECT created_at FROM accounts WHERE id = 1)")
-        await migrate_again(rig, "all_uploads_that_may_have_stood_in")
-    else:
-        await upgrade(rig)
+        await sql(rig, "UPDATE migrations SET applied_at = '2020-01-01' WHERE name < '0411'")
+    await upgrade(rig)
     assert await sql(rig, "SELECT by_upload FROM rules WHERE subscription IS NULL") == [(True,)]
 
 

@@ -22,9 +22,9 @@ CREATE VIEW live_subscriptions AS
 SELECT * FROM subscriptions WHERE active AND coalesce(expires_at > catalogue_now(), true);
 ALTER TABLE matches DROP stated"""
 # Before 0.3 a finished match did not keep `made`, and in 0.1 no match did. `stated` has some rules' words instead.
-FINISHED = """due IS NULL AND NOT dropped AND (SELECT created_at FROM dids WHERE id = did)
-    <= (SELECT coalesce(nullif(applied_at, transaction_timestamp()), 'infinity')
-        FROM migrations WHERE name = '0400_uploads_that_stood_in')"""
+FINISHED = """due IS NULL AND NOT dropped AND (SELECT created_at FROM dids WHERE id = did) <= (
+    SELECT coalesce(nullif(applied_at, (SELECT applied_at FROM migrations WHERE name = '0482_readings')), 'infinity')
+    FROM migrations WHERE name = '0400_uploads_that_stood_in')"""
 ANY_FINISHED = f"SELECT EXISTS (SELECT FROM matches WHERE {FINISHED})"
 CHANGES = """SELECT DISTINCT detail FROM event_batches b,
     LATERAL (SELECT * FROM events WHERE (tx, last_id) = (b.tx, b.last_id) OFFSET 0) e

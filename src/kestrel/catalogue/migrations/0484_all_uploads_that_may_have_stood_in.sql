@@ -11,7 +11,7 @@ uploads (did, account) AS (
     UNION SELECT did, (rule ->> 'account')::int FROM erasures, jsonb_array_elements(ended) rule WHERE rule @> '{"by_upload": true}'),
 old AS MATERIALIZED (  -- The collections that 0.3 found, or all if it never ran.
     SELECT did, account, created_at FROM uploads JOIN dids d ON d.id = did
-    WHERE kind <> 'file' AND created_at <= (SELECT coalesce(nullif(applied_at, transaction_timestamp()), 'infinity')
+    WHERE kind <> 'file' AND created_at <= (SELECT coalesce(nullif(applied_at, (SELECT applied_at FROM migrations WHERE name = '0482_readings')), 'infinity')
         FROM migrations WHERE name = '0400_uploads_that_stood_in'))
 SELECT did FROM old WHERE did IN (SELECT did FROM matches)
 UNION SELECT did FROM old WHERE created_at <= (SELECT until FROM removed)
