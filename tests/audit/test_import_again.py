@@ -1,143 +1,30 @@
 """An import that exits with 0 has left Kestrel agreeing with a Rucio that changes between the runs."""
 
-import json
-import secrets
-import threading
-import time
 import zlib
-from email.utils import formatdate
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
 from kestrel.catalogue.db.migrate import MIGRATIONS
 from kestrel.client import manifest
-from kestrel.client.importing.grid import GridImport
+from kestrel.client.importing.job import Job
 from kestrel.client.importing.ledger import Ledger
+from kestrel.client.importing.run import import_rucio
+from kestrel.client.importing.source import Rucio
 from kestrel.model.errors import ServiceUnavailable
+from tests.support.small_rucio import DAY, date, small_rucio
 
 CLUSTER = {"grid": "[stores.A]\n[stores.B]", "settings": {"deletion.token_life": "1s"}}
-DAY = 86400
-
-
-def date(ahead):
-    return formatdate(time.time() + ahead, usegmt=True).replace("GMT", "UTC")
-
-
-class SmallRucio(ThreadingHTTPServer):
-    """One account, which has one scope of its name with the dataset `run`. The forms are those of the recording."""
-
-    def __init__(self, cluster, folder):
-        super().__init__(("127.0.0.1", 0), Answering)
-        self.cluster, self.folder, self.name = cluster, folder, f"u{secrets.token_hex(4)}"
-        self.files, self.rules, self.attributes, self.stores = {}, [], [], ["A", "B"]
-        self.store_attributes, self.status, self.owns = {}, "ACTIVE", True
-        self.open, self.monotonic, self.limit, self.failing = True, False, 10**6, None
-        self.reading_at_b = "davs"  # Or "srm", which Rucio then prefers, or None if only its transfers may read.
-
-    def add_file(self, name, stores="AB"):
-        for store in stores:
-            (path := self.cluster.store_root(store) / self.name / f"old-{name}").parent.mkdir(exist_ok=True)
-            path.write_text(name)
-        self.files[name] = stores
-
-    def add_rule(self, **fields):
-        rule = dict.fromkeys(("weight", "source_replica_expression", "comments", "expires_at", "child_rule_id"))
-        rule |= {"id": secrets.token_hex(16), "scope": self.name, "name": "run", "account": self.name, "state": "OK"}
-        rule |= {"copies": 2, "rse_expression": "A|B", "grouping": "DATASET", "locked": False}
-        self.rules.append(rule | {"activity": None, "priority": 3, "purge_replicas": False} | fields)
-        return self.rules[-1]
-
-    def run(self):
-        """The problems, or None if it was stopped."""
-        config = f"[client]\nrucio_host = http://127.0.0.1:{self.server_port}\nusername = u\npassword = p\n"
-        (self.folder / "rucio.cfg").write_text(config)
-        done = self.cluster.cli("import", "rucio", "--config", "rucio.cfg", "--json", check=False, cwd=self.folder)
-        problems = json.loads(done.stdout).get("problems")
-        assert (done.returncode == 0) == (problems == {})
-        return problems
-
-    def url(self, store, name):
-        return f"davs://127.0.0.1:{self.server_port}/data/{self.name}/old-{name}"
-
-    def described(self, name):
-        file = {"did_type": "FILE", "bytes": len(name), "adler32": f"{zlib.adler32(name.encode()):08x}"}
-        shown = {"did_type": "DATASET", "is_open": self.open, "monotonic": self.monotonic} if name == "run" else file
-        return shown | {"scope": self.name, "name": name, "account": self.name, "md5": None, "guid": None}
-
-    def listed(self, name, schemes):
-        urls = {store: [self.url(store, name)] for store in self.files[name]}
-        if self.reading_at_b == "srm" and not schemes:
-            urls["B"] = [f"srm://127.0.0.1/srm/managerv2?SFN=/pnfs/old-{name}"]
-        elif not self.reading_at_b:
-            del urls["B"]
-        return {"scope": self.name, "name": name, "rses": urls, "states": dict.fromkeys(self.files[name], "AVAILABLE")}
-
-    def values(self, path, query=None, body=None):
-        names = [one["name"] for one in body["dids"]] if body else []
-        match path.strip("/").split("/"):
-            case ["rses"]:
-                return [{"rse": name} for name in self.stores]
-            case ["rses", store]:
-                wan = {"read": 1, "third_party_copy_read": 1}
-                address = {"scheme": "davs", "hostname": "127.0.0.1", "port": self.server_port, "prefix": "/data/"}
-                on = {f"availability_{one}": store != "SHUT" for one in ("read", "write", "delete")}
-                return [on | {"rse_type": "DISK", "protocols": [address | {"domains": {"wan": wan}}]}]
-            case ["rses", _, "attr"]:
-                return [self.store_attributes]
-            case ["rses", store, "lfns2pfns"]:
-                return [{did: self.url(store, did.partition(":")[2]) for did in query["lfn"]}]
-            case ["accounts"]:
-                return [{"account": self.name}] if self.status == "ACTIVE" else []
-            case ["accounts", name]:
-                status = self.status if name == self.name else "ACTIVE"
-                return [{"account_type": "USER", "email": None, "status": status}]
-            case ["accounts", _, "attr"]:
-                return [self.attributes]
-            case ["accounts", _, "identities"]:
-                return [{"type": "OIDC", "identity": f"SUB={self.name}, ISS=https://iam.example.org/"}]
-            case ["accounts", _, "limits", "local"]:
-                return [dict.fromkeys("AB", self.limit)]
-            case ["scopes", "owner"]:
-                return [[{"scope": self.name, "account": self.name}] if self.owns else []]
-            case ["dids", _, "dids", "search"]:
-                return list(self.files) if query["type"] == ["file"] else ["run"]
-            case ["dids", "bulkmeta"]:
-                return list(map(self.described, names))
-            case ["dids", _, "run", "dids"]:
-                return [{"scope": self.name, "name": name} for name in self.files]
-            case ["replicas", "list"]:
-                return [self.listed(name, body.get("schemes")) for name in names]
-            case ["rules"]:
-                return self.rules
-        return [{}]
-
-    def get(self, path):
-        return self.values(path)[0]
-
-
-class Answering(BaseHTTPRequestHandler):
-    def do_GET(self):
-        url, body = urlsplit(self.path), json.loads(self.rfile.read(int(self.headers["Content-Length"] or 0)) or "null")
-        self.send_response(500 if url.path == self.server.failing else 200)
-        self.send_header("X-Rucio-Auth-Token", "token")
-        self.end_headers()
-        self.wfile.write("\n".join(map(json.dumps, self.server.values(url.path, parse_qs(url.query), body))).encode())
-
-    do_POST = do_GET
-
-    def log_message(self, *_):
-        pass
 
 
 @pytest.fixture
 def rucio(cluster, tmp_path):
-    with SmallRucio(cluster, tmp_path) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        server.add_file("first")
+    with small_rucio(cluster, tmp_path) as server:
         yield server
-        server.shutdown()
+
+
+def import_here(rucio):
+    """In the test's process, with the cluster's client."""
+    import_rucio(Job(Rucio(rucio.config), rucio.cluster.client, Ledger(lambda *_: None)), {})
 
 
 def ours(rucio, rule):
@@ -213,14 +100,15 @@ def test_a_store_has_its_switches_as_soon_as_it_has_an_address(rucio, monkeypatc
     client, post = rucio.cluster.client, rucio.cluster.client.post
 
     def stopping(path, *body, **query):
-        post(path, *body, **query)
+        answer = post(path, *body, **query)
         if "protocols" in path:
             raise ServiceUnavailable("The import is killed here.")
+        return answer
 
     rucio.stores = ["SHUT"]
     monkeypatch.setattr(client, "post", stopping)
     with pytest.raises(ServiceUnavailable):
-        GridImport(rucio, client, Ledger(lambda *_: None)).run()
+        import_here(rucio)
     store = client.get("/rses/SHUT")
     assert store["protocols"] and not (store["availability_write"] or store["availability_delete"])
 
@@ -328,8 +216,7 @@ def test_a_dataset_that_was_made_monotonic_there_becomes_so(rucio):
 def test_a_store_that_was_removed_is_imported_again_with_its_attributes(rucio):
     rucio.stores, rucio.store_attributes, client = ["AGAIN"], {"tier": 2}, rucio.cluster.client
     for _ in range(2):
-        GridImport(rucio, client, ledger := Ledger(lambda *_: None)).run()
-        assert "attribute tier of AGAIN" not in ledger.problems and client.store("AGAIN")["attributes"]["tier"] == "2"
+        assert "attribute tier of AGAIN" not in rucio.run() and client.store("AGAIN")["attributes"]["tier"] == "2"
         client.delete("/rses/AGAIN")
 
 
@@ -356,10 +243,24 @@ def test_an_accounts_attribute_that_was_changed_here_is_reported(rucio):
     assert {one["key"]: one["value"] for one in client.get(path)} == {"a": "here", "c": "there", "d": True}
 
 
+def upgrade(cluster, *names):
+    steps = "".join(one.read_text() for one in MIGRATIONS if one.stem.endswith(names))
+    for statement in steps.split(";\n")[:-1]:
+        cluster.sql(f"{statement} RETURNING 1")
+
+
 def upgrade_from_no_values(cluster):
     cluster.sql("DELETE FROM imported_values RETURNING 1")
-    [upgrade] = (one for one in MIGRATIONS if one.stem.endswith("unrecorded_import"))
-    cluster.sql(upgrade.read_text().replace(";", " RETURNING 1"))
+    upgrade(cluster, "unrecorded_import", "import_records")
+
+
+def test_what_0_3_has_imported_is_followed_after_the_upgrade(rucio):
+    rule = rucio.add_rule()
+    assert rucio.run() == {}
+    rucio.cluster.sql("DELETE FROM imported_values WHERE thing ~ '^(account|store|rule) ' AND value = '' RETURNING 1")
+    upgrade(rucio.cluster, "import_records")
+    rule["locked"], rucio.attributes, rucio.store_attributes = True, [{"key": "new", "value": "x"}], {rucio.name: 1}
+    assert rucio.run() == {} and ours(rucio, rule)["locked"]
 
 
 def test_nothing_is_undone_after_an_import_that_kept_no_values(rucio):
@@ -396,15 +297,16 @@ def test_a_resumed_import_fills_the_account_that_it_added_after_the_upgrade(ruci
     client, post = rucio.cluster.client, rucio.cluster.client.post
 
     def stopping(path, *body, **query):
-        post(path, *body, **query)
+        answer = post(path, *body, **query)
         if path == f"/accounts/{rucio.name}":
             raise ServiceUnavailable("The import is killed here.")
+        return answer
 
     client.post("/v1/import/pause", {"finished": False})
     upgrade_from_no_values(rucio.cluster)
     monkeypatch.setattr(client, "post", stopping)
     with pytest.raises(ServiceUnavailable):
-        GridImport(rucio, client, Ledger(lambda *_: None)).run()
+        import_here(rucio)
     rucio.attributes = [{"key": "group", "value": "higgs"}]
     assert [thing.split()[0] for thing in rucio.run()] == ["identity"]  # No repeat lets anybody in.
     assert limited_at(rucio) == {"A", "B"}
@@ -419,7 +321,6 @@ def test_a_limit_that_was_raised_across_the_upgrade_and_then_removed_stays_away(
     assert (list(rucio.run()), limited_at(rucio)) == ([f"limit of {rucio.name} on B"], {"A"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="import-mark-cleared-too-soon")
 def test_nothing_is_undone_for_an_account_that_the_first_repeat_could_not_read(rucio):
     rucio.run()
     upgrade_from_no_values(rucio.cluster)
@@ -431,12 +332,22 @@ def test_nothing_is_undone_for_an_account_that_the_first_repeat_could_not_read(r
     assert limited_at(rucio) == {"A"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="old-importer-leaves-no-mark")
-def test_nothing_is_undone_after_an_old_clients_import(rucio):
-    rucio.run()
+def test_nothing_is_undone_at_a_store_that_the_first_repeat_could_not_read(rucio):
+    rucio.store_attributes = {rucio.name: 1}
+    assert rucio.run() == {}
+    upgrade_from_no_values(rucio.cluster)
+    rucio.cluster.client.delete(f"/rses/B/attr/{rucio.name}")
+    rucio.failing = "/rses/B"
+    assert "store B" in rucio.run()
+    rucio.failing = None
+    assert list(rucio.run()) == [f"attribute {rucio.name} of B"]
+
+
+def test_nothing_is_undone_after_an_import_that_left_no_trace_but_its_pause(rucio):
+    rule = rucio.add_rule(locked=True)
+    assert rucio.run() == {}
     rucio.cluster.sql("DELETE FROM imported_values RETURNING 1")
-    for finished in (False, True):  # As 0.2 does, with no values in between.
-        rucio.cluster.client.post("/v1/import/pause", {"finished": finished})
     rucio.cluster.client.delete(f"/accounts/{rucio.name}/limits/global/B")
-    rucio.run()
-    assert limited_at(rucio) == {"A"}
+    rucio.cluster.client.put(f"/v1/rules/{rule['id']}", {"locked": False})
+    assert rucio.run().keys() == {f"limit of {rucio.name} on B", f"rule {rule['id']}"}
+    assert limited_at(rucio) == {"A"} and not ours(rucio, rule)["locked"]

@@ -703,6 +703,34 @@ MUTATIONS = {
         "pass",
         "drivers/test_new_data_server.py::test_no_write_goes_to_a_server_that_lost_its_marker_after_it_was_chosen",
     ),
+    "import-without-record": Mutation(
+        "client/importing/accounts.py",
+        "self._job.taken.presume(thing, in_words)",
+        "pass",
+        "audit/test_import_again.py::test_nothing_is_undone_for_an_account_that_the_first_repeat_could_not_read",
+    ),
+    "import-other-stores": skipping(
+        "client/importing/expressions.py",
+        "others := [name for name in self.compare(theirs, ours).only_kestrel if name in self._in_rucio]",
+        "audit/test_import_whole.py::test_nothing_is_imported_whose_expression_would_choose_another_store",
+    ),
+    "import-anothers-lifetime": Mutation(
+        "client/importing/descriptions.py",
+        "_follow_lifetimes(job, own, ours)",
+        "_follow_lifetimes(job, theirs, ours)",
+        "audit/test_import_whole.py::test_no_lifetime_is_given_to_a_file_that_is_anothers_here",
+    ),
+    "import-undoes-metadata": skipping(
+        "catalogue/admin/imported.py",
+        "ours != taken",
+        "audit/test_import_whole.py::test_metadata_follows_rucio_unless_it_was_changed_here",
+    ),
+    "import-offers-seen": Mutation(
+        "api/routes/grid/importing.py",
+        "offered=False",
+        "offered=True",
+        "audit/test_import_whole.py::test_a_subscription_gets_only_what_rucios_has_not_seen_and_that_once",
+    ),
     "migration-during-backup": Mutation(
         "catalogue/db/migrate.py",
         "pg_advisory_lock_shared({_SCHEMA_LOCK})",

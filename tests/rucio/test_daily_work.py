@@ -3,6 +3,7 @@
 import zlib
 from datetime import datetime, timedelta
 from pathlib import Path
+from uuid import uuid4
 
 import pytest
 import requests
@@ -350,3 +351,29 @@ def test_uploading_a_file_again_calls_off_its_erasure(cluster, mei, new_file, la
     mei.upload([item(path) | {"register_after_upload": late}])
     cluster.wait_until(lambda: not list(cluster.client.get("/v1/erasures", did=f"mei:{path.name}")))
     assert len(list(cluster.client.rules(f"mei:{path.name}"))) == 1
+
+
+def test_events_are_listed_and_added_up_and_a_guid_finds_its_datasets(mei, new_file, dataset):
+    paths, other, top, guid = [new_file() for _ in range(3)], f"{dataset}.b", f"{dataset}.all", uuid4()
+    mei.upload([item(paths[0], dataset, guid=str(guid)), *(item(path, dataset) for path in paths[1:])])
+    assert mei.get_metadata("mei", dataset)["events"] is None
+    mei.set_metadata("mei", paths[0].name, "events", 10)
+    mei.set_metadata("mei", paths[1].name, "events", "5")  # As the command sends it.
+    mei.add_dataset("mei", other)
+    mei.attach_dids("mei", other, [did(paths[0])])
+    mei.add_container("mei", top)
+    mei.attach_dids("mei", top, [did(dataset), did(other)])
+    counts = dict(zip((path.name for path in paths), (10, 5, None), strict=True))
+    for listed in (
+        mei.list_files("mei", dataset),
+        mei.list_files("mei", top),
+        mei.bulk_list_files(list(map(did, paths))),
+    ):
+        assert {file["name"]: file["events"] for file in listed} == counts
+    assert [file["events"] for file in mei.list_files("mei", paths[0].name)] == [10]
+    assert [mei.get_metadata("mei", name)["events"] for name in (dataset, other, top)] == [15, 10, 15]
+    assert mei.list_dids("mei", [{"name": f"{dataset}*", "events.gt": 12}], did_type="dataset") == [dataset]
+    for spelling in (guid.hex, str(guid).upper()):
+        assert mei.get_dataset_by_guid(spelling) == [did(dataset), did(other)]
+    with pytest.raises(RucioError, match="No file has the GUID"):
+        mei.get_dataset_by_guid(uuid4().hex)

@@ -19,6 +19,12 @@ def scheme_of(url: str) -> str:
     return url.partition(":")[0]
 
 
+def address(scheme: str, hostname: str, port: int | None, prefix: str) -> str:
+    """From the parts of one of Rucio's protocols."""
+    host = "" if scheme == "file" else f"{hostname}:{port}" if port else hostname
+    return f"{scheme}://{host}/{prefix.lstrip('/')}"
+
+
 def checked(name: str, urls: Iterable[str]) -> tuple[str, ...]:
     """Each in its one spelling, ending in a slash."""
     by_scheme: dict[str, str] = {}

@@ -28,6 +28,7 @@ class Seal(StrEnum):
     COPY = "copy"
 
 
+COMPUTED_ATTRIBUTES = ("rse", "type", "rse_type", "istape")  # They follow from a store's name and type.
 NO_REPORT = "none"  # As a store's `space_report`.
 
 

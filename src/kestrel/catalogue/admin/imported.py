@@ -1,12 +1,36 @@
 """What an import last took from Rucio, so that a repeat can tell Rucio's changes from an operator's."""
 
 from collections.abc import Mapping
+from datetime import datetime
+from typing import Any, NamedTuple
+
+import msgspec
 
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.names import dids, metadata
+from kestrel.catalogue.names.dids import Author
+from kestrel.model.errors import KestrelError, UnsupportedOperation
+from kestrel.model.metadata import as_text, encoded
+from kestrel.model.names import Did
 
 PAGE = "SELECT thing, value FROM imported_values WHERE thing > $1 ORDER BY thing LIMIT 1000"
 NOTE = """INSERT INTO imported_values SELECT * FROM unnest($1::text[], $2::text[])
     ON CONFLICT (thing) DO UPDATE SET value = excluded.value"""
+TAKEN = "SELECT did, metadata FROM imported_dids WHERE did = ANY($1::bigint[])"
+NOTE_DIDS = """INSERT INTO imported_dids AS old
+    SELECT did, at, taken::jsonb FROM unnest($1::bigint[], $2::timestamptz[], $3::text[]) new (did, at, taken)
+    ON CONFLICT (did) DO UPDATE SET metadata = excluded.metadata"""
+
+
+class Description(NamedTuple):
+    metadata: Mapping[str, Any]
+    created_at: datetime | None
+
+
+class Refusal(msgspec.Struct):
+    did: str
+    key: str
+    reason: str
 
 
 async def page(tx: Tx, after: str) -> list[tuple[str, str]]:
@@ -15,3 +39,34 @@ async def page(tx: Tx, after: str) -> list[tuple[str, str]]:
 
 async def note(tx: Tx, taken: Mapping[str, str]) -> None:
     await tx.for_all(NOTE, sorted(taken.items()))
+
+
+async def describe(tx: Tx, theirs: Mapping[Did, Description], author: Author) -> list[Refusal]:
+    """Takes a key only if its value here is still what an import last took. Names that are not here are passed over."""
+    found = await dids.find(tx, theirs)
+    ids = [entry.id for entry in found.values()]
+    ours, taken = await metadata.of(tx, ids), {row[0]: row[1] for row in await tx.rows(TAKEN, ids)}
+    changes: dict[int, dict[str, str]] = {id_: {} for id_ in ids}
+    refusals, notes = [], []
+    async for did, entry in tx.paced(found.items()):
+        own, last = ours[entry.id], dict(taken.get(entry.id, {}))
+        for key, value in theirs[did].metadata.items():
+            try:
+                if value is not None and own.get(key) != value:
+                    _check_unchanged(own.get(key), last.get(key), value)
+                    metadata.check_count(len(own) + (key not in own))
+                    changes[entry.id][key], own[key] = encoded(key, value), value
+                last[key] = value
+            except KestrelError as refusal:
+                refusals.append(Refusal(str(did), key, refusal.message))
+        if last != taken.get(entry.id):
+            notes.append((entry.id, theirs[did].created_at, msgspec.json.encode(last).decode()))
+    await metadata.put_unseen(tx, changes, author)
+    await tx.for_all(NOTE_DIDS, sorted(notes))
+    return refusals
+
+
+def _check_unchanged(ours: object, taken: object, theirs: object) -> None:
+    if ours != taken:
+        here = "not set" if ours is None else as_text(ours)[:100]
+        raise UnsupportedOperation(f"It is {as_text(theirs)[:100]} in Rucio, and {here} in Kestrel. Change either.")

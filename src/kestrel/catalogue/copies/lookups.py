@@ -46,6 +46,7 @@ class Listed(Struct, gc=False):
     guid: UUID | None
     replicas: Sequence[ListedReplica]
     parents: Sequence[Did] = ()  # Those of the collections asked for that hold it.
+    events: int | None = None  # Only in a listing without replicas.
 
 
 class Found(NamedTuple):
@@ -104,12 +105,17 @@ async def pages(db: Database, found: Found, *, with_replicas: bool) -> AsyncIter
             yield page
 
 
+async def without_replicas(tx: Tx, calls: list[list[int]]) -> list[list[Listed]]:
+    wanted = list({id_ for ids in calls for id_ in ids})
+    found = {file.id: file for file in await _read_page(tx, wanted, with_replicas=False)} if wanted else {}
+    return [[found[id_] for id_ in ids if id_ in found] for ids in calls]
+
+
 async def few_beneath(tx: Tx, tops: list[int], most: int) -> list[list[Listed] | None]:
     """Each dataset's files, without replicas or parents. None for one with over `most`, or for a container of any."""
     members = {top: ids for top, ids in await tx.rows(SQL.few_beneath, tops, most + 1) if len(ids) <= most}
-    wanted = list({id_ for ids in members.values() for id_ in ids})
-    found = {file.id: file for file in await _read_page(tx, wanted, with_replicas=False)} if wanted else {}
-    return [[found[id_] for id_ in members[top] if id_ in found] if top in members else None for top in tops]
+    found = dict(zip(members, await without_replicas(tx, list(members.values())), strict=True))
+    return [found.get(top) for top in tops]
 
 
 class _Window(NamedTuple):
@@ -168,10 +174,21 @@ async def _read_window(
 
 
 async def _read_page(tx: Tx, ids: list[int], with_replicas: bool) -> list[Listed]:
-    rows = await tx.rows(SQL.page, ids)
+    rows = await tx.rows(SQL.page, ids, not with_replicas)
     stored = await tx.last_rows(SQL.replicas_of, ids) if with_replicas else ()
     replicas = {id_: _listed(*columns) for id_, *columns in stored}
     return [
-        Listed(id_, scope, name, size, adler32, md5, guid, replicas.get(id_, ()))
-        for id_, scope, name, size, adler32, md5, guid in rows
+        Listed(
+            id_,
+            scope,
+            name,
+            size,
+            adler32,
+            md5,
+            guid,
+            replicas.get(id_, ()),
+            (),
+            None if events is None else int(events),
+        )
+        for id_, scope, name, size, adler32, md5, guid, events in rows
     ]

@@ -34,6 +34,7 @@ UPDATE erasures SET due = catalogue_now() WHERE did = $1;
 -- name: finish
 WITH collection AS (DELETE FROM collections WHERE id = ANY($1::bigint[])),
 described AS (DELETE FROM metadata WHERE did = ANY($1)),
+imported AS (DELETE FROM imported_dids WHERE did = ANY($1)),
 counted AS (DELETE FROM counters WHERE kind IN ('content', 'present') AND subject = ANY($1))
 DELETE FROM erasures WHERE did = ANY($1);
 

@@ -17,7 +17,7 @@ from kestrel.model.audit import DUMPS_FOLDER, is_data_path
 from kestrel.model.errors import InvalidObject, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.names import check_store_word
-from kestrel.model.stores import NO_REPORT, Abilities, Downtime, Store, StoreKind
+from kestrel.model.stores import COMPUTED_ATTRIBUTES, NO_REPORT, Abilities, Downtime, Store, StoreKind
 from kestrel.model.urls import place_of
 from kestrel.net.clock import clock
 
@@ -25,7 +25,6 @@ SQL = statements_beside(__file__)
 
 _URL = re.compile(r"(?:https|davs)://([A-Za-z0-9.-]+|\[[0-9a-fA-F:]+\])(?::(\d{1,5}))?((?:/[A-Za-z0-9._~+=-]*)*)")
 _REPORT_URL = re.compile(r"https://[A-Za-z0-9.:\[\]-]+/[!-~]{1,1000}")
-_COMPUTED = ("rse", "type", "rse_type", "istape")
 
 
 async def hold(tx: Tx) -> dict[str, Store]:
@@ -183,7 +182,7 @@ def _as_array(planned: Iterable[Downtime]) -> str:
 def _checked(store: Store) -> Store:
     for word in (store.name, *store.attributes):
         check_store_word(word)
-    if computed := [key for key in _COMPUTED if key in store.attributes]:
+    if computed := [key for key in COMPUTED_ATTRIBUTES if key in store.attributes]:
         raise InvalidObject(f"Store {store.name}: the attribute {computed[0]!r} follows from its name or its type.")
     store = replace(store, read_urls=read_urls.checked(store.name, store.read_urls))
     store = replace(store, space_report=_checked_report(store))

@@ -42,6 +42,7 @@ class NewCollection(NamedTuple):
     author: Author
     monotonic: bool = False
     described: bool = False  # It gets metadata in this transaction, so no subscription sees it without.
+    offered: bool = True  # To the subscriptions.
 
 
 async def create_each(tx: Tx, wanted: Sequence[NewCollection]) -> list[int | KestrelError]:
@@ -56,8 +57,8 @@ async def create_each(tx: Tx, wanted: Sequence[NewCollection]) -> list[int | Kes
         except KestrelError as refusal:
             outcomes[index] = refusal
     rows = (
-        (*did, kind, author.account, monotonic, described)
-        for did, kind, author, monotonic, described in map(wanted.__getitem__, first.values())
+        (*did, kind, author.account, monotonic, described, offered)
+        for did, kind, author, monotonic, described, offered in map(wanted.__getitem__, first.values())
     )
     for id_, *name in await tx.for_all(SQL.create, rows):
         outcomes[index := first[Did(*name)]] = id_

@@ -1,15 +1,16 @@
 -- name: create
 -- Names are taken in one order, so that two calls cannot deadlock.
 WITH wanted AS (
-    SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::int[], $5::bool[], $6::bool[])
-        w (scope, name, kind, owner, monotonic, described)),
+    SELECT * FROM unnest($1::text[], $2::text[], $3::text[], $4::int[], $5::bool[], $6::bool[], $7::bool[])
+        w (scope, name, kind, owner, monotonic, described, offered)),
 new AS (
     INSERT INTO dids (scope, name, kind, owner, state)
     SELECT scope, name, kind::did_kind, owner, 'registered' FROM wanted ORDER BY scope, name
     ON CONFLICT (scope, name) WHERE state <> 'abandoned' DO NOTHING RETURNING id, scope, name),
 offered AS (
     INSERT INTO unmatched (did, metadata)
-    SELECT id, CASE WHEN (scope, name) NOT IN (SELECT scope, name FROM wanted WHERE described) THEN '{}'::jsonb END FROM new),
+    SELECT id, CASE WHEN (scope, name) NOT IN (SELECT scope, name FROM wanted WHERE described) THEN '{}'::jsonb END FROM new
+    WHERE (scope, name) NOT IN (SELECT scope, name FROM wanted WHERE NOT offered)),
 made AS (
     INSERT INTO collections (id, monotonic)
     SELECT id, (scope, name) IN (SELECT scope, name FROM wanted WHERE monotonic) FROM new)

@@ -14,7 +14,9 @@ from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names.dids import Entry
+from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import DidKind
+from kestrel.model.names import Did
 
 SQL = statements_beside(__file__)
 
@@ -80,6 +82,12 @@ async def members(db: Database, id_: int, kind: DidKind) -> AsyncIterator[list[R
 
 async def parents(tx: Tx, child: Entry) -> list[Relative]:
     return [Relative(*row) for row in await tx.rows(SQL.parents, child.id)]
+
+
+async def datasets_with(tx: Tx, guid: UUID) -> list[Did]:
+    if not (rows := await tx.rows(SQL.datasets_with, guid)):
+        raise DataIdentifierNotFound(f"No file has the GUID {guid.hex}.")
+    return [Did(*row) for row in rows if row["name"]]
 
 
 async def presence(tx: Tx, collections: Sequence[int]) -> list[Presence]:

@@ -1,5 +1,6 @@
 -- name: describe
-SELECT d.id, d.scope, d.name, upper(d.kind::text), a.name, d.created_at, c.open, c.monotonic, d.adler32, d.md5, d.guid,
+SELECT d.id, d.scope, d.name, upper(d.kind::text), a.name,
+    coalesce((SELECT created_at FROM imported_dids WHERE did = d.id), d.created_at), c.open, c.monotonic, d.adler32, d.md5, d.guid,
     CASE d.kind WHEN 'file' THEN 1 ELSE coalesce(total.files, 0) END, coalesce(d.bytes, total.bytes, 0)
 FROM dids d JOIN accounts a ON a.id = d.owner LEFT JOIN collections c ON c.id = d.id,
     LATERAL (SELECT sum(files)::bigint AS files, sum(bytes)::bigint AS bytes
@@ -37,3 +38,7 @@ FROM (SELECT subject, sum(files)::bigint AS files, sum(bytes)::bigint AS bytes F
 JOIN dids d ON d.id = here.subject,
     LATERAL (SELECT files, bytes FROM totals WHERE kind = 'content' AND subject = d.id OFFSET 0) whole
 ORDER BY d.id;
+
+-- name: datasets_with
+SELECT DISTINCT d.scope, d.name FROM dids f LEFT JOIN contents c ON c.file = f.id LEFT JOIN dids d ON d.id = c.dataset
+WHERE f.guid = $1 AND f.state::text IN ('provisional', 'registered') ORDER BY 1, 2;

@@ -13,6 +13,15 @@ from kestrel.model.metadata import MOST_KEYS, encoded
 
 SQL = statements_beside(__file__)
 
+MOST_ADDED_UP = 1_000_000  # Files whose events one statement adds up.
+# Of the DID `d`: its own count, or else the sum over the files beneath it, each once.
+EVENTS = """coalesce((SELECT number FROM metadata WHERE did = d.id AND key || '' = 'events'), (
+    SELECT sum(number) FROM (
+        SELECT DISTINCT file FROM beneath(d.id) b,
+            LATERAL (SELECT file FROM contents WHERE dataset = b.did OFFSET 0) c) f,
+        LATERAL (SELECT number FROM metadata WHERE did = f.file AND key || '' = 'events' OFFSET 0) m
+    WHERE d.kind <> 'file' AND (SELECT true FROM metadata WHERE key = 'events' ORDER BY text LIMIT 1)))"""
+
 
 async def of(tx: Tx, ids: Collection[int], keys: Collection[str] | None = None) -> dict[int, dict[str, Any]]:
     found: dict[int, dict[str, Any]] = defaultdict(dict)
@@ -20,6 +29,12 @@ async def of(tx: Tx, ids: Collection[int], keys: Collection[str] | None = None) 
     for id_, key, value in await rows:
         found[id_][key] = value
     return found
+
+
+async def events_in(tx: Tx, ids: list[int]) -> list[int | None]:
+    rows = await tx.rows(f"SELECT id, {EVENTS} FROM dids d WHERE id = ANY($1::bigint[])", ids)
+    totals = {id_: int(total) for id_, total in rows if total is not None}
+    return list(map(totals.get, ids))
 
 
 async def keys_in_use(tx: Tx, keys: Collection[str]) -> set[str]:
@@ -47,8 +62,18 @@ async def put(tx: Tx, entry: Entry, values: Mapping[str, object], author: Author
         await tx.execute(SQL.remove, entry.id, removed)
     check_count(await tx.value(SQL.count, entry.id))
     await tx.execute(SQL.offer, entry.id, False)
-    detail = ", ".join(f"{key}={value}" for _, key, value in rows)
-    tx.events.append(Event("metadata.changed", entry.id, detail=detail[:1000], actor=author.person))
+    tx.events.append(_change(entry.id, {key: value for _, key, value in rows}, author))
+
+
+async def put_unseen(tx: Tx, values: Mapping[int, Mapping[str, str]], author: Author) -> None:
+    """Sets values that `encoded` has passed, on many DIDs. Subscriptions are not told."""
+    await tx.for_all(SQL.put, sorted((id_, *pair) for id_, own in values.items() for pair in own.items()))
+    tx.events += [_change(id_, own, author) for id_, own in values.items() if own]
+
+
+def _change(id_: int, values: Mapping[str, str], author: Author) -> Event:
+    detail = ", ".join(f"{key}={value}" for key, value in values.items())
+    return Event("metadata.changed", id_, detail=detail[:1000], actor=author.person)
 
 
 async def remove(tx: Tx, entry: Entry, key: str, author: Author) -> None:

@@ -16,7 +16,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.catalogue.db.read_ahead import read_ahead
 from kestrel.catalogue.db.statements import like_pattern
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.names import listings
+from kestrel.catalogue.names import listings, metadata
 from kestrel.model.errors import InvalidObject, RequestTooLarge
 from kestrel.model.metadata import MOST_CONDITIONS, Condition
 from kestrel.model.names import parse_adler32
@@ -60,7 +60,7 @@ _COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {
     "adler32": ("d.adler32", parse_adler32),
     "md5": ("d.md5", bytes.fromhex),
     "guid": ("d.guid", UUID),
-    "created_at": ("d.created_at", _moment),
+    "created_at": ("coalesce((SELECT created_at FROM imported_dids WHERE did = d.id), d.created_at)", _moment),
     "is_open": ("(SELECT open FROM collections WHERE id = d.id)", parse_flag),
     "monotonic": ("(SELECT monotonic FROM collections WHERE id = d.id)", parse_flag),
 }
@@ -103,7 +103,8 @@ class _Statement:
     def _all(self, conditions: Sequence[Condition]) -> str:
         kinds = [self._kind(one) for one in conditions if one.key == "type"]
         kinds = kinds or [self._kind(Condition("type", "=", self._search.kind))]
-        tests = [self._test(one) for one in conditions if one.key not in ("type", "name")]
+        only_files = _KINDS["file"] in kinds
+        tests = [self._test(one, only_files) for one in conditions if one.key not in ("type", "name")]
         top = "top" if self._search.recursive else "d"
         named = " AND ".join([self._text(f"{top}.name", one) for one in conditions if one.key == "name"] or ["true"])
         if self._search.recursive:
@@ -118,7 +119,9 @@ class _Statement:
             raise InvalidObject(f"A type must equal one of {', '.join(_KINDS)}.")
         return _KINDS[one.value.lower()]
 
-    def _test(self, one: Condition) -> str:
+    def _test(self, one: Condition, only_files: bool) -> str:
+        if one.key == "events" and not only_files and _NUMBER.fullmatch(one.value):
+            return f"{metadata.EVENTS} {one.relation} {self._given(_number(one.value))}"
         if one.key == "account":
             return f"d.owner IN (SELECT id FROM accounts a WHERE {self._text('a.name', one)})"
         if one.key in _COLUMNS:

@@ -1,11 +1,31 @@
-"""What an import has done, and what it could not."""
+"""What an import has done, what it has left behind, and what an operator must mend."""
 
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
 
+from kestrel.client.importing import fields
 from kestrel.model.errors import AccessDenied, CannotAuthenticate, KestrelError, ServiceUnavailable
+
+
+@dataclass
+class LeftBehind:
+    count: int
+    example: str  # Who has it. Never its value, which may be a secret.
+
+
+@dataclass
+class Comparison:
+    """The stores that an expression picks in each system."""
+
+    in_rucio: str
+    in_kestrel: str
+    both: list[str]
+    only_rucio: list[str]
+    only_kestrel: list[str]
 
 
 class Ledger:
@@ -16,11 +36,23 @@ class Ledger:
         self._lock = threading.Lock()
         self.counts: Counter[str] = Counter()
         self.problems: dict[str, str] = {}
+        self.not_imported: dict[str, LeftBehind] = {}
+        self.renamed: dict[str, str] = {}
+        self.expressions: list[Comparison] = []
 
     def count(self, what: str, number: int = 1) -> None:
         with self._lock:
             self.counts[what] += number
             self._tell(what, self.counts[what])
+
+    def leave(self, what: str, example: str, number: int = 1) -> None:
+        """For what Kestrel has no place for. There is nothing to mend, so it is no problem."""
+        with self._lock:
+            self.not_imported.setdefault(what, LeftBehind(0, example)).count += number
+
+    def leave_rest(self, kind: str, name: str, record: Mapping[str, Any]) -> None:
+        for key in fields.left_over(kind, record):
+            self.leave(f"{kind}: {key}", name)
 
     @contextmanager
     def trying(self, thing: str) -> Iterator[None]:

@@ -1,59 +1,68 @@
 """Imports rules. One counts only if Kestrel then has it under its id, keeping as much for as long as Rucio's does."""
 
 from collections.abc import Container
-from datetime import UTC, datetime, timedelta
+from datetime import datetime
 from email.utils import parsedate_to_datetime
 from typing import Any
 
-from kestrel.client import Client
 from kestrel.client.batches import batches
-from kestrel.client.importing.grid import GridImport
-from kestrel.client.importing.ledger import Ledger
-from kestrel.client.importing.source import Rucio, did_of
-from kestrel.client.records import Rule
+from kestrel.client.importing.accounts import AccountImport
+from kestrel.client.importing.dates import SAME_TIME, seconds_until
+from kestrel.client.importing.expressions import Expressions
+from kestrel.client.importing.job import Job
+from kestrel.client.importing.source import did_of
 from kestrel.client.transport import route
 
 BATCH = 500
-SAME_TIME = timedelta(minutes=1)
+EXPRESSIONS = {"where": "rse_expression", "source": "source_replica_expression"}
+NOT_FOLLOWED = ("grouping", "activity", "priority", "purge_replicas", "comments")
+
+Rule = dict[str, Any]  # In Rucio's form, which Kestrel answers in too.
 
 
 class RuleImport:
-    def __init__(self, rucio: Rucio, kestrel: Client, ledger: Ledger, grid: GridImport) -> None:
-        self._rucio, self._kestrel, self._ledger, self._grid = rucio, kestrel, ledger, grid
+    def __init__(self, job: Job, accounts: AccountImport, expressions: Expressions) -> None:
+        self._job, self._kestrel, self._ledger = job, job.kestrel, job.ledger
+        self._accounts, self._expressions = accounts, expressions
 
     def run(self, left_out: Container[str]) -> None:
-        """A name that was left out may be that of other data here, so it gets no new rule."""
-        ours = {rule.id: rule for rule in self._kestrel.rules()}
-        for batch in batches(self._rucio.values("/rules/"), BATCH):
+        kept = ("account", "copies", "locked", "expires_at", *EXPRESSIONS.values(), *NOT_FOLLOWED)
+        ours = {rule["id"]: {key: rule[key] for key in kept} for rule in self._kestrel.stream("GET", "/rules")}
+        for batch in batches(self._job.rucio.values("/rules/"), BATCH):
             for rule in batch:
-                if rule["id"] not in ours and did_of(rule) in left_out:
+                if rule["id"] not in ours and did_of(rule) in left_out:  # That name may be of other data here.
                     self._report(rule, f"It is on {did_of(rule)}, which was left out.")
             rules = list(filter(self._may_be_imported, batch))
-            self._add([_request(rule) for rule in rules if rule["id"] not in ours])
+            self._note([rule for rule in rules if rule["id"] not in ours])
+            # Any difference in a rule without a record may have been made in Kestrel.
+            self._note([rule for rule in rules if f"rule {rule['id']}" not in self._job.taken])
+            requests = []
             for rule in rules:
                 with self._ledger.trying(f"rule {rule['id']}"):
                     if rule["id"] in ours:
                         self._follow(rule, ours[rule["id"]])
+                    else:
+                        requests.append(self._request(rule))
+            self._add([] if self._job.dry_run else requests)
+            for rule in rules:
                 if rule.get("child_rule_id"):
                     self._report(
                         rule,
                         f"Rucio is moving it to rule {rule['child_rule_id']}, so here it has no end. "
                         "Remove it once that rule is OK.",
                     )
+                self._ledger.leave_rest("rule", rule["id"], rule)
                 if f"rule {rule['id']}" not in self._ledger.problems:
                     self._ledger.count("rules")
-            self._note([rule for rule in rules if f"rule {rule['id']}" not in self._ledger.problems])
 
-    def _note(self, rules: list[dict[str, Any]]) -> None:
-        """A rule that has never had an end or a lock needs no record."""
-        taken, terms = self._grid.taken, {f"rule {rule['id']}": _terms(rule) for rule in rules}
-        taken.note({thing: value for thing, value in terms.items() if value or thing in taken})
+    def _note(self, rules: list[Rule]) -> None:
+        self._job.taken.note({f"rule {rule['id']}": _terms(rule) for rule in rules})
 
-    def _report(self, rule: dict[str, Any], problem: str) -> None:
+    def _report(self, rule: Rule, problem: str) -> None:
         self._ledger.problems.setdefault(f"rule {rule['id']}", problem)
 
-    def _may_be_imported(self, rule: dict[str, Any]) -> bool:
-        self._grid.require_account(rule["account"])
+    def _may_be_imported(self, rule: Rule) -> bool:
+        self._accounts.require(rule["account"])
         if rule["state"] == "WAITING_APPROVAL":
             self._report(rule, "It is waiting for approval, so it was left out.")
         elif f"account {rule['account']}" in self._ledger.problems:
@@ -77,43 +86,62 @@ class RuleImport:
                 self._report(request, "It has ended in Kestrel. Remove it in Rucio too, or state it anew there.")
         self._add(reworded)
 
-    def _follow(self, rule: dict[str, Any], ours: Rule) -> None:
+    def _follow(self, rule: Rule, ours: Rule) -> None:
         """Since an earlier run it may have been extended or locked. Nothing is shortened or unlocked."""
-        wanted, end, change = _request(rule), _end(rule), {}
-        if ours.expires_at and (end is None or end > ours.expires_at + SAME_TIME):
-            change["lifetime"] = wanted["lifetime"]
-        if rule["locked"] and not ours.locked:
+        path, end, ends_here = route("v1", "rules", rule["id"]), _end(rule), _end(ours)
+        change: dict[str, Any] = {}
+        if ends_here and (end is None or end > ends_here + SAME_TIME):
+            change["lifetime"] = _lifetime(rule)
+        if rule["locked"] and not ours["locked"]:
             change["locked"] = True
-        if change:
-            self._grid.taken.presume(f"rule {rule['id']}", _terms(rule))
-        if change and _terms(rule) == self._grid.taken.get(f"rule {rule['id']}", ""):
+        if change and _terms(rule) == self._job.taken[f"rule {rule['id']}"]:
             self._report(rule, "It was shortened or unlocked in Kestrel, and not in Rucio. Change either.")
-        elif change:
-            self._kestrel.put(route("v1", "rules", rule["id"]), change)
-        if rule["account"] != ours.account:  # Either side may have handed it over.
-            self._report(rule, f"It is {rule['account']}'s in Rucio, and {ours.account}'s in Kestrel.")
-        if ours.copies < rule["copies"]:
-            self._report(rule, f"It asks for {rule['copies']} copies in Rucio, and for {ours.copies} in Kestrel.")
+        else:
+            if change:
+                self._job.put(path, change)
+            self._note([rule])
+        if rule["account"] != ours["account"]:  # Either side may have handed it over.
+            self._report(rule, f"It is {rule['account']}'s in Rucio, and {ours['account']}'s in Kestrel.")
+        if ours["copies"] < rule["copies"]:
+            self._report(rule, f"It asks for {rule['copies']} copies in Rucio, and for {ours['copies']} in Kestrel.")
+        for key in NOT_FOLLOWED:
+            if rule[key] and rule[key] != ours[key]:
+                self._ledger.leave(f"rule: {key}, where Kestrel has another", rule["id"])
+        for option, key in EXPRESSIONS.items():
+            if rule[key]:
+                self._follow_expression(rule, option, rule[key], ours[key] or "*")
+
+    def _follow_expression(self, rule: Rule, option: str, theirs: str, ours: str) -> None:
+        """Earlier versions took Rucio's words as they were, whatever they meant here."""
+        if self._expressions.renaming.expression(theirs) == ours or self._expressions.agrees(theirs, ours):
+            self._expressions.compare(theirs, ours)
+        elif ours.strip("()") == theirs.strip("()"):
+            self._job.put(route("v1", "rules", rule["id"]), {option: self._expressions.translated(theirs)})
+        else:
+            self._expressions.compare(theirs, ours)
+            self._report(rule, f"It says {theirs} in Rucio, and {ours} in Kestrel, which picks other stores.")
+
+    def _request(self, rule: Rule) -> dict[str, Any]:
+        return {
+            **{key: rule[key] for key in ("id", "account", "copies", "grouping", "locked")},
+            **{key: rule[key] for key in ("activity", "priority") if rule[key]},
+            **{option: self._expressions.translated(rule[key]) for option, key in EXPRESSIONS.items() if rule[key]},
+            "did": did_of(rule),
+            "weight": rule["weight"] and self._expressions.renaming.key(rule["weight"]),
+            "purge": bool(rule["purge_replicas"]),
+            "comment": rule["comments"],
+            "lifetime": _lifetime(rule),
+        }
 
 
-def _end(rule: dict[str, Any]) -> datetime | None:
+def _end(rule: Rule) -> datetime | None:
     """Rucio keeps a rule that it is moving past its date, until the new one is OK."""
     return parsedate_to_datetime(rule["expires_at"]) if rule["expires_at"] and not rule.get("child_rule_id") else None
 
 
-def _terms(rule: dict[str, Any]) -> str:
+def _lifetime(rule: Rule) -> str | None:
+    return f"{seconds_until(rule['expires_at']):.0f}s" if _end(rule) else None
+
+
+def _terms(rule: Rule) -> str:
     return f"{_end(rule) or ''}{' locked' * rule['locked']}"
-
-
-def _request(rule: dict[str, Any]) -> dict[str, Any]:
-    end = _end(rule)
-    return {
-        **{key: rule[key] for key in ("id", "account", "copies", "grouping", "weight", "locked")},
-        **{key: rule[key] for key in ("activity", "priority") if rule[key]},
-        "did": did_of(rule),
-        "where": rule["rse_expression"],
-        "source": rule["source_replica_expression"],
-        "purge": bool(rule["purge_replicas"]),
-        "comment": rule["comments"],
-        "lifetime": None if end is None else f"{max(0, (end - datetime.now(UTC)).total_seconds()):.0f}s",
-    }

@@ -23,6 +23,10 @@ def did_of(record: dict[str, Any]) -> str:
     return str(Did(record["scope"], record["name"]))
 
 
+def named(did: str) -> dict[str, str]:
+    return Did(*did.split(":", 1))._asdict()
+
+
 class Rucio:
     """Threads may share it. Rucio spells an unlimited quota Infinity, which only the standard decoder reads."""
 

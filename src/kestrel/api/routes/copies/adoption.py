@@ -1,10 +1,9 @@
-"""Registering files that already lie at a store, and what else an import needs."""
+"""Registering files that already lie at a store."""
 
 import asyncio
 from collections.abc import AsyncIterator
 from dataclasses import replace
-from functools import partial
-from typing import Annotated, Literal
+from typing import Annotated
 from uuid import UUID
 
 import msgspec
@@ -14,21 +13,14 @@ from kestrel.api.merging import attempt
 from kestrel.api.replies import Failure
 from kestrel.api.routes.copies.uploads import Md5, Size
 from kestrel.api.table import Input, Who, route
-from kestrel.catalogue.admin import imported
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.copies.files import MOST_HELD
-from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.erasure import restore
-from kestrel.catalogue.lifecycle import collections
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
-from kestrel.catalogue.names import dids
 from kestrel.catalogue.people import accounts
-from kestrel.catalogue.restoring import refilling
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
-from kestrel.model.errors import AccountNotFound, DataIdentifierAlreadyExists, KestrelError, ServiceUnavailable
-from kestrel.model.files import DidKind
+from kestrel.model.errors import AccountNotFound, KestrelError, ServiceUnavailable
 from kestrel.model.names import parse_adler32, parse_did
 from kestrel.model.stores import Store
 from kestrel.storage.errors import StorageError
@@ -57,17 +49,6 @@ class Adopted(msgspec.Struct):
     did: str
     new: bool
     error: Failure | None
-
-
-class ImportedCollection(Input):
-    did: str
-    kind: Literal["dataset", "container"]
-    account: str
-    monotonic: bool = False
-
-
-class Pause(Input):
-    finished: bool = False
 
 
 class Unlisted(msgspec.Struct):
@@ -143,72 +124,3 @@ async def _unlisted(call: Call, store: Store, path: str) -> Unlisted | None:
         return None
     did = did_in_path(path, facts.bytes, facts.adler32)
     return Unlisted(str(did) if did else None, path, facts.bytes, f"{facts.adler32:08x}")
-
-
-@route("POST", "/v1/import/pause", Who.ADMIN)
-async def pause_for_import(call: Call, body: Pause) -> None:
-    """Stops all expiry, erasure and deletion. Once the import has finished, for a delete token's life at least."""
-    await call.write(restore.finish_import if body.finished else restore.begin_import)
-
-
-class Taken(Input):
-    thing: Annotated[str, msgspec.Meta(max_length=2000)]
-    value: Annotated[str, msgspec.Meta(max_length=10_000)]
-
-
-class Members(Input):
-    parent: str
-    members: Annotated[list[str], msgspec.Meta(max_length=MOST_HELD)]
-
-
-@route("GET", "/v1/import/values", Who.ADMIN)
-async def list_imported_values(call: Call) -> AsyncIterator[list[Taken]]:
-    """Attributes, limits, and rules' ends and locks, as an import last found them in Rucio."""
-    after = ""
-    while rows := await call.read(partial(imported.page, after=after)):
-        yield [Taken(*row) for row in rows]
-        after = rows[-1][0]
-
-
-@route("POST", "/v1/import/values", Who.ADMIN)
-async def note_imported_values(call: Call, body: Annotated[list[Taken], msgspec.Meta(max_length=MOST_HELD)]) -> None:
-    await call.write(lambda tx: imported.note(tx, {one.thing: one.value for one in body}))
-
-
-@route("POST", "/v1/import/detached", Who.ADMIN)
-async def list_detached(call: Call, body: Members) -> list[str]:
-    """Those of the members that were detached from the parent here, as far as the history goes back."""
-    parent, members = parse_did(body.parent), list(map(parse_did, body.members))
-    return sorted(map(str, await call.read(lambda tx: refilling.detached(tx, parent, members))))
-
-
-@route("POST", "/v1/import/collections", Who.ADMIN)
-async def import_collections(
-    call: Call, body: Annotated[list[ImportedCollection], msgspec.Meta(max_length=MOST_HELD)]
-) -> list[Adopted]:
-    """Makes empty collections for their owners. One that its owner has already is no error."""
-
-    async def create(tx: Tx, one: ImportedCollection) -> bool:
-        did, kind = parse_did(one.did), DidKind(one.kind)
-        author = call.author._replace(account=(await accounts.named(tx, one.account)).id)
-        if entry := (await dids.find(tx, [did])).get(did):
-            if entry.kind is not kind:
-                raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {entry.kind}.")
-            if entry.owner != author.account:
-                raise DataIdentifierAlreadyExists(f"{did} is {one.account}'s in Rucio, and another's in Kestrel.")
-            if one.monotonic and not entry.monotonic:
-                await collections.set_status(tx, did, author, monotonic=True)
-            return False
-        await collections.create(tx, did, kind, author, monotonic=one.monotonic)
-        return True
-
-    async def work(tx: Tx) -> list[Adopted]:
-        outcomes = []
-        for one in body:
-            try:
-                outcomes.append(Adopted(one.did, await create(tx, one), None))
-            except KestrelError as refusal:
-                outcomes.append(Adopted(one.did, False, Failure.of(refusal)))
-        return outcomes
-
-    return await call.write(work)

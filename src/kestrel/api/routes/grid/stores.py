@@ -222,14 +222,14 @@ async def _add_read_url(call: Call, rse: str, scheme: str, body: Protocol) -> No
         raise UnsupportedOperation(f"Kestrel does not support the scheme {scheme!r}, only {known}.")
     if any(rank for ranks in (body.domains or {}).values() for use, rank in ranks.items() if use != "read"):
         raise UnsupportedOperation(f"A {scheme} protocol can only be for reading. Kestrel writes and copies by https.")
-    host = "" if scheme == "file" else f"{body.hostname}:{body.port}" if body.port else body.hostname
+    url = read_urls.address(scheme, body.hostname, body.port, body.prefix)
 
     async def work(tx: Tx) -> None:
         tx.grid.store_named(rse)
         known = (await stores.hold(tx))[rse].read_urls
         if scheme in map(read_urls.scheme_of, known):
             raise Duplicate(f"{rse} has a {scheme} address already. Remove that first.")
-        await stores.change(tx, rse, read_urls=(*known, f"{scheme}://{host}/{body.prefix.lstrip('/')}"))
+        await stores.change(tx, rse, read_urls=(*known, url))
 
     await call.write(work)
 

@@ -1,14 +1,17 @@
 """What a DID is, what it holds, what holds it, and which stores have it."""
 
+import re
 from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from typing import Literal
+from uuid import UUID
 
 import msgspec
 
 from kestrel.api import sources
 from kestrel.api.call import Call
 from kestrel.api.merging import MOST_MERGED, Merged
+from kestrel.api.replies import lines_reply
 from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date, rucio_id
 from kestrel.api.subjects import DESCRIPTIONS, ENTRIES
 from kestrel.api.table import Input, Who, route
@@ -20,6 +23,9 @@ from kestrel.catalogue.names.listings import Presence, Relative
 from kestrel.model.files import DidKind
 from kestrel.model.grid import Grid
 from kestrel.model.names import Did
+from kestrel.net.server import Response
+
+_GUID = re.compile(r"(-?[0-9a-fA-F]){32}")
 
 
 class Depth(Input):
@@ -82,7 +88,7 @@ class FileInfo(msgspec.Struct, gc=False):
     adler32: str
     md5: str | None
     guid: str | None
-    events: None = None
+    events: int | None
 
 
 class FileInCollection(FileInfo, kw_only=True, gc=False):
@@ -106,7 +112,7 @@ def _hex(value: bytes | None) -> str | None:
     return value.hex() if value else None
 
 
-def _file_columns(file: lookups.Listed) -> tuple[str, str, int, str, str | None, str | None]:
+def _file_columns(file: lookups.Listed) -> tuple[str, str, int, str, str | None, str | None, int | None]:
     return (
         file.scope,
         file.name,
@@ -114,6 +120,7 @@ def _file_columns(file: lookups.Listed) -> tuple[str, str, int, str, str | None,
         f"{file.adler32:08x}",
         _hex(file.md5),
         file.guid.hex if file.guid else None,
+        file.events,
     )
 
 
@@ -128,8 +135,12 @@ def _dataset_replicas(grid: Grid, found: Iterable[Presence]) -> list[DatasetRepl
     ]
 
 
-@route("GET", "/dids/{scope}/{name}", Who.USER)
-async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo:
+@route("GET", "/dids/{scope}/{name}", Who.USER, reply=DidInfo)
+async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo | Response:
+    """As in Rucio, /dids/GUID/guid lists the datasets that hold the file with that GUID. No scope is so long."""
+    if name == "guid" and _GUID.fullmatch(scope):
+        holders = await call.read(lambda tx: listings.datasets_with(tx, UUID(scope)))
+        return lines_reply([Named(*did) for did in holders])
     one = await DESCRIPTIONS.one(call, Did(scope, name))
     expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]))
     return DidInfo(
@@ -171,10 +182,20 @@ _FEW_FILES: Merged[int, list[lookups.Listed] | None] = Merged(
 )
 
 
+_NAMED_FILES: Merged[list[int], list[lookups.Listed]] = Merged(lookups.without_replicas, writes=False, weigh=len)
+
+
+async def _find(call: Call, names: Iterable[Did]) -> lookups.Found:
+    """The files that are named get their counts of events too. Each is the caller's own, to give parents to."""
+    found = await sources.find(call, names)
+    files = await _NAMED_FILES.one(call, [file.id for file in found.files]) if found.files else []
+    return found._replace(files=list(map(msgspec.structs.replace, files)))
+
+
 @route("GET", "/dids/{scope}/{name}/files", Who.USER)
 async def list_files(call: Call, scope: str, name: str, query: Long) -> AsyncIterator[list[FileInfo]]:
     """Every file beneath the DID, once."""
-    found = await sources.find(call, [Did(scope, name)])
+    found = await _find(call, [Did(scope, name)])
     if found.collections and (few := await _FEW_FILES.one(call, *found.collections)) is not None:
         yield [FileInfo(*_file_columns(file)) for file in few]
         return
@@ -184,7 +205,7 @@ async def list_files(call: Call, scope: str, name: str, query: Long) -> AsyncIte
 
 @route("POST", "/dids/bulkfiles", Who.USER)
 async def list_files_of_many(call: Call, body: Names) -> AsyncIterator[list[FileInCollection]]:
-    found = await sources.find(call, (one.did for one in body.dids))
+    found = await _find(call, (one.did for one in body.dids))
     async for _, page in lookups.pages(call.context.db, found, with_replicas=False):
         yield [
             FileInCollection(*_file_columns(file), parent_scope=parent.scope, parent_name=parent.name)

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator
 from datetime import datetime
+from functools import partial
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -23,6 +24,7 @@ from kestrel.model.names import Did
 from kestrel.model.units import lifetime_of, parse_flag
 
 PAGE = 100  # One DID may have a great deal of metadata.
+FEW_FILES = 500
 
 Plugin = Literal["DID_COLUMN", "JSON", "ALL"]
 Metadata = dict[str, Any]
@@ -87,11 +89,27 @@ async def _own(tx: Tx, ids: list[int]) -> list[tuple[Metadata, datetime | None]]
 _OWN: Merged[int, tuple[Metadata, datetime | None]] = Merged(_own, writes=False)
 
 
+_EVENTS: Merged[int, int | None] = Merged(metadata.events_in, writes=False)
+
+
+async def _events_in(call: Call, described: list[listings.Description]) -> dict[int, int | None]:
+    """A large collection is added up in a read of its own, and a vast one not at all."""
+    wanted = [one for one in described if one.type != "FILE" and 0 < one.length <= metadata.MOST_ADDED_UP]
+    small = [one.id for one in wanted if one.length <= FEW_FILES]
+    totals = dict(zip(small, await _EVENTS.together(call, small), strict=True)) if small else {}
+    for id_ in (one.id for one in wanted if one.length > FEW_FILES):
+        [totals[id_]] = await call.read(partial(metadata.events_in, ids=[id_]))
+    return totals
+
+
 async def _shown(call: Call, described: list[listings.Description], plugin: Plugin) -> list[Metadata]:
     """Rucio keeps some free keys, such as `project`, in columns, so only the plugin JSON leaves anything out."""
     own = await _OWN.together(call, [one.id for one in described])
+    if plugin == "JSON":
+        return [values for values, _ in own]
+    events = await _events_in(call, described)
     return [
-        values if plugin == "JSON" else values | _columns(one) | {"expired_at": rucio_date(expiry)}
+        {"events": events.get(one.id)} | values | _columns(one) | {"expired_at": rucio_date(expiry)}
         for one, (values, expiry) in zip(described, own, strict=True)
     ]
 

@@ -1,0 +1,128 @@
+"""What an import from Rucio needs beyond the ordinary routes."""
+
+from collections.abc import AsyncIterator
+from datetime import datetime
+from functools import partial
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from kestrel.api.call import Call
+from kestrel.api.dry_runs import write_or_try
+from kestrel.api.merging import without_refusals
+from kestrel.api.replies import Failure
+from kestrel.api.routes.copies.adoption import Adopted
+from kestrel.api.table import Input, Who, route
+from kestrel.catalogue.admin import imported
+from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.erasure import restore
+from kestrel.catalogue.lifecycle import collections
+from kestrel.catalogue.names import dids
+from kestrel.catalogue.people import accounts
+from kestrel.catalogue.restoring import refilling
+from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError
+from kestrel.model.files import DidKind
+from kestrel.model.names import parse_did
+
+
+class ImportedCollection(Input):
+    did: str
+    kind: Literal["dataset", "container"]
+    account: str
+    monotonic: bool = False
+
+
+class Pause(Input):
+    finished: bool = False
+
+
+@route("POST", "/v1/import/pause", Who.ADMIN)
+async def pause_for_import(call: Call, body: Pause) -> None:
+    """Stops all expiry, erasure and deletion. Once the import has finished, for a delete token's life at least."""
+    await call.write(restore.finish_import if body.finished else restore.begin_import)
+
+
+class Taken(Input):
+    thing: Annotated[str, msgspec.Meta(max_length=2000)]
+    value: Annotated[str, msgspec.Meta(max_length=10_000)]
+
+
+class Members(Input):
+    parent: str
+    members: Annotated[list[str], msgspec.Meta(max_length=MOST_HELD)]
+
+
+@route("GET", "/v1/import/values", Who.ADMIN)
+async def list_imported_values(call: Call) -> AsyncIterator[list[Taken]]:
+    """Attributes, limits, lifetimes and the like, as an import last found them in Rucio."""
+    after = ""
+    while rows := await call.read(partial(imported.page, after=after)):
+        yield [Taken(*row) for row in rows]
+        after = rows[-1][0]
+
+
+@route("POST", "/v1/import/values", Who.ADMIN)
+async def note_imported_values(call: Call, body: Annotated[list[Taken], msgspec.Meta(max_length=MOST_HELD)]) -> None:
+    await call.write(lambda tx: imported.note(tx, {one.thing: one.value for one in body}))
+
+
+@route("POST", "/v1/import/detached", Who.ADMIN)
+async def list_detached(call: Call, body: Members) -> list[str]:
+    """Those of the members that were detached from the parent here, as far as the history goes back."""
+    parent, members = parse_did(body.parent), list(map(parse_did, body.members))
+    return sorted(map(str, await call.read(lambda tx: refilling.detached(tx, parent, members))))
+
+
+@route("POST", "/v1/import/collections", Who.ADMIN)
+async def import_collections(
+    call: Call, body: Annotated[list[ImportedCollection], msgspec.Meta(max_length=MOST_HELD)]
+) -> list[Adopted]:
+    """Makes empty collections for their owners. One that its owner has already is no error.
+
+    Subscriptions do not see them, since Rucio's have, and their rules are imported too.
+    """
+
+    async def create(tx: Tx, one: ImportedCollection) -> bool:
+        did, kind = parse_did(one.did), DidKind(one.kind)
+        author = call.author._replace(account=(await accounts.named(tx, one.account)).id)
+        if entry := (await dids.find(tx, [did])).get(did):
+            if entry.kind is not kind:
+                raise DataIdentifierAlreadyExists(f"The name {did} is taken by a {entry.kind}.")
+            if entry.owner != author.account:
+                raise DataIdentifierAlreadyExists(f"{did} is {one.account}'s in Rucio, and another's in Kestrel.")
+            if one.monotonic and not entry.monotonic:
+                await collections.set_status(tx, did, author, monotonic=True)
+            return False
+        new = collections.NewCollection(did, kind, author, one.monotonic, offered=False)
+        without_refusals(await collections.create_each(tx, [new]))
+        return True
+
+    async def work(tx: Tx) -> list[Adopted]:
+        outcomes = []
+        for one in body:
+            try:
+                outcomes.append(Adopted(one.did, await create(tx, one), None))
+            except KestrelError as refusal:
+                outcomes.append(Adopted(one.did, False, Failure.of(refusal)))
+        return outcomes
+
+    return await call.write(work)
+
+
+class Described(Input):
+    did: str
+    metadata: dict[str, Any]
+    created_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+
+
+class Descriptions(Input):
+    dids: Annotated[list[Described], msgspec.Meta(max_length=1000)]
+    dry_run: bool = False
+
+
+@route("POST", "/v1/import/descriptions", Who.ADMIN)
+async def import_descriptions(call: Call, body: Descriptions) -> list[imported.Refusal]:
+    """Gives DIDs their metadata and their dates. A key that was changed here since an import took it is refused."""
+    wanted = {parse_did(one.did): imported.Description(one.metadata, one.created_at) for one in body.dids}
+    return await write_or_try(call, lambda tx: imported.describe(tx, wanted, call.author), dry_run=body.dry_run)

@@ -1,0 +1,75 @@
+"""Imports what describes files and collections: metadata, dates and lifetimes."""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from email.utils import parsedate_to_datetime
+from typing import Any
+
+from kestrel.client.batches import batches
+from kestrel.client.importing import fields
+from kestrel.client.importing.dates import seconds_until, spelt_like
+from kestrel.client.importing.job import Job
+from kestrel.client.importing.source import did_of, named
+from kestrel.model.errors import DataIdentifierNotFound
+from kestrel.model.metadata import encoded
+
+AT_ONCE = 100  # One DID may have a great deal of metadata.
+
+Records = Mapping[str, dict[str, Any]]  # By DID.
+
+
+def described_here(job: Job, dids: list[str]) -> Records:
+    with suppress(DataIdentifierNotFound):
+        question = {"dids": list(map(named, dids))}
+        return {did_of(one): one for one in job.kestrel.stream("POST", "/dids/bulkmeta", question)} if dids else {}
+    return {}
+
+
+def import_descriptions(job: Job, theirs: Records, ours: Records) -> None:
+    """`ours` are those of the DIDs that Kestrel has, as they were before."""
+    for some in batches(theirs, AT_ONCE):
+        wanted = [_description(job, did, theirs[did]) for did in some]
+        refused = job.kestrel.post("/v1/import/descriptions", {"dids": wanted, "dry_run": job.dry_run})
+        for one in refused:
+            job.ledger.problems[f"metadata {one['key']} of {one['did']}"] = one["reason"]
+        if taken := sum(len(one["metadata"]) for one in wanted) - len(refused):
+            job.ledger.count("metadata values", taken)
+    # No lifetime may erase what is another's here.
+    own = {did: one for did, one in theirs.items() if ours.get(did, one)["account"] == one["account"]}
+    _follow_lifetimes(job, own, ours)
+
+
+def _description(job: Job, did: str, record: dict[str, Any]) -> dict[str, Any]:
+    metadata, rest = fields.split_metadata(record)
+    job.ledger.leave_rest("DID", did, rest)
+    if record["did_type"] != "FILE":
+        metadata.pop("events", None)  # Both systems add it up from the files.
+    fit = {}
+    for key, value in metadata.items():
+        with job.ledger.trying(f"metadata {key} of {did}"):
+            encoded(key, value)
+            fit[key] = value
+    made = record.get("created_at")
+    return {"did": did, "metadata": fit, "created_at": made and parsedate_to_datetime(made)}
+
+
+def _follow_lifetimes(job: Job, theirs: Records, ours: Records) -> None:
+    followed, changes = {}, {}
+    for did, record in theirs.items():
+        thing, end = f"lifetime of {did}", record.get("expired_at") or ""
+        if not (last := job.taken.get(thing, "")) and not end:
+            continue
+        here = spelt_like(ours.get(did, {}).get("expired_at"), end, last)
+        if job.may_follow(thing, end, here):
+            followed[thing] = end
+            if here != end:
+                changes[thing] = named(did) | {"meta": {"lifetime": max(1.0, seconds_until(end)) if end else None}}
+    for some in batches(changes, AT_ONCE):
+        with job.ledger.trying(some[0]):
+            job.post("/dids/bulkdidsmeta", {"dids": [changes[thing] for thing in some]})
+        for thing in some if some[0] in job.ledger.problems else ():
+            job.ledger.problems[thing] = job.ledger.problems[some[0]]
+            del followed[thing]
+    job.taken.note(followed)
+    if any(followed.values()):
+        job.ledger.count("lifetimes", sum(map(bool, followed.values())))

@@ -1,0 +1,175 @@
+"""What Rucio has either arrives or is reported, and an imported expression chooses no other store."""
+
+import json
+
+import pytest
+
+from tests.support.small_rucio import DAY, date, small_rucio
+
+CLUSTER = {"grid": "[stores.A]\n[stores.B]\n[stores.OWN]", "settings": {"deletion.token_life": "1s"}}
+AT_B = [{"copies": 1, "rse_expression": "B"}]
+LONG_AGO = "Sat, 01 Jan 2011 12:00:00 UTC"
+
+
+@pytest.fixture
+def rucio(cluster, tmp_path):
+    with small_rucio(cluster, tmp_path) as server:
+        yield server
+
+
+def meta(rucio, name="run"):
+    return rucio.cluster.client.get(f"/dids/{rucio.name}/{name}/meta")
+
+
+def set_meta(rucio, name="run", **values):
+    rucio.cluster.client.post(f"/dids/{rucio.name}/{name}/meta", {"meta": values})
+
+
+def wheres(rucio):
+    return sorted(rule.where for rule in rucio.cluster.client.rules(f"{rucio.name}:run"))
+
+
+def test_a_field_that_the_import_has_never_heard_of_is_reported(rucio):
+    rule = rucio.add_rule(novel=False)
+    rucio.add_subscription({}, AT_B, novel="x")
+    rucio.protocols = [{"scheme": "roots", "novel": 1}]
+    rucio.fields = {"first": {"novel": 1, "access_cnt": 3, "transient": True}}
+    assert rucio.run() == {}
+    left = rucio.report["not_imported"]
+    assert left.keys() >= {"subscription: novel", "protocol: novel", "DID: access_cnt", "DID: transient"}
+    assert left["rule: novel"] == {"count": 1, "example": rule["id"]} and meta(rucio, "first")["novel"] == 1
+    said = rucio.command().stdout
+    assert "rule: novel" in said and "2 of 2 pick the same stores in both." in said
+
+
+@pytest.mark.parametrize("name", ["first", "run"])
+def test_metadata_follows_rucio_unless_it_was_changed_here(rucio, name):
+    rucio.fields[name] = {"project": "a", "datatype": "a", "campaign": "a", "created_at": LONG_AGO}
+    assert rucio.run() == {}
+    set_meta(rucio, name, project="here", datatype=None, own=1)
+    rucio.fields[name] |= {"campaign": "b", "new": [1], "no.key": 1, "long": "x" * 3000}
+    assert rucio.run().keys() == {
+        f"metadata {key} of {rucio.name}:{name}" for key in ("project", "datatype", "no.key", "long")
+    }
+    shown = meta(rucio, name)
+    assert [shown.get(key) for key in ("project", "datatype", "campaign", "new", "own")] == ["here", None, "b", [1], 1]
+    before = json.dumps([{"created_before": "2012-01-01T00:00:00"}])
+    assert rucio.cluster.client.get(f"/dids/{rucio.name}/dids/search", type="all", filters=before) == [name]
+    assert shown["created_at"] == LONG_AGO
+
+
+def test_a_lifetime_follows_rucio_unless_it_was_changed_here(rucio):
+    for end in (date(10 * DAY), date(400 * DAY), None, date(20 * DAY)):
+        rucio.fields["run"] = {"expired_at": end}
+        assert rucio.run() == {}
+        assert (meta(rucio)["expired_at"] or "")[:16] == (end or "")[:16]
+    assert rucio.run() == {}
+    set_meta(rucio, lifetime=None)
+    assert (list(rucio.run()), meta(rucio)["expired_at"]) == ([f"lifetime of {rucio.name}:run"], None)
+
+
+def test_no_lifetime_is_given_to_a_file_that_is_anothers_here(rucio):
+    assert rucio.run() == {}
+    rucio.fields["first"] = {"expired_at": date(DAY), "account": "root"}
+    assert f"file {rucio.name}:first" in rucio.run() and meta(rucio, "first")["expired_at"] is None
+
+
+def test_an_attribute_that_kestrel_computes_gets_another_name_unasked(rucio):
+    rucio.attributes_at = {"A": {"type": "DATADISK"}, "B": {"type": "disk"}}
+    rucio.add_rule(copies=1, rse_expression="A|B\\type=DATADISK")
+    rucio.add_rule(copies=1, rse_expression="type=disk")
+    assert rucio.run() == {}
+    assert wheres(rucio) == ["A|B\\rucio_type=DATADISK", "rucio_type=disk"]
+    assert [one["both"] for one in rucio.report["expressions"]] == [["B"], ["B"]]
+
+
+def test_a_rule_that_an_earlier_version_took_word_for_word_is_reworded(rucio):
+    rucio.attributes_at = {"A": {"type": "DATADISK"}, "B": {"type": "disk"}}
+    rule = rucio.add_rule(copies=1, rse_expression="type=disk")
+    assert rucio.run() == {}
+    rucio.cluster.client.put(f"/v1/rules/{rule['id']}", {"where": "type=disk"})
+    assert (rucio.run(), wheres(rucio)) == ({}, ["rucio_type=disk"])
+    rucio.cluster.client.put(f"/v1/rules/{rule['id']}", {"where": "A"})
+    assert (f"rule {rule['id']}" in rucio.run(), wheres(rucio)) == (True, ["A"])
+
+
+def test_nothing_is_imported_whose_expression_would_choose_another_store(rucio):
+    key, client = rucio.name, rucio.cluster.client
+    rucio.attributes_at = {"A": {key: 1}}
+    client.post(f"/rses/B/attr/{key}", {"value": 1})
+    rules = [rucio.add_rule(copies=1, rse_expression=f"{key}=1"), rucio.add_rule(source_replica_expression=f"{key}=1")]
+    rucio.shared_limits = {f"{key}=1": 10**9}
+    rucio.add_subscription({}, [{"copies": 1, "rse_expression": f"{key}=1"}])
+    refused = {f"limit of {key} on {key}=1", f"subscription aod of {key}", *(f"rule {one['id']}" for one in rules)}
+    for options in (["--dry-run"], []):
+        problems = rucio.run(*options)
+        assert problems.pop(f"expression {key}=1") == "Only in Kestrel does it pick B." and problems.keys() == refused
+    assert wheres(rucio) == [] and client.get(f"/subscriptions/{key}") == []
+    assert {one["expression"] for one in client.get("/v1/quotas", account=key)} == {"A", "B"}
+
+
+def test_a_rule_is_kept_if_it_has_fewer_stores_here_or_one_that_rucio_lacks(rucio):
+    rucio.stores, rucio.failing = ["A", "B", "AWAY"], "/rses/AWAY"
+    rucio.add_rule(rse_expression="*")
+    assert rucio.run().keys() == {"store AWAY", "expression *"} and wheres(rucio) == ["*"]
+    [compared] = rucio.report["expressions"]
+    assert (compared["only_rucio"], compared["only_kestrel"]) == (["AWAY"], ["OWN"])
+
+
+def test_a_subscription_gets_only_what_rucios_has_not_seen_and_that_once(rucio):
+    client = rucio.cluster.client
+
+    def caught_up(name):
+        client.create_dataset(f"{rucio.name}:{name}")
+        rucio.cluster.wait_until(lambda: list(client.rules(f"{rucio.name}:{name}")))
+
+    rucio.add_subscription({}, AT_B)
+    rucio.owns = False
+    assert rucio.run() == {}  # So the subscription is here before the dataset comes.
+    rucio.owns = True
+    assert rucio.run() == {}
+    caught_up("a")
+    assert wheres(rucio) == []
+    rucio.fields["run"] = {"is_new": True}
+    assert rucio.run() == {}
+    rucio.cluster.wait_until(lambda: wheres(rucio) == ["B"])
+    client.remove_rule(next(client.rules(f"{rucio.name}:run")).id)
+    assert rucio.run() == {}
+    caught_up("b")
+    assert wheres(rucio) == []
+
+
+def test_a_subscription_follows_rucio_unless_it_was_changed_here(rucio):
+    client, path, thing = rucio.cluster.client, f"/subscriptions/{rucio.name}/aod", f"subscription aod of {rucio.name}"
+    theirs = rucio.add_subscription({}, [{"copies": "1", "rse_expression": "B", "lifetime": None, "notify": "C"}])
+    assert rucio.run() == rucio.run() == {} and "subscription's rule: notify" in rucio.report["not_imported"]
+    theirs |= {"policyid": 1, "state": "UPDATED", "lifetime": date(5 * DAY)}
+    assert rucio.run() == {}
+    [ours] = client.get(path)
+    assert (ours["policyid"], ours["state"], ours["lifetime"][:16]) == (1, "ACTIVE", theirs["lifetime"][:16])
+    client.put(path, {"options": {"state": "I"}})
+    assert (list(rucio.run()), client.get(path)[0]["state"]) == ([thing], "INACTIVE")
+    client.delete(path)
+    assert (list(rucio.run()), client.get(f"/subscriptions/{rucio.name}")) == ([thing], [])
+
+
+def test_a_subscription_that_kestrel_cannot_run_is_a_problem_while_it_is_active(rucio):
+    theirs = rucio.add_subscription({"split_rule": True}, AT_B)
+    assert "split_rule" in rucio.run()[f"subscription aod of {rucio.name}"]
+    theirs["state"] = "INACTIVE"
+    assert rucio.run() == {} and any("inactive" in what for what in rucio.report["not_imported"])
+
+
+def test_a_read_address_follows_rucio(rucio):
+    for port in (1094, 1095):
+        rucio.protocols = [{"scheme": "root", "port": port}]
+        assert rucio.run() == {}
+        assert f"root://127.0.0.1:{port}//data/" in rucio.cluster.client.store("A")["read_urls"]
+
+
+@pytest.mark.parametrize("renames", [["type"], ["a=b", "a=c"], ["absent=x"], ["type=istape"], ["type=a b"]])
+def test_a_bad_new_name_changes_nothing(rucio, renames):
+    rucio.attributes_at = {"A": {"type": "DATADISK"}}
+    done = rucio.command(*(f"--rename={one}" for one in renames))
+    assert done.returncode and "Traceback" not in done.stderr
+    assert rucio.name not in [one["account"] for one in rucio.cluster.client.get("/accounts")]
