@@ -1,6 +1,7 @@
 """The merged reads by which routes find the file or collection that a call is about."""
 
 from kestrel.api.merging import Merged, attempt
+from kestrel.api.rucio_forms import rucio_date, rucio_wall_date
 from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.names import dids, listings
@@ -24,6 +25,10 @@ async def _descriptions(tx: Tx, names: list[Did]) -> list[listings.Description |
     described = await listings.describe(tx, [entry.id for entry in found.values()])
     still = dids.Entries((name, entry) for name, entry in found.items() if entry.id in described)
     return [attempt(lambda name: described[still[name].id], name) for name in names]
+
+
+def date_made(one: listings.Description) -> str | None:
+    return rucio_wall_date(one.created_in_rucio) if one.created_in_rucio else rucio_date(one.created_at)
 
 
 FILES: Merged[int, File | None] = Merged(files_by_id, writes=False)

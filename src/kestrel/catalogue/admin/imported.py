@@ -1,7 +1,6 @@
 """What an import last took from Rucio, so that a repeat can tell Rucio's changes from an operator's."""
 
 from collections.abc import Mapping
-from datetime import datetime
 from typing import Any, NamedTuple
 
 import msgspec
@@ -12,6 +11,7 @@ from kestrel.catalogue.names.dids import Author
 from kestrel.model.errors import KestrelError, UnsupportedOperation
 from kestrel.model.metadata import as_text, encoded
 from kestrel.model.names import Did
+from kestrel.model.timeline import WallTime
 
 PAGE = "SELECT thing, value FROM imported_values WHERE thing > $1 ORDER BY thing LIMIT 1000"
 NOTE = """INSERT INTO imported_values SELECT * FROM unnest($1::text[], $2::text[])
@@ -24,7 +24,7 @@ NOTE_DIDS = """INSERT INTO imported_dids AS old
 
 class Description(NamedTuple):
     metadata: Mapping[str, Any]
-    created_at: datetime | None
+    created_at: WallTime | None
 
 
 class Refusal(msgspec.Struct):

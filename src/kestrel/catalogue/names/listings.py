@@ -17,6 +17,7 @@ from kestrel.catalogue.names.dids import Entry
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import DidKind
 from kestrel.model.names import Did
+from kestrel.model.timeline import WallTime
 
 SQL = statements_beside(__file__)
 
@@ -28,6 +29,7 @@ class Description(NamedTuple):
     type: str
     account: str
     created_at: datetime
+    created_in_rucio: WallTime | None
     open: bool | None
     monotonic: bool | None
     adler32: int | None

@@ -20,6 +20,7 @@ from kestrel.catalogue.names import listings, metadata
 from kestrel.model.errors import InvalidObject, RequestTooLarge
 from kestrel.model.metadata import MOST_CONDITIONS, Condition
 from kestrel.model.names import parse_adler32
+from kestrel.model.timeline import WallTime
 from kestrel.model.units import parse_flag
 from kestrel.net.clock import clock
 
@@ -49,9 +50,13 @@ def _number(text: str) -> Decimal:
     return Decimal(text)
 
 
+def _date(text: str) -> WallTime:
+    date = datetime.fromisoformat(text) if text[:1].isdigit() else parsedate_to_datetime(text)
+    return date if date.tzinfo else date.replace(tzinfo=UTC)
+
+
 def _moment(text: str) -> datetime:
-    moment = datetime.fromisoformat(text) if text[:1].isdigit() else parsedate_to_datetime(text)
-    return clock.timeline.from_wall(moment if moment.tzinfo else moment.replace(tzinfo=UTC))
+    return clock.timeline.from_wall(_date(text))
 
 
 _COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {
@@ -60,7 +65,7 @@ _COLUMNS: dict[str, tuple[str, Callable[[str], object]]] = {
     "adler32": ("d.adler32", parse_adler32),
     "md5": ("d.md5", bytes.fromhex),
     "guid": ("d.guid", UUID),
-    "created_at": ("coalesce((SELECT created_at FROM imported_dids WHERE did = d.id), d.created_at)", _moment),
+    "created_at": ("d.created_at", _moment),
     "is_open": ("(SELECT open FROM collections WHERE id = d.id)", parse_flag),
     "monotonic": ("(SELECT monotonic FROM collections WHERE id = d.id)", parse_flag),
 }
@@ -127,9 +132,13 @@ class _Statement:
         if one.key in _COLUMNS:
             column, parse = _COLUMNS[one.key]
             try:
-                return f"{column} {one.relation} {self._given(parse(one.value))}"
+                test = f"{column} {one.relation} {self._given(parse(one.value))}"
             except (ValueError, ArithmeticError):
                 raise InvalidObject(f"{one.value[:100]!r} cannot be a value of {one.key}.") from None
+            if one.key != "created_at":
+                return test
+            in_rucio = f"created_at {one.relation} {self._given(_date(one.value))}"
+            return f"coalesce((SELECT {in_rucio} FROM imported_dids WHERE did = d.id), {test})"
         return f"d.id IN (SELECT did FROM metadata m WHERE m.key = {self._given(one.key)} AND {self._value(one)})"
 
     def _value(self, one: Condition) -> str:

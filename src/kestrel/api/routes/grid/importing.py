@@ -1,7 +1,6 @@
 """What an import from Rucio needs beyond the ordinary routes."""
 
 from collections.abc import AsyncIterator
-from datetime import datetime
 from functools import partial
 from typing import Annotated, Any, Literal
 
@@ -24,6 +23,7 @@ from kestrel.catalogue.restoring import refilling
 from kestrel.model.errors import DataIdentifierAlreadyExists, KestrelError
 from kestrel.model.files import DidKind
 from kestrel.model.names import parse_did
+from kestrel.model.timeline import WallTime
 
 
 class ImportedCollection(Input):
@@ -113,7 +113,7 @@ async def import_collections(
 class Described(Input):
     did: str
     metadata: dict[str, Any]
-    created_at: Annotated[datetime, msgspec.Meta(tz=True)] | None = None
+    created_at: Annotated[WallTime, msgspec.Meta(tz=True)] | None = None
 
 
 class Descriptions(Input):

@@ -13,7 +13,7 @@ from kestrel.api.call import Call
 from kestrel.api.merging import MOST_MERGED, Merged
 from kestrel.api.replies import lines_reply
 from kestrel.api.rucio_forms import Named, Names, rucio_adler32, rucio_date, rucio_id
-from kestrel.api.subjects import DESCRIPTIONS, ENTRIES
+from kestrel.api.subjects import DESCRIPTIONS, ENTRIES, date_made
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.copies import lookups
 from kestrel.catalogue.db.transaction import Tx
@@ -145,7 +145,7 @@ async def show_did(call: Call, scope: str, name: str, query: Depth) -> DidInfo |
     expiry = await call.read(lambda tx: erasures.expiry_of(tx, [one.id]))
     return DidInfo(
         *(scope, name, one.type, one.account, one.open, one.monotonic, one.length, one.bytes),
-        *(rucio_adler32(one.adler32), _hex(one.md5), rucio_date(one.created_at), rucio_date(expiry.get(one.id))),
+        *(rucio_adler32(one.adler32), _hex(one.md5), date_made(one), rucio_date(expiry.get(one.id))),
     )
 
 

@@ -12,7 +12,7 @@ from kestrel.api.inputs import refuse_options
 from kestrel.api.merging import Merged, without_refusals
 from kestrel.api.rucio_forms import Names, rucio_adler32, rucio_date
 from kestrel.api.rucio_repeats import hide_unfinished
-from kestrel.api.subjects import DESCRIPTIONS
+from kestrel.api.subjects import DESCRIPTIONS, date_made
 from kestrel.api.table import Input, Who, nothing, route
 from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.erasure import erasures
@@ -77,7 +77,7 @@ def _columns(one: listings.Description) -> Metadata:
         "adler32": rucio_adler32(one.adler32),
         "md5": one.md5.hex() if one.md5 else None,
         "guid": one.guid.hex if one.guid else None,
-        "created_at": rucio_date(one.created_at),
+        "created_at": date_made(one),
     }
 
 
