@@ -1,6 +1,6 @@
 """Erasing is a step of its own: nothing else takes a file's last copy."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from functools import partial
 from uuid import uuid4
 
@@ -15,6 +15,7 @@ from kestrel.catalogue.policy import rules
 from kestrel.daemons import evaluator, expirer, mover, reaper, verifier
 from kestrel.model.errors import DataIdentifierAlreadyExists, DataIdentifierNotFound, UnsupportedOperation
 from kestrel.model.files import DidKind
+from kestrel.net.clock import clock
 from kestrel.standin.faults import set_fault
 from tests.catalogue.test_races import blocked_or_done, uncommitted
 from tests.support.rig import did, eventually, only
@@ -230,7 +231,7 @@ async def test_what_happens_late_in_a_window_gets_a_whole_one(rig, news, history
     await wait(rig, 5)
     await wait(rig, 50)
     assert await live(rig) == {"set", "f", "g"}
-    assert shown > datetime.now(UTC) + timedelta(minutes=50)
+    assert shown > clock.now() + timedelta(minutes=50)
     await wait(rig, 6)
     assert await live(rig) == ({"g"} if news == "passing rule" else set())
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import os
+import time
 from contextlib import asynccontextmanager
+from datetime import timedelta
 from functools import partial
 from operator import attrgetter
 
@@ -261,7 +263,7 @@ async def test_a_second_client_cannot_truncate_a_verified_upload(rig):
     file, first = await rig.start_upload("f", "A", b"physics")
     file, second = await rig.start_upload("f", "A", b"physics")
     assert file.path(first) != file.path(second)
-    url = rig.context.signer().signed_url(rig.store("A"), "create", file.path(first), first.keep_until.timestamp())
+    url = rig.context.signer().signed_url(rig.store("A"), "create", file.path(first), time.time() + 600)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=False)) as client:
         assert (await client.put(url, data=b"physics")).status == 201
         await rig.checker.claimed(file, first, None)
@@ -339,7 +341,7 @@ async def test_a_rule_that_ends_while_its_state_is_asked_for_is_not_ok(rig):
 
 async def test_a_deletion_is_not_put_off_by_as_much_as_the_clock_is_slow(rig):
     await unlocked_copies(rig, "AB")
-    await rig.db.run(lambda tx: tx.execute("UPDATE replicas SET verified_at = verified_at + interval '2 hours'"))
+    await rig.leap(timedelta(hours=-2))
     async with rig.running(reaper):
         await eventually(lambda: rig.db.peek(lambda tx: tx.value("SELECT count(*) = 1 FROM replicas")))
     assert len(rig.on_disk("f")) == 1

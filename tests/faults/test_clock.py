@@ -1,10 +1,13 @@
 """The only machine's clock is two hours wrong for a while, and is then put right."""
 
 import shutil
+import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from kestrel.catalogue.queues.workers import BEAT
+from kestrel.net.clock import CONVINCING
 from tests.faults import clocks
 from tests.scenarios.test_payers import finish, put, start
 
@@ -22,10 +25,11 @@ def start_with_clock(start_cluster, monkeypatch, tmp_path):
             cluster = start_cluster(*settings)
 
         def set_clock(seconds):
-            """Returns once the catalogue has noticed."""
+            """Returns once every process has noticed. Until then the store refuses our tokens."""
             gaps = cluster.sql("SELECT FROM clock_gaps")
             clocks.file_clock(tmp_path / "host.clock")(seconds)
             cluster.wait_until(lambda: cluster.sql("SELECT FROM clock_gaps") != gaps)
+            time.sleep(2 * CONVINCING * BEAT)
 
         return cluster, set_clock
 
@@ -33,8 +37,9 @@ def start_with_clock(start_cluster, monkeypatch, tmp_path):
 
 
 def look_now(cluster, job):
-    """For some seconds after a leap the store refuses our tokens, and a look that fails for that decides nothing."""
-    cluster.sql("UPDATE tasks SET due = catalogue_now() - interval '1 hour' WHERE job = %s", [job])
+    """A look that failed, as in the seconds after a leap, decided nothing."""
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM tasks WHERE job = %s AND holder IS NOT NULL", [job]))
+    cluster.sql("UPDATE tasks SET due = catalogue_now() - interval '1 hour', attempts = 0 WHERE job = %s", [job])
     undecided = "SELECT FROM tasks WHERE job = %s AND (due < catalogue_now() - interval '30 min' OR attempts > 0)"
     cluster.wait_until(lambda: not cluster.sql(undecided, [job]))
 

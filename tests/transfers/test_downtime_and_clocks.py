@@ -23,7 +23,7 @@ async def test_a_machine_whose_clock_is_behind_offers_no_store_that_is_in_downti
 
     monkeypatch.setattr(clock, "_origin", None)
     monkeypatch.setattr(time, "time", lambda: right() - 600)
-    assert await offered() == {"A", "B"}  # Until its first heartbeat a process has only its own clock.
+    assert await offered() == {"B"}  # Even before its first heartbeat.
     async with rig.running(expirer):
-        await rig.until_true(lambda: clock.now() >= now)
+        await rig.until_true(lambda: clock.wall() >= now)
         assert await offered() == {"B"}

@@ -17,7 +17,7 @@ async def test_copies_go_on_after_a_downtime_that_began_and_ended_between_two_lo
     scheduler.observe(grid.db.grid, clock.now(), time.monotonic())
 
     with monkeypatch.context() as meanwhile:
-        meanwhile.setattr("kestrel.daemons.mover.intake.clock", Mock(now=lambda: begins))
+        meanwhile.setattr("kestrel.daemons.mover.intake.clock", Mock(now=lambda: clock.timeline.from_wall(begins)))
         await intake.survey()
     [flow] = scheduler.backlog.flows.values()
     assert flow.route.obstacle

@@ -23,7 +23,7 @@ async def begin(db: Database, snapshot: Tx) -> bool:
     """Returns whether every change from now on is noted. Not while an older transaction, such as a dump, lasts."""
     await snapshot.lock(Gate.CHECK, [0], shared=True)
     await db.run(lambda tx: tx.execute(SQL.begin, CHECK_FOLLOWING.key))
-    begun_at, give_up = await db.read(Tx.now), time.monotonic() + PATIENCE
+    begun_at, give_up = await db.read(Tx.wall), time.monotonic() + PATIENCE
     while await db.read(lambda tx: tx.value(SQL.older_writers, begun_at, Gate.CHECK)):
         if time.monotonic() > give_up:
             return False

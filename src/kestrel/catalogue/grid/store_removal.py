@@ -28,7 +28,7 @@ async def remove(
     `write` runs each step as a long transaction.
     """
     await write(lambda tx: _close(tx, name))
-    closed_at = await db.read(Tx.now)
+    closed_at = await db.read(Tx.wall)
     give_up = time.monotonic() + DEADLINE
     while await db.read(lambda tx: tx.value(SQL.older_transactions, closed_at)):
         if time.monotonic() > give_up:
