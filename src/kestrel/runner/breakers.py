@@ -5,12 +5,14 @@ A store is down only if no mover reaches it. A process that alone misses a store
 
 import asyncio
 import contextvars
+import heapq
 import logging
 import math
 import time
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
+from datetime import datetime
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -22,6 +24,7 @@ from kestrel.decisions.sightings import Sighting
 from kestrel.decisions.store_habits import is_redirector
 from kestrel.model.errors import ServiceUnavailable
 from kestrel.model.stores import Store
+from kestrel.net.clock import clock
 from kestrel.runner.batcher import Batcher
 from kestrel.storage.errors import Failure, StorageError
 
@@ -41,6 +44,8 @@ DEPUTY_EVERY, DEPUTY_AFTER = 5.0, LONGEST_PROBATION + 2  # For processes that do
 TRUSTED_FOR = 2.0  # After a store has answered, doubts about it are ignored for so long.
 FRESH_FOR = 3.0  # A verdict that cannot be saved in this time may say more about our own network than the store.
 SWEEP_EVERY = 60.0  # Seconds between pings of all stores, by a process that alone misses some.
+IDLE_FOR = 10.0  # Seconds without a sign of life, after which a store's mover pings it.
+IDLE_PINGS = 20  # A second, by all movers together. With many stores each is pinged less often.
 SAVE_EVERY = 0.5  # Each save has every process load all stores again, so those that fail together are saved together.
 
 
@@ -56,6 +61,10 @@ class _Chart:
     visit: asyncio.Task[None] | None = None
 
 
+def _is_in_use(store: Store, now: datetime) -> bool:
+    return bool(store.url) and (store.readable(now) or store.writable(now))
+
+
 class Breakers:
     def __init__(self, context: "Context") -> None:
         self._context, self._sightings = context, context.sightings
@@ -63,6 +72,8 @@ class Breakers:
         self._ours: Collection[int] = ()
         self._questions: Collection[int] = ()
         self._swept_at = -math.inf
+        self._credit = 0.0  # Pings of idle stores that may be sent now.
+        self._began = self._roused_at = time.monotonic()
         self._saves, self._saved_at = Batcher(self._save), -math.inf
         self.suspects: set[int] = set()  # They have missed one ping, and are being given another.
 
@@ -119,6 +130,25 @@ class Breakers:
                 self._charts[store].examined_at = -math.inf
             self.doubt(store)
         self._questions = self._sightings.questions
+        self._rouse(stores)
+
+    def _rouse(self, ours: Collection[int]) -> None:
+        """Pings those that have been idle for longest. Else a dead store would seem well until it had work."""
+        grid, now = self._context.db.grid, time.monotonic()
+        if now - self._roused_at < 1:
+            return
+        rate = IDLE_PINGS * len(ours) / max(1, len(grid.stores))
+        self._credit = min(self._credit + (now - self._roused_at) * rate, 1 + 2 * rate)
+        self._roused_at, moment = now, clock.now()
+        idle = []
+        for id_ in ours:
+            chart, store = self._charts[id_], grid.stores.get(id_)
+            since = max(self._began, chart.heard_of_at, chart.examined_at)
+            if store and not chart.visit and now - since > IDLE_FOR and _is_in_use(store, moment):
+                idle.append((since, id_))
+        for _, id_ in heapq.nsmallest(int(self._credit), idle):
+            self._credit -= 1
+            self.doubt(id_)
 
     def close(self) -> None:
         for chart in self._charts.values():
