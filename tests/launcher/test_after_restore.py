@@ -169,13 +169,13 @@ def test_a_long_transaction_does_not_hold_a_restore_up(cluster, tmp_path):
 
 def test_renumbering_a_long_history_has_no_time_limit(cluster, tmp_path, monkeypatch):
     cluster.cli("backup", tmp_path / "backup")
-    restart = feed.restart
+    renumber = feed.renumber
 
     async def slowly(tx):
         await tx.execute("SELECT pg_sleep(6)")
-        await restart(tx)
+        await renumber(tx)
 
-    monkeypatch.setattr(feed, "restart", slowly)
+    monkeypatch.setattr(feed, "renumber", slowly)
     monkeypatch.setattr(database, "LONG_DEADLINE", 5)
     restore_here(cluster, tmp_path / "backup")
     assert cluster.json("deletion", "status")["paused"]

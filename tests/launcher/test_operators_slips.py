@@ -37,7 +37,7 @@ def test_a_step_of_the_authority_that_failed_is_not_skipped(cluster, tmp_path):
 
 
 def test_no_stand_in_takes_the_place_of_a_real_store(cluster, start_cluster, tmp_path):
-    cluster.cli("store", "add", "REAL", "--url", url := "https://127.0.0.1:1/real/")
+    cluster.cli("store", "add", "REAL", "--url", url := "https://127.0.0.1:1/data/")
     cluster.cli("store", "set", "ONE", "--kind", "xrootd")
     cluster.cli("backup", tmp_path / "backup")
     cluster.stop()

@@ -3,12 +3,15 @@
 import csv
 import os
 import zlib
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import urllib3
 
-from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, upload
+from kestrel.launcher import restore
+from tests.launcher.test_after_restore import GRID, SETTINGS, names_in, restore_here, upload
 
 pytestmark = pytest.mark.slow
 
@@ -137,3 +140,25 @@ def test_a_lock_and_the_issuer_are_kept_and_all_other_changes_are_listed(cluster
         ("quota", "*", "5 bytes"),
         ("setting", "history.keep", "9d"),
     ]
+
+
+def test_two_restores_in_one_second_keep_both_catalogues_and_repeat_no_event_id(cluster, tmp_path, monkeypatch):
+    cluster.cli("backup", tmp_path / "backup")
+    monkeypatch.setattr(restore, "datetime", Mock(wraps=datetime, now=Mock(return_value=datetime.now(UTC))))
+    for _ in range(2):
+        # As after very many events, or under a clock that was ahead.
+        ahead = "SELECT setval('event_batches_last_id_seq', max(last_id) + 2000000000000000) FROM event_batches"
+        [given] = cluster.sql(ahead)
+        restore_here(cluster, tmp_path / "backup")
+        assert cluster.sql("SELECT FROM events WHERE kind = 'catalogue.restored' AND id > %s", [given["setval"]])
+    assert len(cluster.sql("SELECT FROM pg_database WHERE starts_with(datname, 'kestrel_until_')")) == 2
+
+
+def test_the_time_that_had_passed_is_not_given_back_by_a_restore(cluster, tmp_path):
+    cluster.client.create_dataset("demo:set")
+    cluster.client.add_rule("demo:set", where="A", lifetime="10h")
+    cluster.cli("backup", tmp_path / "backup")
+    cluster.advance(timedelta(hours=4))
+    cluster.cli("restore", tmp_path / "backup", "--yes")
+    [rule] = cluster.json("rule", "list", "demo:set")
+    assert timedelta(hours=5.5) < datetime.fromisoformat(rule["expires_at"]) - datetime.now(UTC) < timedelta(hours=6.5)

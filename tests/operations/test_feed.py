@@ -123,7 +123,8 @@ async def test_events_from_a_server_with_later_transaction_ids_are_read_after_a_
     with pytest.raises(CursorExpired):
         await read(rig, cursor._replace(tx=cursor.tx + 10**9))
     await rig.db.run(lambda tx: tx.execute("UPDATE event_batches SET tx = '99999999999'"))
-    await rig.db.run(feed.restart, long=True)
+    await rig.db.run(feed.renumber, long=True)
+    await rig.db.run(feed.restart)
     await tell(rig, "after")
     with pytest.raises(CursorExpired, match="restored"):
         await read(rig, cursor)

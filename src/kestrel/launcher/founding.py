@@ -86,7 +86,7 @@ async def fill(url: str, founding: Founding, changes: Contents) -> None:
         if contents.grid is not None:
             _refuse_to_displace(contents.grid, await stores.hold(tx))
             await apply(tx, contents.grid)
-        await stores.state_kinds(tx, changes.standin_kinds)
+        await stores.note_stand_ins(tx, changes.standin_kinds)
         await settings.change(tx, contents.settings)
 
     await migrate(url)

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, closing, suppress
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -70,14 +70,15 @@ async def swap_in(plan: Plan, directory: Directory, folder: Path, given: Circums
     if not plan.catalogue or not plan.founding:
         raise LaunchError("Restore on a machine that has a catalogue node.")
     url = plan.catalogue.url(directory)
-    live, now = unquote(urlsplit(url).path[1:]), datetime.now(UTC)
-    staged, retired = f"{live}_restoring_{now:{_STAMP}}", f"{live}_until_{now:{_STAMP}}"
-    names = {staged: live} | ({f"{staged}_b": f"{retired}_backup"} if given.later else {})
+    live = unquote(urlsplit(url).path[1:])
     admin_url = plan.catalogue.admin_url(directory) or with_database(url, ADMIN)
     async with one_primary(admin_url, _AGAIN) as one, connected(admin_url := one.url(admin_url)) as admin:
         url = one.url(url)
         owner = await admin.fetchval(_OWNER, live, unquote(urlsplit(url).username or ""))
         await _drop_abandoned(admin, live)
+        now = await _own_second(admin, live)
+        staged, retired = f"{live}_restoring_{now:{_STAMP}}", f"{live}_until_{now:{_STAMP}}"
+        names = {staged: live} | ({f"{staged}_b": f"{retired}_backup"} if given.later else {})
         try:
             for name in names:
                 await admin.execute("SELECT pg_advisory_lock(hashtext($1))", name)
@@ -143,6 +144,16 @@ async def _kept_databases(admin: asyncpg.Connection, live: str) -> list[Earlier]
     return found
 
 
+async def _own_second(admin: asyncpg.Connection, live: str) -> datetime:
+    """The first from now on after which no other restore, running or done, has named its databases."""
+    now = datetime.now(UTC)
+    while True:
+        alone = await admin.fetchval("SELECT pg_try_advisory_lock(hashtext($1))", f"{live}_restoring_{now:{_STAMP}}")
+        if alone and not await admin.fetch(_NAMED, f"{live}_until_{now:{_STAMP}}"):
+            return now
+        now += timedelta(seconds=1)
+
+
 async def _drop_abandoned(admin: asyncpg.Connection, live: str) -> None:
     """What restores had loaded when they were killed. One that is running holds the lock of its database's name."""
     for (name,) in await admin.fetch(_NAMED, f"{live}_restoring_"):
@@ -157,12 +168,8 @@ async def _load(folder: Path, url: str, plan: Plan) -> None:
     with closing(Database(url, "restore", size=1)) as database:
         async with database.snapshot() as tx:  # It has no time limit, and the history may take hours to renumber.
             await access.revoke_all(tx)  # Some may have been revoked since the backup.
-            await feed.restart(tx)
+            await feed.renumber(tx)
             await quotas.count_anew(tx)
-            held = await stores.hold(tx)
-            known = [name for name, one in plan.standins.items() if name in held and one.may_be(held[name])]
-            await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
-            await stores.state_kinds(tx, plan.standin_kinds())
             await tx.flush()
             await tx.execute("ANALYZE")
 
@@ -174,9 +181,12 @@ async def _take_over(
     assert plan.founding
     await past.read_live(old)
     backups, stated = await attempt(old, reports.listed), await attempt(old, _settings)
+    last_event = await attempt(old, feed.last_id)
     founding, password_hash = plan.founding.contents.settings, await passwords.hashed(root_password)
 
     async def work(tx: Tx) -> list[str]:
+        await feed.restart(tx, last_event)
+        await _move_stand_ins(tx, plan)
         # Failing the replaced catalogue's word, the backup's is the newest, if it is this cluster's.
         own = stated is None and await _password_among(tx, plan, directory)
         issuer = (stated or (tx.grid.settings if own else founding)).get(TOKEN_ISSUER.key) or plan.api_url
@@ -195,6 +205,14 @@ async def _take_over(
         await database.run(past.hand_on_clock)
     with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
         return await database.run(work, long=True)
+
+
+async def _move_stand_ins(tx: Tx, plan: Plan) -> None:
+    """The backup's stand-ins become this cluster's of the same names. A real store keeps its address."""
+    held, urls = await stores.hold(tx), await stores.stand_in_urls(tx)
+    known = [name for name, one in plan.standins.items() if name in held and one.may_be(held[name], urls)]
+    await stores.save(tx, {name: {"url": plan.standins[name].url(plan.host)} for name in known})
+    await stores.note_stand_ins(tx, plan.standin_kinds())
 
 
 async def _root_password(old: Replaced | None, plan: Plan, directory: Directory) -> str | None:

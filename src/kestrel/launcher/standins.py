@@ -1,6 +1,6 @@
 """Stand-in stores: from their `standin` tables in a grid file to the processes that serve them."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -56,9 +56,9 @@ class Standin(msgspec.Struct, frozen=True):
         system = self.table.dialect.partition("-")[0]
         return StoreKind.STANDIN if system == "plain" else StoreKind(system)
 
-    def may_be(self, store: Store) -> bool:
+    def may_be(self, store: Store, stand_in_urls: Container[str]) -> bool:
         """Whether that can be this one as another cluster ran it, and not a real store of the same name."""
-        return store.url.endswith(PREFIX) and store.kind in (None, StoreKind.STANDIN, self.kind)
+        return store.url in stand_in_urls and store.kind in (None, StoreKind.STANDIN, self.kind)
 
     def url(self, host: str) -> str:
         return f"https://{host}:{self.port}{PREFIX}"

@@ -57,8 +57,8 @@ async def horizon(tx: Tx) -> datetime:
 async def begin(tx: Tx, replaced: str, earlier: Iterable[Earlier], *, trusted: bool = False) -> None:
     """In the backup that has just been loaded, which is to be compared with each of these that it has not been yet."""
     since, earlier = await horizon(tx), list(earlier)
-    # This one comes last, whatever another cluster's clock said.
-    moments = [one.at + timedelta(microseconds=1) for one in (*earlier, *await handed_on(tx))]
+    # This one comes last, whatever another cluster's clock said. Reports and datasets are named by its second.
+    moments = [one.at + timedelta(seconds=1) for one in (*earlier, *await handed_on(tx))]
     every = [*earlier, Earlier(replaced, max([await tx.wall(), *moments]), False)]
     await tx.for_all(ADD, [Restore(name, at, since, False, covered, trusted) for name, at, covered in every])
 

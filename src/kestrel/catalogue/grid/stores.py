@@ -30,7 +30,7 @@ _REPORT_URL = re.compile(r"https://[A-Za-z0-9.:\[\]-]+/[!-~]{1,1000}")
 async def hold(tx: Tx) -> dict[str, Store]:
     """The stores by name, as they are now. Nobody else changes the grid until this transaction ends."""
     await tx.execute(SQL.hold)
-    return {row["name"]: Store(**dict(row.items())) for row in await tx.rows(SQL.all)}
+    return {row["name"]: Store(**dict(row.items()), timeline=tx.grid.timeline) for row in await tx.rows(SQL.all)}
 
 
 async def keep(tx: Tx, store: Store) -> None:
@@ -75,8 +75,13 @@ async def set_downtimes(tx: Tx, store: Store, planned: tuple[Downtime, ...]) -> 
     await tx.execute(SQL.note_reopening, store.id, store.last_reopened(clock.now()))
 
 
-async def state_kinds(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
-    """For the stores at these URLs whose kind was never stated."""
+async def stand_in_urls(tx: Tx) -> set[str]:
+    return set(await tx.column(SQL.stand_in_urls))
+
+
+async def note_stand_ins(tx: Tx, by_url: Mapping[str, StoreKind]) -> None:
+    """The launcher runs stand-ins at these URLs. A store there whose kind was never stated gets theirs."""
+    await tx.execute(SQL.note_stand_ins, list(by_url))
     unstated = [store for store in (await hold(tx)).values() if store.kind is None and store.url in by_url]
     await save(tx, {store.name: {"kind": by_url[store.url]} for store in unstated})
 

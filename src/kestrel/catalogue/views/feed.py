@@ -83,8 +83,21 @@ async def trim(tx: Tx, age: timedelta) -> bool:
     return last is not None and await tx.value(SQL.trim, *trimmed, *last) == TRIMMED_AT_ONCE
 
 
-async def restart(tx: Tx) -> None:
-    """After a restore. Readers may have acted on events that it has undone, so every cursor is refused from now on."""
+async def renumber(tx: Tx) -> None:
+    """In a backup that has just been loaded. It may take hours."""
     await tx.execute(SQL.renumber)
-    await tx.execute(SQL.new_epoch)
+
+
+async def last_id(tx: Tx) -> int | None:
+    """No event has had a higher one."""
+    found: int | None = await tx.value(SQL.last_id)
+    return found
+
+
+async def restart(tx: Tx, after: int | None = None) -> None:
+    """After a restore. Readers may have acted on events that it has undone, so every cursor is refused from now on.
+
+    Event ids go on `after` the replaced catalogue's.
+    """
+    await tx.execute(SQL.new_epoch, after)
     tx.events.append(Event("catalogue.restored"))

@@ -45,7 +45,11 @@ SELECT count(*) FROM gone;
 -- Another server's transaction ids may lie in this one's future.
 UPDATE event_batches SET tx = '1' WHERE (SELECT max(tx) FROM event_batches) >= pg_current_xact_id();
 
+-- name: last_id
+SELECT pg_sequence_last_value('event_batches_last_id_seq');
+
 -- name: new_epoch
--- Event ids go on from the clock, so that none which was given out after the backup is given out again.
+-- No id that was given out after the backup is given out again. The clock allows for a catalogue that cannot say.
 UPDATE feed SET epoch = DEFAULT, trimmed_tx = DEFAULT, trimmed_id = DEFAULT
-RETURNING setval(pg_get_serial_sequence('event_batches', 'last_id'), (extract(epoch FROM wall_clock()) * 1e6)::bigint);
+RETURNING setval('event_batches_last_id_seq', greatest(
+    $1::bigint, pg_sequence_last_value('event_batches_last_id_seq'), (extract(epoch FROM wall_clock()) * 1e6)::bigint));
