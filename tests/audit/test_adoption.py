@@ -1,5 +1,6 @@
 """Files that already lie at a store are registered only once they are checked, and are never harmed."""
 
+import hashlib
 import json
 import zlib
 from datetime import UTC, datetime
@@ -169,3 +170,18 @@ def test_a_refusal_that_comes_before_the_check_keeps_dark_files_too(cluster, tmp
         dataset = "demo:arrived" if way == "line" else "nowhere:arrived"
         assert cluster.cli("register", manifest, "--at", "TOKYO_DISK", "--dataset", dataset, check=False).returncode
     assert len(cluster.sql("SELECT FROM refused_registrations")) == 1
+
+
+def test_a_wrong_md5_is_refused_where_it_can_be_checked_and_else_spoils_no_download(cluster, tmp_path):
+    contents = {"right": b"small", "wrong": b"small too", "large": bytes(2 << 20)}
+    rows = [
+        f"demo:md5-{name},{plant(cluster, 'TOKYO_DISK', f'md5/{name}', data)},{hashlib.md5(b'small').hexdigest()}"
+        for name, data in contents.items()
+    ]
+    (tmp_path / "manifest.csv").write_text("\n".join(["name,path,bytes,adler32,md5", *rows]))
+    done = cluster.cli("register", tmp_path / "manifest.csv", "--at", "TOKYO_DISK", "--json", check=False)
+    [(refused, why)] = json.loads(done.stdout)["failed"].items()
+    assert refused.startswith("demo:md5-wrong") and "another MD5" in why
+    for _ in range(2):
+        cluster.cli("download", "demo:md5-right", "demo:md5-large", "--to", tmp_path / "out")
+    assert sorted(path.read_bytes() for path in (tmp_path / "out").rglob("md5-*")) == [bytes(2 << 20), b"small"]

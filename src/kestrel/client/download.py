@@ -17,7 +17,7 @@ from kestrel.client.naming import local_paths
 from kestrel.client.private_files import sync
 from kestrel.client.records import Downloaded, File
 from kestrel.client.stores import HASTY, PATIENT, SILENCES, Facts, StoreFailure, Stores, sum_up
-from kestrel.client.transport import Transport
+from kestrel.client.transport import Transport, route
 from kestrel.model.errors import DataIdentifierNotFound, KestrelError
 from kestrel.model.names import Did
 
@@ -118,7 +118,9 @@ class Download:
 
     def _is_there(self, did: Did, path: Path) -> bool:
         facts, md5, _ = sum_up(path, lambda _: self._crew.advance())
-        return facts == self._files[did] and self._md5s[did] in (None, md5)
+        if facts != self._files[did]:
+            return False
+        return self._md5s[did] in (None, md5) or bool(self._api.get(route("v1", "md5", *did))["unchecked"])
 
     def _try(self, wanted: list[Did]) -> list[Did]:
         """Looks the files up afresh, since URLs expire and replicas move. Returns those worth another try."""

@@ -100,6 +100,10 @@ async def _fault_of(context: Context, store: Store, one: Existing, others: list[
             facts = await ask(store, path, upload.bytes)
         if facts:
             await context.driver.require_own_mount(store, path)
+        if facts == (upload.bytes, upload.adler32) and one.checks_md5(store, context.db.grid):
+            read = await context.driver.check(store, path, upload.bytes, md5=True)
+            if not read or read.md5 != upload.md5:
+                return FileConsistencyMismatch(f"{upload.did} is not at {store.url}{path}: that has another MD5.")
     except StorageError as error:
         return _unchecked(upload.did, error)
     fault = difference(Facts(upload.bytes, upload.adler32), facts)

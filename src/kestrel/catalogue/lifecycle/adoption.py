@@ -16,7 +16,7 @@ from kestrel.catalogue.db.transaction import Retry, Tx
 from kestrel.catalogue.grid import settings
 from kestrel.catalogue.lifecycle import collections, uploads
 from kestrel.catalogue.lifecycle.uploads import Upload
-from kestrel.catalogue.names import dids
+from kestrel.catalogue.names import dids, md5s
 from kestrel.catalogue.names.dids import Entries
 from kestrel.catalogue.policy import pending, quotas, rules, windows
 from kestrel.decisions import ending, transitions
@@ -24,14 +24,20 @@ from kestrel.decisions.payers import Room, unlocked
 from kestrel.model.errors import Duplicate, KestrelError, ServiceUnavailable, UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import File, Lock, Replica, ReplicaState
+from kestrel.model.grid import Grid
 from kestrel.model.names import Did
-from kestrel.model.settings import UPLOAD_KEEP
+from kestrel.model.settings import READ_DIRECTLY, UPLOAD_KEEP
 from kestrel.model.stores import Store
 
 
 class Existing(NamedTuple):
     upload: Upload
     path: str
+
+    def checks_md5(self, store: Store, grid: Grid) -> bool:
+        """That takes reading all its bytes. An import must arrive as it is."""
+        upload = self.upload
+        return bool(upload.md5) and upload.afresh and not store.tape and upload.bytes <= grid[READ_DIRECTLY]
 
 
 async def foresee(tx: Tx, store: Store, wanted: list[Existing]) -> list[bool | KestrelError]:
@@ -66,6 +72,8 @@ async def register(
     owners = await dids.scope_owners(tx, (one.upload.did.scope for one in checked))
     known = await uploads.known_names(tx, (one.upload.did for one in checked))
     created = await uploads.register(tx, {one.upload.did: one.upload for one in checked if one.upload.did not in known})
+    stated = (one.upload.did for one in checked if one.upload.md5 and not one.checks_md5(store, tx.grid))
+    md5s.note_unchecked(tx, {created[did].id for did in stated if did in created})
     writers = await paths.writers(tx, (one.path for one in checked))
     payers = {one.upload.author.account for one in checked if one.upload.afresh}
     payers |= {one.owner for one in known.values() if payers}

@@ -15,13 +15,15 @@ from kestrel.api.routes.copies.uploads import Md5, Size
 from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.copies.files import MOST_HELD
+from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.lifecycle.adoption import Existing
 from kestrel.catalogue.lifecycle.uploads import Upload
+from kestrel.catalogue.names import dids, md5s
 from kestrel.catalogue.people import accounts
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.audit import DarkState, did_in_path
 from kestrel.model.errors import AccountNotFound, KestrelError, ServiceUnavailable
-from kestrel.model.names import parse_adler32, parse_did
+from kestrel.model.names import Did, parse_adler32, parse_did
 from kestrel.model.stores import Store
 from kestrel.storage.errors import StorageError
 from kestrel.verification.adoption import adopt, note_refusal
@@ -84,6 +86,21 @@ async def register_existing(call: Call, body: Adoption) -> list[Adopted]:
         Adopted(file.did, outcome is True, Failure.of(outcome) if isinstance(outcome, KestrelError) else None)
         for file, outcome in zip(body.files, outcomes, strict=True)
     ]
+
+
+class Md5Standing(msgspec.Struct):
+    unchecked: bool
+
+
+@route("GET", "/v1/md5/{scope}/{name}", Who.USER)
+async def md5_standing(call: Call, scope: str, name: str) -> Md5Standing:
+    """Whether the file's MD5 was only stated at its registration. Bytes that differ from it may then be right."""
+
+    async def work(tx: Tx) -> Md5Standing:
+        entry = (await dids.find(tx, [did := Did(scope, name)])).get(did)
+        return Md5Standing(entry is not None and await md5s.is_unchecked(tx, entry.id))
+
+    return await call.read(work)
 
 
 @route("GET", "/v1/audit/{store}/manifest", Who.ADMIN)
