@@ -1,11 +1,14 @@
 """The catalogue's own clock, which leaves out outages and jumps of the time of day."""
 
+import asyncio
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from kestrel.catalogue.db.transaction import Tx
-from kestrel.catalogue.policy import rules
+from kestrel.catalogue.policy import revision, rules
+from kestrel.model.subscriptions import Template
+from tests.catalogue.test_subscriptions import ruled, subscribe
 from tests.support.orders import give_lifetime
 from tests.support.rig import only
 from tests.support.rule_steps import add_as, expire, sql
@@ -106,3 +109,17 @@ async def test_an_outage_moves_the_dates_to_come_and_not_those_that_are_past(rig
     assert abs(timeline.to_wall(made) - (now - timedelta(days=3))) < NEARLY
     assert abs(timeline.to_wall(made + HOUR) - (now + HOUR)) < NEARLY
     assert timeline.age(made, await rig.db.read(Tx.now)) > timedelta(days=3) - NEARLY
+
+
+@pytest.mark.parametrize("words", ["one copy at B until {}", "one copy at B until {}, one at C forever"])
+@pytest.mark.parametrize("fast", [True, False])
+async def test_a_date_that_was_typed_needs_both_clocks(rig, words, fast):
+    date = datetime.now(UTC) + (HOUR if fast else timedelta(seconds=4))
+    await subscribe(rig, rules=[Template(words.format(f"{date:%FT%TZ}"))])
+    await rig.create("raw1")
+    await ruled(rig)
+    await rig.advance(2 * HOUR)  # Had the clock been fast when the date was read, its time would be over so early.
+    await asyncio.sleep(0 if fast else 4)
+    await expire(rig)
+    await rig.db.run(revision.end_clauses)
+    assert bool(await sql(rig, "SELECT FROM rules WHERE NOT ended AND clauses::text LIKE '%B%'")) == fast

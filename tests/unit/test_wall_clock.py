@@ -13,6 +13,8 @@ MAY_READ_IT = {
     "grid/signing_keys.py": "stores judge tokens by it",
     "people/access.sql": "tokens expire, and issuers date theirs, by it",
     "policy/counting.sql": "how long this transaction has run",
+    "policy/revision.sql": "a date that was typed needs both clocks",
+    "policy/rules.sql": "likewise",
     "queues/workers.sql": "the machines vote on it",
     "views/feed.sql": "event ids are drawn from it after a restore",
     "views/measures.sql": "PostgreSQL's own statistics are by it",

@@ -132,6 +132,8 @@ class RuleRequest:
     stores: tuple[int, ...] | None = None
     placements: Mapping[int, tuple[int, ...]] | None = None
     giver: int | None = None  # The account that asks, which may be an administrator's. By default the rule's own.
+    # If an end was given as a date: the time of day less the catalogue's, when it was read. Both must reach that end.
+    wall_ahead: timedelta | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -23,6 +23,7 @@ class Reading(msgspec.Struct, frozen=True):
     digest: int  # By which the subscription's matches know the rule.
     clauses: tuple[Clause, ...]  # There are none if the upgrade could not read an old sentence.
     ends: tuple[float | datetime | None, ...]  # Of each clause: seconds from the making of a rule, a moment, or never.
+    wall_ahead: timedelta | None = None  # As in `RuleRequest`.
 
 
 class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -49,12 +50,12 @@ class Template(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
             for reading in (reading for template, reading in earlier if template.sentence == self.sentence):
                 with suppress(KestrelError):
                     self.meaning(reading, grid, now)
-                    return Reading(digest, reading.clauses, reading.ends)
+                    return Reading(digest, reading.clauses, reading.ends, reading.wall_ahead)
             wall = grid.timeline.to_wall(now)
             if (sentence := parse_sentence(self.sentence, grid.index, wall)).erases:
                 raise InvalidObject('A subscription never erases. Say "for 180 days" in place of "delete after".')
             ends = (now + (end - wall) if isinstance(end, datetime) else end for end in sentence.ends)
-            return Reading(digest, sentence.clauses, tuple(map(_stored, ends)))
+            return Reading(digest, sentence.clauses, tuple(map(_stored, ends)), wall - now if sentence.dated else None)
         if self.sentence is not None or self.copies is None or self.rse_expression is None:
             raise InvalidObject("A subscription's rule has a sentence, or else copies and an rse_expression.")
         lifetime_of(self.lifetime)

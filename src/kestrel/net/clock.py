@@ -6,7 +6,7 @@ day, for tokens and downtimes: the median of the clocks of the catalogue's machi
 
 import time
 from collections.abc import Iterable
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from kestrel.model.timeline import LEVEL, WallTime
 
@@ -46,6 +46,9 @@ class Clock:
 
     def wall(self) -> WallTime:
         return datetime.fromtimestamp(self.seconds(), UTC)
+
+    def wall_ahead(self) -> timedelta:
+        return self.wall() - self.now()
 
     def error(self) -> float:
         """Seconds by which this machine's own clock is wrong."""

@@ -203,6 +203,7 @@ async def make_rules(tx: Tx, share: Share = WHOLE) -> bool:
                 subscription=id_,
                 actor=f"subscription {live[id_].name}",
                 clause_lifetimes=wish.clause_lifetimes,
+                wall_ahead=reading.wall_ahead,
             )
             requests.append(((id_, did), digest, request))
     lengthy = set()

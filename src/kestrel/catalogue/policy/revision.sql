@@ -15,8 +15,9 @@ UPDATE rules SET account = $2, clauses = $3::text::jsonb, grouping = $4, weight 
 WHERE id = $1;
 
 -- name: take_with_clause_due
-SELECT *, catalogue_now() AS now FROM rules
-WHERE earliest(clause_ends) <= catalogue_now() AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
+SELECT *, least(catalogue_now(), wall_now() - wall_ahead) AS now FROM rules
+WHERE earliest(clause_ends) <= catalogue_now() AND coalesce(earliest(clause_ends) + wall_ahead <= wall_now(), true)
+    AND clause_ends IS NOT NULL AND NOT locked AND NOT ended
     AND in_share(ARRAY[id], $1, $2)
 ORDER BY earliest(clause_ends) LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED;
 

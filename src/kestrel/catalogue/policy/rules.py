@@ -252,6 +252,7 @@ async def _store(tx: Tx, accepted: Sequence[tuple[RuleRequest, Entry, Plan]]) ->
     for request, _, _ in accepted:
         if request.clause_lifetimes:
             await set_clause_lifetimes(tx, ids[request.uuid], request.clause_lifetimes)
+    await note_dates(tx, {ids[one.uuid]: one.wall_ahead for one, _, _ in accepted if one.wall_ahead is not None})
     back = ((ids[one.uuid], msgspec.json.encode(one.came_back).decode()) for one, _, _ in accepted if one.came_back)
     await tx.for_all(SQL.note_return, back)
     await tx.for_all(
@@ -325,6 +326,11 @@ async def set_lifetime(
     expires_at = await tx.value(SQL.set_lifetime, rule.id, lifetime, erases, author.account, author.person)
     detail = f"expires {tx.grid.timeline.to_wall(expires_at):%F %T} UTC" if expires_at else "never expires"
     tx.events.append(Event("rule.changed", rule.did, uuid, detail=detail, actor=author.person))
+
+
+async def note_dates(tx: Tx, wall_ahead: Mapping[int, timedelta | None]) -> None:
+    """For taken rules. See `RuleRequest.wall_ahead`."""
+    await tx.for_all(SQL.note_dates, wall_ahead.items())
 
 
 async def set_clause_lifetimes(tx: Tx, id_: int, lifetimes: ClauseLifetimes) -> None:

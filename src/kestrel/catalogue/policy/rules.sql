@@ -61,6 +61,7 @@ UPDATE rules SET purge = $2 WHERE id = $1;
 -- name: set_lifetime
 -- Only saying "delete after" gives an order. Moving the date does not renew it.
 UPDATE rules SET expires_at = catalogue_now() + $2::interval, updated_at = catalogue_now(),
+    wall_ahead = CASE WHEN clause_ends IS NOT NULL THEN wall_ahead END,
     erases = $2 IS NOT NULL AND coalesce($3 AND account IN (SELECT owners(did)), erases),
     order_giver = CASE WHEN $3 THEN $4 ELSE order_giver END, order_person = CASE WHEN $3 THEN $5 ELSE order_person END,
     order_serial = CASE WHEN $3 THEN nextval('orders_and_rights') ELSE order_serial END
@@ -71,8 +72,12 @@ UPDATE rules SET clause_ends = (
     SELECT array_agg(catalogue_now() + lifetime ORDER BY n) FROM unnest($2::interval[]) WITH ORDINALITY given (lifetime, n))
 WHERE id = $1;
 
+-- name: note_dates
+UPDATE rules r SET wall_ahead = new.ahead FROM unnest($1::bigint[], $2::interval[]) new (id, ahead) WHERE r.id = new.id;
+
 -- name: due
-SELECT id FROM rules WHERE expires_at <= catalogue_now() AND NOT locked AND NOT ended AND in_share(ARRAY[id], $2, $3)
+SELECT id FROM rules WHERE expires_at <= catalogue_now() AND coalesce(expires_at + wall_ahead <= wall_now(), true)
+    AND NOT locked AND NOT ended AND in_share(ARRAY[id], $2, $3)
 ORDER BY expires_at LIMIT $1 FOR NO KEY UPDATE SKIP LOCKED;
 
 -- name: on_dids

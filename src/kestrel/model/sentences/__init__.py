@@ -31,6 +31,10 @@ class Sentence(NamedTuple):
     clause_lifetimes: ClauseLifetimes = None
     ends: tuple[timedelta | datetime | None, ...] = ()  # Of each clause, as it was said.
 
+    @property
+    def dated(self) -> bool:
+        return any(isinstance(end, datetime) for end in self.ends)
+
     @classmethod
     def lasting(cls, clauses: tuple[Clause, ...], lengths: list[timedelta]) -> "Sentence":
         """The rule lasts as long as its longest clause."""
