@@ -17,6 +17,7 @@ import pytest
 from benchmarks import background
 from benchmarks.heavy_calls import BIG, GRID, Caller, Heavy, names, past_the_limits, within_the_limits
 from kestrel.api import table
+from kestrel.api.admission import MANY_VALUES
 from kestrel.api.crowds import CROWD
 from kestrel.api.loans import CONNECTIONS, SLOW_CONNECTIONS
 from kestrel.api.merging import MOST_MERGED, SHARED_FOR
@@ -184,11 +185,16 @@ def test_listings_are_whole_on_both_sides_of_the_size_that_shares_a_read(root):
 def test_work_that_runs_out_of_time_is_not_repeated_or_called_an_outage(postgres_server, tmp_path):
     prelude = (
         "from kestrel.catalogue.db import connections, database\n"
-        "connections.SESSION['transaction_timeout'], database.DEADLINE = '2s', 2.5"
+        "connections.SESSION['transaction_timeout'], database.DEADLINE, database.PATIENCE = '2s', 2.5, 3"
     )
-    with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root, locked(url, "scopes"):
-        for reply in (root("GET", "/scopes"), root("POST", "/accounts/root/scopes/new")):
-            assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
+    with fresh_database(postgres_server) as url, running_api(url, tmp_path, prelude) as root:
+        root.ok("POST", "/accounts/root/scopes/s")
+        with locked(url, "scopes"), locked(url, "dids"), locked(url, "rules"):
+            many = {"dids": [{"scope": "s", "name": f"f{number}"} for number in range(MANY_VALUES)]}
+            for reply in (root("GET", "/rules"), root("POST", "/dids/bulkmeta", many)):
+                assert (reply.status_code, reply.headers["ExceptionClass"]) == (422, "TookTooLong")
+            for reply in (root("GET", "/scopes"), root("POST", "/accounts/root/scopes/new")):
+                assert reply.status_code == 503, "a call that cannot ask for less was told to"
 
 
 def test_an_account_keeps_only_so_many_listings_open_and_its_next_waits_for_one_to_end(catalogue_url, tmp_path):

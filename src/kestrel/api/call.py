@@ -45,7 +45,7 @@ class Call:
     room = unread = 0
     turn: tuple[Turns, Turn] | None = None
     crowded = False  # It came behind many of its kind, and has had no connection yet.
-    overran = stalled = False
+    overran = False
     tried_to_write = committed = False
     slow = False  # It has had to give up a connection for others.
 
@@ -53,6 +53,7 @@ class Call:
         self.context, self.request, self.route = context, request, route
         self.read_at = self._confirmed_at = time.monotonic()
         self._shared = shared
+        self.unbounded = route.unbounded  # Or it names very much, or its work has turned out lengthy.
 
     def act_as(self, sign_in: SignIn) -> None:
         self.signed_in, self.caller, self.party = sign_in, sign_in.caller, sign_in.caller.id

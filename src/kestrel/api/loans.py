@@ -23,7 +23,6 @@ from kestrel.model.errors import TookTooLong
 CONNECTIONS = 7  # Of the pool's ten.
 SLOW_CONNECTIONS = 5  # Of those, for work that has run for over a beat.
 _NEARLY = 0.75  # Of a loan's deadline. The catalogue's own limit comes a little before ours.
-_ALL = 0.95  # By then the catalogue has ended a transaction, unless its session is stalled.
 _TOO_LONG = (
     "This call needed more time in the catalogue than one may have, so it was stopped. "
     "Ask for less at a time, or narrow it."
@@ -49,7 +48,7 @@ class Loans:
     async def lend(self, call: Call, deadline: float) -> AsyncIterator[Loan]:
         """Work that ran out of time would only do so again, so the next try is refused rather than made.
 
-        If it took our own deadline to stop it, its session may have been paused. It then has one more try.
+        Only a call that can ask for too much is. Another's session was paused or kept waiting, so it is tried again.
         """
         if call.overran:
             raise TookTooLong(_TOO_LONG)
@@ -64,13 +63,9 @@ class Loans:
             self._running[loan] = terms
             try:
                 yield loan
-            except ConnectionError as error:
-                took = time.monotonic() - loan.since
-                call.overran = took >= _NEARLY * deadline and self._outages.steady_since(loan.since)
-                if call.overran and not call.stalled and took >= _ALL * deadline:
-                    call.overran, call.stalled = False, True
-                elif call.overran and call.stalled and loan.repeatable():  # Too late for a next try to be refused.
-                    raise TookTooLong(_TOO_LONG) from error
+            except ConnectionError:
+                ran_out = time.monotonic() - loan.since >= _NEARLY * deadline
+                call.overran = call.unbounded and ran_out and self._outages.steady_since(loan.since)
                 raise
             finally:
                 del self._running[loan]

@@ -49,6 +49,7 @@ class Route:
     decoder: msgspec.json.Decoder[Any] | None  # Of the body.
     adds: Adds | None
     hashes: bool
+    unbounded: bool
     whole: bool  # One transaction does it and it answers with no body, so a repeat need not do it again.
 
     @property
@@ -73,6 +74,7 @@ def route(
     reply: Any = None,
     adds: Adds | None = None,
     hashes: bool = False,
+    unbounded: bool = False,
     in_steps: bool = False,
     raw: bool = False,
 ) -> Callable[[Handler], Handler]:
@@ -84,6 +86,9 @@ def route(
     Two costs cannot be seen from outside, so they are declared for `admission`: the work that a call `adds`, and
     whether it `hashes` a password. A handler that returns None must write only once, and as its last step, unless it
     is declared to work `in_steps`. One with no `body` is sent none, unless it reads the `raw` bytes itself.
+
+    A route is `unbounded` if a small call can ask for more than the catalogue can do in time. Only those, and calls
+    with large bodies, are ever told to ask for less.
     """
     if method == "POST" and who is Who.OWNER and not adds:
         raise ValueError(f"POST {path} must say what work it adds, even if that is `nothing`.")
@@ -109,6 +114,7 @@ def route(
             else None,
             None if adds is nothing else adds,
             hashes,
+            unbounded,
             method != "GET" and hints["return"] is type(None) and not in_steps,
         )
         return handler

@@ -138,7 +138,7 @@ async def report_suspect_urls(call: Call, body: Pfns) -> Refused:
     return _refused(body.pfns, await _SUSPECTS.each(call, await _reports(call, body.pfns, body.reason)))
 
 
-@route("GET", "/replicas/suspicious", Who.USER)
+@route("GET", "/replicas/suspicious", Who.USER, unbounded=True)
 async def list_suspicions(call: Call, query: SuspicionFilter) -> list[Suspicion]:
     """What readers have reported, whatever the probe then found."""
     grid = await call.current_grid()

@@ -34,7 +34,7 @@ class SettingInfo(msgspec.Struct):
     meaning: str
 
 
-@route("POST", "/v1/apply", Who.ADMIN)
+@route("POST", "/v1/apply", Who.ADMIN, unbounded=True)
 async def apply_grid_file(call: Call, body: Applying) -> list[Difference]:
     grid = await asyncio.to_thread(parse_grid_file, body.grid.encode())
     agreed = {(one.kind, one.detail) for one in body.agreed or ()}
@@ -74,7 +74,7 @@ def _one_check_at_a_time(context: Context) -> asyncio.Lock:
     return asyncio.Lock()
 
 
-@route("POST", "/v1/check", Who.ADMIN)
+@route("POST", "/v1/check", Who.ADMIN, unbounded=True)
 async def check_catalogue(call: Call) -> Checked:
     """Recounts the catalogue and tests every invariant. It reads whole tables, for as long as its caller waits."""
     async with call.shared(_one_check_at_a_time):

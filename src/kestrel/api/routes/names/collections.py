@@ -24,14 +24,21 @@ class Sample(Input):
         return parse_positive(str(self.nbfiles))
 
 
-@route("POST", "/dids/sample", Who.OWNER, status=201, adds=lambda body: min(body.count, collections.MOST_CHILDREN))
+@route(
+    "POST",
+    "/dids/sample",
+    Who.OWNER,
+    status=201,
+    adds=lambda body: min(body.count, collections.MOST_CHILDREN),
+    unbounded=True,
+)
 async def make_sample(call: Call, body: Sample) -> None:
     """A new dataset of that many random files, or of all if there are fewer."""
     source, target = Did(body.input_scope, body.input_name), checked_did(body.output_scope, body.output_name)
     await call.write(lambda tx: collections.sample(tx, source, target, body.count, call.author))
 
 
-@route("GET", "/v1/collections/{scope}/{name}/stores", Who.USER)
+@route("GET", "/v1/collections/{scope}/{name}/stores", Who.USER, unbounded=True)
 async def list_holdings(call: Call, scope: str, name: str) -> list[Holding]:
     """The stores that have some of a dataset or container, those that have all of it first."""
     entry = await ENTRIES.one(call, Did(scope, name))

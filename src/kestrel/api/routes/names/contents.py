@@ -214,13 +214,13 @@ async def list_files_of_many(call: Call, body: Names) -> AsyncIterator[list[File
         ]
 
 
-@route("GET", "/replicas/{scope}/{name}/datasets", Who.USER)
+@route("GET", "/replicas/{scope}/{name}/datasets", Who.USER, unbounded=True)
 async def list_dataset_replicas(call: Call, scope: str, name: str, query: Deep) -> AsyncIterator[list[DatasetReplica]]:
     """How much of the dataset each store has. For a container: of each of its datasets."""
     yield await _presence(call, [Did(scope, name)])
 
 
-@route("POST", "/replicas/datasets_bulk", Who.USER)
+@route("POST", "/replicas/datasets_bulk", Who.USER, unbounded=True)
 async def list_replicas_of_datasets(call: Call, body: Names) -> AsyncIterator[list[DatasetReplica]]:
     yield await _presence(call, [one.did for one in body.dids])
 

@@ -19,7 +19,7 @@ class SearchQuery(Input):
     recursive: bool = False
 
 
-@route("GET", "/dids/{scope}/dids/search", Who.USER)
+@route("GET", "/dids/{scope}/dids/search", Who.USER, unbounded=True)
 async def search_dids(call: Call, scope: str, query: SearchQuery) -> AsyncIterator[list[search.Hit] | list[str]]:
     """The items of `filters` are alternatives. Without `long`, only names are sent.
 

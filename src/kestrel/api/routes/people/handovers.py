@@ -16,7 +16,7 @@ class Retiring(Input):
     dry_run: bool = False
 
 
-@route("POST", "/v1/accounts/{account}/retire", Who.ADMIN)
+@route("POST", "/v1/accounts/{account}/retire", Who.ADMIN, unbounded=True)
 async def retire_account(call: Call, account: str, body: Retiring) -> AsyncIterator[list[handover.Item]]:
     """Each item of the answer has been committed. Repeat the call to finish one that was cut short."""
     who = await call.read(lambda tx: handover.parties(tx, account, body.heir))

@@ -43,14 +43,14 @@ class HeldFilter(Input):
     pattern: Annotated[str, Meta(max_length=500)] = "*"  # Compiling it takes the square of its length.
 
 
-@route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER, adds=nothing)
+@route("POST", "/v1/erasures/{scope}/{name}", Who.OWNER, adds=nothing, unbounded=True)
 async def erase(call: Call, scope: str, name: str, query: Erasing) -> Erasure:
     """Ends the owner's rules on it. It is erased once no other rule covers it and the undo window has passed."""
     work = partial(erasures.erase, did=Did(scope, name), author=call.author, request=query.id)
     return await write_or_try(call, work, dry_run=query.dry_run)
 
 
-@route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER)
+@route("DELETE", "/v1/erasures/{scope}/{name}", Who.OWNER, unbounded=True)
 async def undo_erasure(call: Call, scope: str, name: str) -> Undone:
     """The rules that the erasure ended are stated again, under their old ids."""
     work = partial(erasures.undo, did=Did(scope, name), author=call.author)
@@ -102,14 +102,14 @@ async def list_held_copies(call: Call, query: HeldFilter) -> AsyncIterator[list[
         yield found
 
 
-@route("POST", "/v1/held/erase", Who.OWNER, adds=nothing)
+@route("POST", "/v1/held/erase", Who.OWNER, adds=nothing, unbounded=True)
 async def erase_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     """Each page of the answer has been committed. Repeat the call to finish one that was cut short."""
     async for found in _changed(call, body, held.erase):
         yield found
 
 
-@route("POST", "/v1/held/undo", Who.OWNER, adds=nothing)
+@route("POST", "/v1/held/undo", Who.OWNER, adds=nothing, unbounded=True)
 async def undo_erasure_of_held_copies(call: Call, body: HeldFilter) -> AsyncIterator[list[HeldFile]]:
     async for found in _changed(call, body, held.undo):
         yield found

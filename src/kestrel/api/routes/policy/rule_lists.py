@@ -98,7 +98,7 @@ async def show_rule(call: Call, rule_id: UUID) -> RuleInfo:
     return (await _SHOWN.one(call, rule_id))[1]
 
 
-@route("GET", "/rules", Who.USER)
+@route("GET", "/rules", Who.USER, unbounded=True)
 async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleInfo]]:
     state, account = (query.state or "").upper(), query.account
     if state and state not in _STATES:
@@ -119,7 +119,7 @@ async def list_rules(call: Call, query: RuleFilter) -> AsyncIterator[list[RuleIn
         yield query.sift(await _described(call, page))
 
 
-@route("GET", "/accounts/{account}/rules", Who.USER)
+@route("GET", "/accounts/{account}/rules", Who.USER, unbounded=True)
 async def list_rules_of_account(call: Call, account: str) -> AsyncIterator[list[RuleInfo]]:
     async for page in list_rules(call, RuleFilter(account=account)):
         yield page
@@ -131,7 +131,7 @@ async def list_rules_on_did(call: Call, scope: str, name: str) -> AsyncIterator[
         yield page
 
 
-@route("GET", "/dids/{scope}/{name}/associated_rules", Who.USER)
+@route("GET", "/dids/{scope}/{name}/associated_rules", Who.USER, unbounded=True)
 async def list_covering_rules(call: Call, scope: str, name: str) -> AsyncIterator[list[RuleInfo]]:
     """The rules on the DID and on every collection above it."""
     async for page in rule_listings.covering(call.context.db, (await ENTRIES.one(call, Did(scope, name))).id):

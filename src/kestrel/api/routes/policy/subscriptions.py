@@ -161,7 +161,7 @@ async def show_subscription(call: Call, account: str, name: str) -> AsyncIterato
     yield await _listed(call, account, name)
 
 
-@route("GET", "/subscriptions/{account}/{name}/rules", Who.USER)
+@route("GET", "/subscriptions/{account}/{name}/rules", Who.USER, unbounded=True)
 async def list_rules_of_subscription(call: Call, account: str, name: str) -> AsyncIterator[list[RuleInfo]]:
     [(subscription, *_)] = await _find(call, account, name)
     async for page in rule_listings.matching(call.context.db, account=subscription.account):

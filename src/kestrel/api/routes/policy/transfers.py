@@ -75,7 +75,7 @@ async def _rule(tx: Tx, id_: UUID) -> Rule:
     raise RuleNotFound(f"There is no rule {id_.hex}.")
 
 
-@route("GET", "/v1/rules/{rule_id}/explanation", Who.USER)
+@route("GET", "/v1/rules/{rule_id}/explanation", Who.USER, unbounded=True)
 async def explain_rule(call: Call, rule_id: UUID) -> Explanation:
     """The rule's unfinished copies by cause and store. The counts go by whole tasks, so they may be a little high."""
 
@@ -85,7 +85,7 @@ async def explain_rule(call: Call, rule_id: UUID) -> Explanation:
     return await call.read(work)
 
 
-@route("GET", "/rules/{rule_id}/analysis", Who.USER)
+@route("GET", "/rules/{rule_id}/analysis", Who.USER, unbounded=True)
 async def examine_rule(call: Call, rule_id: UUID) -> Analysis:
     """Lists up to 100 of the files that are failing or waiting for a store."""
 
@@ -137,7 +137,7 @@ def _info(grid: Grid, request: Request) -> RequestInfo:
     )
 
 
-@route("GET", "/requests/list", Who.USER)
+@route("GET", "/requests/list", Who.USER, unbounded=True)
 async def list_requests(call: Call, query: Link) -> AsyncIterator[list[RequestInfo]]:
     """The copies to `dst_rse` that may come from `src_rse`. The states are Q, S (running) and W (waiting)."""
     codes = set(re.findall(r"\w+", query.request_states))

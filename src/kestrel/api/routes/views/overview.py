@@ -73,7 +73,7 @@ async def list_problems(call: Call) -> Problems:
     return await call.read(work)
 
 
-@route("GET", "/v1/overview/rules", Who.USER)
+@route("GET", "/v1/overview/rules", Who.USER, unbounded=True)
 async def summarise_rules(call: Call, query: RuleChoice) -> RulePage:
     """A page of rules with their progress: the busiest if `state` is active, and otherwise the newest."""
 
@@ -99,7 +99,7 @@ async def _chosen(tx: Tx, query: RuleChoice) -> list[int]:
     return await overview.newest_rules(tx, account, did_id, query.before, query.limit)
 
 
-@route("GET", "/v1/overview/datasets", Who.USER)
+@route("GET", "/v1/overview/datasets", Who.USER, unbounded=True)
 async def find_collections(call: Call, query: NameSearch) -> list[overview.Collection]:
     """The newest datasets and containers whose names match, in any scope or in one."""
     return await call.read(lambda tx: overview.newest_collections(tx, query.scope, query.pattern, query.limit))
@@ -113,7 +113,7 @@ async def count_lost_files(call: Call, query: OneCollection) -> LostFiles:
     return LostFiles(min(files, MOST_COUNTED), files > MOST_COUNTED)
 
 
-@route("GET", "/v1/overview/traffic", Who.USER)
+@route("GET", "/v1/overview/traffic", Who.USER, unbounded=True)
 async def summarise_traffic(call: Call, query: TrafficChoice) -> traffic_summary.Traffic:
     """Recent copies over time, and between groups of stores."""
     span = parse_duration(query.span)
