@@ -34,6 +34,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Who pays for each byte](payers.md)
 - [One decision before every end of a file](ending.md)
 - [A write-off destroys nothing](write-offs.md)
+- [No marker, no trust](markers.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
 - [The CPU of a deletion and of a call to a store](deleting.md)

@@ -1,4 +1,7 @@
-# A data server that had lost its mount took files, and got the marker (partly fixed)
+# A data server that had lost its mount took files, and got the marker
+
+**Status:** fixed by [no marker, no trust](../markers.md). Its test is
+`test_a_data_server_that_is_first_seen_without_its_mount_takes_no_files` in `tests/drivers/test_new_data_server.py`. The rest is as of before that.
 
 **Found by** the project's own list of known bugs, and shown on a real XRootD cluster by a model.
 

@@ -1,6 +1,7 @@
 # One storage under two names goes unseen if neither was ever writable
 
-**Open** for stores without markers, and partly fixed for nested ones.
+**Status:** fixed by [no marker, no trust](../markers.md). Its test is
+`test_one_copy_does_not_count_as_two_where_neither_name_has_a_marker` in `tests/audit/test_overlap.py`. The rest is as of before that.
 
 **Found by** the project's own list of known bugs, and shown in a test by a model.
 

@@ -1,6 +1,9 @@
 # A copy of a store's folder switched the original store off
 
-**Open.** No data is lost, an event says why, and removing the copied marker lets the store be switched on again.
+**Status:** fixed by [no marker, no trust](../markers.md). Its test is
+`test_a_marker_that_was_copied_with_its_data_switches_no_store_off` in `tests/audit/test_overlap.py`. The rest is as of before that.
+
+No data is lost, an event says why, and removing the copied marker lets the store be switched on again.
 
 **Found by:** a reading of the code, by a model
 

@@ -11,13 +11,13 @@ from tests.support.rig import eventually
 
 @pytest.fixture
 def unmount_briefly(rig, monkeypatch):
-    has_folder = rig.context.driver.has_folder
+    has_folder = rig.context.driver.webdav.has_folder
 
     async def mounted_again(*arguments):
         set_fault(rig.sites["A"].state, "ok")
         return await has_folder(*arguments)
 
-    monkeypatch.setattr(rig.context.driver, "has_folder", mounted_again)
+    monkeypatch.setattr(rig.context.driver.webdav, "has_folder", mounted_again)
     return lambda: set_fault(rig.sites["A"].state, "unmounted")
 
 

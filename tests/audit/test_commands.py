@@ -116,7 +116,6 @@ def test_a_dump_of_no_use_is_refused_with_its_cause(cluster, tmp_path, text, opt
 def test_a_manifest_fails_rather_than_leave_out_what_a_store_cannot_find_now(cluster, tmp_path, store, kind, fault):
     (cluster.store_root(store) / "unlisted").write_text("somebody's only copy")
     cluster.cli("store", "set", store, "--kind", kind, "--no-write")
-    cluster.sql("UPDATE stores SET marker = NULL WHERE name = %s RETURNING id", [store])
     submit(cluster, tmp_path, store, "--wait")
     cluster.wait_until(lambda: "unlisted" in cluster.cli("audit", "manifest", store).stdout)
     hasty = Client(cluster.profile, patience=1)  # The command would ask again for a minute.

@@ -100,23 +100,22 @@ async def test_a_store_that_lost_its_mount_loses_no_files_until_an_operator_acce
     assert len(audit.paths("B")) == 3
 
 
-async def test_a_store_that_was_never_writable_loses_a_file_only_while_it_shows_others(rig, audit):
+async def test_a_store_that_was_never_writable_loses_a_file_only_once_its_site_has_marked_it(rig, audit):
     rule = await dataset_at(rig, "AB")
     root = rig.sites["B"].root
     (root / rig.store("B").marker).rmdir()
-    await audit.sql("UPDATE stores SET marker = NULL, can_write = false WHERE name = 'B'")
-    await rig.db.refresh_grid()
     rig.on_disk("f1")["B"].unlink()
     await audit.judge("B")
-    away = (root / "t").rename(root.parent / "unmounted")
+    await audit.sql("UPDATE stores SET marker = NULL, can_write = false WHERE name = 'B'")
+    await rig.db.refresh_grid()
     async with rig.running():
 
         async def complains():
             return (await audit.overview("B")).waiting
 
-        await eventually(complains)
+        assert rig.store("B").next_marker in only(await eventually(complains))
         assert await audit.sql("SELECT FROM losses") == []
-        away.rename(root / "t")
+        (root / rig.store("B").next_marker).mkdir()
         await audit.until_losses("B", repairing=1)
         await rig.until_state(rule, "STUCK")
 

@@ -10,13 +10,14 @@ from kestrel.catalogue.grid import stores
 from kestrel.catalogue.lifecycle import lost_files
 from kestrel.catalogue.queues import health
 from kestrel.catalogue.queues.health import Direction
-from kestrel.daemons import reaper, verifier
-from kestrel.model.errors import Duplicate
+from kestrel.daemons import evaluator, mover, reaper, verifier
+from kestrel.model.errors import Duplicate, InsufficientTargetRSEs, UnsupportedOperation
+from kestrel.model.rules import Grouping
 from kestrel.model.tasks import Later, Task
 from kestrel.standin.faults import set_fault
 from kestrel.verification import markers, nesting, overlaps
 from tests.support.rig import eventually
-from tests.support.rule_steps import change_store, sql
+from tests.support.rule_steps import change_store, locked_at, sql
 
 
 def alias(rig, name, folder):
@@ -63,12 +64,9 @@ async def test_a_copy_is_no_witness_for_itself_under_another_name(rig, audit, fo
 
 
 @pytest.mark.parametrize("folder", ["", "inner/"])
-@pytest.mark.parametrize("marked", [True, False])
 @pytest.mark.parametrize("away_for", [1, 2, 3])
-async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, monkeypatch, folder, marked, away_for):
+async def test_nor_if_one_name_lacks_its_mount_for_a_few_questions(rig, audit, monkeypatch, folder, away_for):
     only_copy = await listed_under_two_names(rig, audit, folder)
-    if not marked:
-        await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
     await rig.add_rule("f", "B")
     await rig.evaluate()
     asked, call = [], rig.context.driver.webdav.session.call
@@ -197,36 +195,55 @@ async def test_one_copy_cannot_be_registered_under_two_names(rig, audit, folder)
         await audit.register("f", "B", "old/f", b"physics")
 
 
-@pytest.fixture
-async def unmarked_twins(rig, audit):
-    """A and B are one storage, and have never been open for writing. Gives the path of `f`, which is listed at A."""
-    await rig.set("upload.keep", "0s")
-    await sql(rig, "UPDATE stores SET marker = NULL, can_write = false WHERE name IN ('A', 'B')")
+async def unmark(rig, *names):
+    """As if they had never been open for writing."""
+    for name in names:
+        (rig.sites[name].root / rig.store(name).marker).rmdir()
+    await sql(rig, "UPDATE stores SET marker = NULL, can_write = false WHERE name = ANY($1)", names)
     await rig.db.refresh_grid()
-    alias(rig, "B", rig.sites["A"].root)
-    only_copy = rig.sites["A"].plant("old/f", b"physics")
-    await audit.register("f", "A", "old/f", b"physics")
-    return only_copy
 
 
-async def test_a_copy_is_no_witness_for_itself_where_neither_name_has_a_marker(rig, audit, unmarked_twins):
-    await audit.register("f", "B", "old/f", b"physics")
+async def test_a_copy_is_no_witness_for_itself_where_neither_name_has_a_marker(rig, audit):
+    """An earlier release registered it under both."""
+    only_copy = await listed_under_two_names(rig, audit, "")
+    await unmark(rig, "A", "B")
     await rig.add_rule("f", "A")
     await rig.evaluate()
-    assert await survives_the_reaper(rig, unmarked_twins)
+    assert await survives_the_reaper(rig, only_copy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KW9-unmarked-twins")
-async def test_one_copy_does_not_count_as_two_where_neither_name_has_a_marker(rig, audit, unmarked_twins):
-    with suppress(Duplicate):
+async def test_one_copy_does_not_count_as_two_where_neither_name_has_a_marker(rig, audit):
+    await unmark(rig, "A", "B")
+    alias(rig, "B", rig.sites["A"].root)
+    rig.sites["A"].plant("old/f", b"physics")
+    for name in "AB":
+        with pytest.raises(UnsupportedOperation, match=f"make the empty folder .*{rig.store(name).next_marker}"):
+            await audit.register("f", name, "old/f", b"physics")
+    for name in "AB":
+        (rig.sites[name].root / rig.store(name).next_marker).mkdir()
+    await audit.register("f", "A", "old/f", b"physics")
+    with pytest.raises(Duplicate, match="same storage"):
         await audit.register("f", "B", "old/f", b"physics")
-    assert len((await rig.file("f")).available) == 1
 
 
-@pytest.mark.parametrize("marked", [True, False])
-async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit, marked):
-    if not marked:
-        await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'A'")
+async def test_a_store_without_a_marker_serves_copies_and_bears_no_witness(rig):
+    await rig.set("upload.keep", "0s")
+    await rig.upload("f", "A")
+    await rig.add_rule("f", "A")
+    await rig.evaluate()
+    await unmark(rig, "A")
+    async with rig.running(evaluator, mover):
+        await rig.until_state(rule := await rig.add_rule("f", "B"))
+    await rig.remove_rule(rule)
+    await rig.evaluate()
+    await reap(rig, "B")
+    assert set(rig.on_disk("f")) == {"A", "B"}
+    (rig.sites["A"].root / rig.store("A").next_marker).mkdir()
+    async with rig.running(verifier, reaper):
+        await rig.until_on_disk("f", "A")
+
+
+async def test_the_same_path_at_a_separate_store_is_a_witness(rig, audit):
     await rig.set("upload.keep", "0s")
     spare, kept = (rig.sites[store].plant("old/f.root", b"physics") for store in "AB")
     for store in "AB":
@@ -251,21 +268,21 @@ async def test_a_store_whose_address_now_leads_to_another_is_no_witness_for_it(r
     assert await survives_the_reaper(rig, only_copy)
 
 
-@pytest.mark.parametrize("how", ["new", "read-only", "switched on again", "new address", "subfolder"])
-async def test_a_store_on_the_storage_of_another_is_switched_off(rig, how):
-    outer = rig.sites["A"].root
+async def one_place(rig):
+    """Whether A and B count as one, and both are still in use."""
+    await rig.db.refresh_grid()
+    return rig.store("A").overlaps(rig.store("B")) and not await sql(rig, "SELECT FROM stores WHERE NOT can_read")
 
+
+@pytest.mark.parametrize("how", ["new", "switched on again"])
+async def test_a_second_name_is_switched_off(rig, how):
     async def switched_off():
         return await sql(rig, "SELECT name FROM stores WHERE NOT (can_read OR can_write OR can_delete)")
 
-    if how == "new address":
-        shutil.rmtree(rig.sites["B"].root)
-        rig.sites["B"].root.symlink_to(outer)
-    else:
-        alias(rig, "B", outer / "data" if how == "subfolder" else outer)  # A stand-in's URL ends in /data/.
-    if how in ("new", "read-only"):
-        (outer / rig.store("B").marker).rmdir()
-        await sql(rig, "UPDATE stores SET marker = NULL, can_write = $1 WHERE name = 'B'", how == "new")
+    alias(rig, "B", rig.sites["A"].root)
+    if how == "new":
+        (rig.sites["A"].root / rig.store("B").marker).rmdir()
+        await sql(rig, "UPDATE stores SET marker = NULL WHERE name = 'B'")
     async with rig.running(verifier):
         assert await eventually(switched_off, 20) == [("B",)]
         if how == "switched on again":
@@ -273,12 +290,36 @@ async def test_a_store_on_the_storage_of_another_is_switched_off(rig, how):
             assert await eventually(switched_off, 20) == [("B",)]
 
 
-@pytest.mark.parametrize("folder", ["inner", "groups/2024/disk", "test/inner"])
-async def test_so_is_one_in_a_folder_that_its_url_does_not_name(rig, folder):
+@pytest.mark.parametrize("how", ["read-only", "new address"])
+async def test_a_second_name_that_lacks_its_own_marker_is_trusted_with_nothing(rig, audit, how):
+    if how == "read-only":
+        await unmark(rig, "B")
+    shutil.rmtree(rig.sites["B"].root)
+    rig.sites["B"].root.symlink_to(rig.sites["A"].root)
+    await overlaps.Survey(rig.context).step()
+    assert await one_place(rig)
+    rig.sites["B"].plant("old/f", b"physics")
+    with pytest.raises(UnsupportedOperation, match="marker"):
+        await audit.register("f", "B", "old/f", b"physics")
+
+
+@pytest.mark.parametrize("grouping", list(Grouping))
+@pytest.mark.parametrize("folder", ["data", "groups/2024/disk", "test/inner"])  # A stand-in's URL ends in /data/.
+async def test_a_store_within_another_does_not_share_a_rules_copies_with_it(rig, folder, grouping):
+    await rig.create("set")
+    await rig.upload("f", "A", dataset="set")
+    await change_store(rig, "C", can_write=False)
+    async with rig.running(evaluator, mover):
+        await rig.until_state(rule := await rig.add_rule("set", "A|B|C", copies=2, grouping=grouping))
+    await change_store(rig, "C", can_write=True)
     alias(rig, "B", rig.sites["A"].root / folder)
-    async with rig.running(verifier):
-        off = await eventually(lambda: sql(rig, "SELECT name FROM stores WHERE NOT can_write"), 20)
-    assert off == [("B",)]
+    async with rig.running(verifier, evaluator, mover):
+        await eventually(partial(one_place, rig), 20)
+        with pytest.raises(InsufficientTargetRSEs):
+            await rig.add_rule("f", "A|B", copies=2)
+        await eventually(lambda: sql(rig, "SELECT FROM locks WHERE store = $1", rig.store("C").id), 20)
+        await rig.until_state(rule)
+    assert await locked_at(rig, "f") in ("AC", "BC")
 
 
 async def test_the_search_spares_kestrels_folders_and_ends_in_a_loop_of_links(rig, monkeypatch):
@@ -321,18 +362,26 @@ async def test_only_a_store_that_was_down_is_looked_at_again(rig, monkeypatch):
     assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("B",)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="copied-marker-switches-off-original")
 async def test_a_marker_that_was_copied_with_its_data_switches_no_store_off(rig):
-    shutil.copytree(rig.sites["B"].root, rig.sites["A"].root / "backups/b")
+    for one, other in ("AB", "BA"):
+        (rig.sites[one].root / "backups" / rig.store(other).marker).mkdir(parents=True)
     await nesting.Search(rig.context).step()
-    assert not await sql(rig, "SELECT name FROM stores WHERE NOT can_read")
+    assert await one_place(rig)
+    set_fault(rig.sites["A"].state, "unmounted")
+    shutil.rmtree(rig.sites["B"].root / "backups")
+    await overlaps.Survey(rig.context).step()
+    assert await one_place(rig)
+    set_fault(rig.sites["A"].state, "ok")
+    shutil.rmtree(rig.sites["A"].root / "backups")
+    await overlaps.Survey(rig.context).step()
+    assert not await one_place(rig)
 
 
-async def test_a_second_name_is_found_though_its_door_shows_no_new_folder(rig):
+async def test_a_second_name_is_one_place_though_its_door_shows_no_new_folder(rig):
     """It answers from a cached listing, so to a survey it is the same as a copy."""
     shutil.copytree(rig.sites["A"].root, rig.sites["B"].root, dirs_exist_ok=True)
     await overlaps.Survey(rig.context).step()
-    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("B",)]
+    assert await one_place(rig)
 
 
 @pytest.mark.parametrize("order", ["AB", "BA"])
@@ -353,4 +402,5 @@ async def test_a_second_name_is_found_once_wiped_storage_has_been_accepted(rig, 
     for step in (survey.step, partial(markers.mark_new_stores, rig.context), survey.step):
         await rig.db.refresh_grid()
         await step()
-    assert await sql(rig, "SELECT name FROM stores WHERE NOT can_read") == [("A" if accepted == "B" else "B",)]
+    off = await sql(rig, "SELECT name FROM stores WHERE NOT can_read")
+    assert off == [("B",)] if accepted == "AB" else await one_place(rig)

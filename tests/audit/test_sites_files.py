@@ -11,6 +11,7 @@ from kestrel.daemons import reaper
 from kestrel.model.errors import ServiceUnavailable, UnsupportedOperation
 from kestrel.model.names import replica_path
 from kestrel.standin.faults import set_fault
+from tests.support.orders import erase, wait_months
 from tests.support.rig import did
 from tests.support.trust import Doubts
 
@@ -100,3 +101,13 @@ async def test_a_path_stays_if_not_all_its_possible_twins_are_known(rig, audit, 
     await rig.db.run(lambda tx: reports.release(tx, [reports.Report(did("f"), "A", rig.author)]))
     await reaper.Reaper(rig.context).reap(Doubts(rig).task("reap", "A", file), file.id)
     assert len((await rig.file("f")).replicas) == 1 and link.exists()
+
+
+async def test_an_erased_file_goes_though_its_path_decodes_to_that_of_a_replica_with_other_bytes(rig, audit):
+    paths = {}
+    for name, path, data in (("esc", "odd/a%41", b"first"), ("plain", "odd/aA", b"other")):
+        os.utime(paths.setdefault(name, rig.sites["A"].plant(path, data)), (1, 1))
+        await audit.register(name, "A", path, data)
+    await erase(rig, "esc", rig.author)
+    await wait_months(rig)
+    assert not paths["esc"].exists() and paths["plain"].exists()

@@ -102,6 +102,7 @@ async def test_two_copies_on_dead_disks_are_no_witnesses(rig, doubts, audit, kin
 async def test_a_witness_that_was_just_read_proves_itself_in_one_request(rig, doubts, audit, monkeypatch):
     file = await doubts.leave_spare("f", "A", keep="BC", data=LARGE)
     await audit.sql("UPDATE replicas SET read_at = catalogue_now()")
+    await rig.context.driver.webdav.mounts.require_lately(rig.store("A"))  # One look serves all its deletions.
     session, calls = rig.context.driver.webdav.session, []
     send = session.http.send
 

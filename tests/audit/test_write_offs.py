@@ -11,13 +11,14 @@ import pytest
 from kestrel.catalogue.admin import drain_reports, draining
 from kestrel.catalogue.audit import findings
 from kestrel.catalogue.erasure import erasures
-from kestrel.catalogue.grid import stores
+from kestrel.catalogue.grid import markers
 from kestrel.catalogue.lifecycle import collections, lost_files, replicas, uploads, write_offs
 from kestrel.daemons import evaluator, expirer, reaper
 from kestrel.daemons.verifier import WRITTEN_OFF_REST, Verifier
 from kestrel.decisions.sparing import spare
 from kestrel.model.errors import DataIdentifierNotFound
 from kestrel.model.files import ReplicaState
+from kestrel.model.markers import Roll
 from kestrel.model.names import replica_path
 from kestrel.model.tasks import Kept, Later
 from kestrel.standin.faults import set_fault
@@ -385,6 +386,6 @@ async def test_accepting_a_cluster_forgets_its_servers_and_no_late_roll_call_bri
     store, marker = rig.store("A"), ".kestrel-old"
     await audit.sql(f"UPDATE stores SET marker = '{marker}', marked_at = '{{a/{marker}}}', unmarked = '{{b/{marker}}}'")
     await rig.db.run(lambda tx: lost_files.accept_as_it_is(tx, store))
-    await rig.db.run(lambda tx: stores.note_servers(tx, store, marker, [], [f"a/{marker}"]))
+    await rig.db.run(lambda tx: markers.note_servers(tx, store, Roll(marker, [], [f"a/{marker}"])))
     await rig.db.refresh_grid()
     assert not (rig.store("A").marker or rig.store("A").marked_at or rig.store("A").unmarked)

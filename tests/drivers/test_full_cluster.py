@@ -6,7 +6,6 @@ from unittest.mock import AsyncMock
 import pytest
 
 from kestrel.storage.errors import Failure, StorageError
-from kestrel.storage.markers import new_marker
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.xrootd import running_xrootd_cluster
 
@@ -62,7 +61,7 @@ async def test_one_full_server_is_passed_over_and_only_the_last_makes_the_store_
 async def test_a_server_without_the_marker_is_no_room(issuer, driver, tmp_path, monkeypatch, who_says):
     monkeypatch.setattr("kestrel.storage.webdav.driver._MOST_TRIES", 2)
     with running_xrootd_cluster(tmp_path, issuer.url, issuer.identity, lookup=1) as (marked, _):
-        store = replace(marked.site.store, marker=new_marker())
+        store = replace(marked.site.store, marker=".kestrel-0123456789abcdef")
         (marked.site.root / store.marker).mkdir()
         store = replace(store, marked_at=(await driver.call_roll(store)).shown)
         if who_says == "the server":

@@ -17,10 +17,10 @@ from kestrel.standin.power import cut_power
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.driver import Checked, Facts
 from kestrel.storage.errors import Failure, StillOpen, StorageError, TooSmall
-from kestrel.storage.markers import new_marker
 from tests.support.standins import Standins, speaking
-from tests.support.xrootd import running_xrootd, running_xrootd_cluster
+from tests.support.xrootd import make_marker, running_xrootd, running_xrootd_cluster
 
+MARKER = ".kestrel-0123456789abcdef"
 DATA = os.urandom(3 << 20)
 FACTS = Facts(len(DATA), zlib.adler32(DATA))
 XROOTD = {"kind": StoreKind.XROOTD}
@@ -187,7 +187,9 @@ async def test_a_sources_status_is_not_taken_for_the_destinations(issuer, driver
 async def test_a_cluster_seals_at_the_one_server_that_was_signed_for(issuer, driver, tmp_path, path):
     with running_xrootd_cluster(tmp_path, issuer.url, issuer.identity, lookup=1) as servers:
         store = servers[0].site.store
-        roll = await driver.mark_first(store, await driver.servers(store))
+        for server in servers:
+            make_marker(server.site, MARKER)
+        roll = await driver.call_roll(replace(store, marker=MARKER))
         store = replace(store, marker=roll.marker, marked_at=roll.shown)
         store = replace(store, **(await driver.abilities(store))._asdict())
         assert seal_of(store) is Seal.MOVE and len(store.moving_servers) == 2
@@ -202,4 +204,4 @@ async def test_a_cluster_seals_at_the_one_server_that_was_signed_for(issuer, dri
         assert (await driver.check(store, final, len(DATA), server)).facts == FACTS
         assert await driver.sample(store, final, len(DATA)) == FACTS
         with pytest.raises(StorageError, match="lacks its marker"):
-            await driver.check(replace(store, marker=new_marker()), final, len(DATA), server)
+            await driver.check(replace(store, marker=".kestrel-gone"), final, len(DATA), server)

@@ -8,7 +8,7 @@ import pytest
 from kestrel.launcher import unprivileged
 from kestrel.launcher.certificates import Authority
 from tests.support.cluster import wait_until
-from tests.support.xrootd import running_xrootd_cluster
+from tests.support.xrootd import running_xrootd_cluster, wait_for_marker
 
 pytestmark = pytest.mark.slow
 
@@ -20,6 +20,7 @@ def test_a_data_server_that_has_lost_its_mount_gets_no_marker_and_no_file_on_it_
     with running_xrootd_cluster(tmp_path / "xrootd", cluster.url, identity, lookup=1) as servers:
         cluster.cli("store", "add", "BARE", "--url", servers[0].site.store.url, "--kind", "xrootd-cluster")
         cluster.cli("store", "set", "BARE", "--settling", "0s")
+        wait_for_marker(cluster, servers, "BARE")
         wait_until(lambda: cluster.sql("SELECT 1 FROM stores WHERE name = 'BARE' AND cardinality(marked_at) = 2"), 120)
         (folder := tmp_path / "files").mkdir()
         for number in range(20):
@@ -43,6 +44,6 @@ def test_a_data_server_that_has_lost_its_mount_gets_no_marker_and_no_file_on_it_
         cluster.cli("rule", "add", "demo:bare", "--where", "BARE", "--wait", timeout=300)
         assert len({path.name.partition(".")[0] for path in servers[1].site.root.glob("demo/*/bare-*")}) == 20
 
-        cluster.kill("verifier")  # The next one spreads the marker at once.
+        cluster.kill("verifier")  # The next one calls the roll at once.
         time.sleep(8)
         assert list(root.glob(".kestrel-*")) == []

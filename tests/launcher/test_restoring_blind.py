@@ -13,6 +13,10 @@ from tests.support.backups import as_admin
 pytestmark = pytest.mark.slow
 
 
+def markers(cluster):
+    return [row["marker"] for row in cluster.sql("SELECT marker FROM stores WHERE name = 'A'")]
+
+
 def keys(cluster):
     return {row["id"] for row in cluster.sql("SELECT id FROM signing_keys")}
 
@@ -30,7 +34,7 @@ def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_pat
         ada.post("/v1/erasures/ada/erased-set")
     dated = cluster.json("rule", "add", "demo:dated-set", "one copy at B, delete after 1 day")["id"]
     cluster.cli("backup", tmp_path / "backup")
-    leaked = keys(cluster)
+    leaked, [former] = keys(cluster), markers(cluster)
     cluster.cli("erase", "ada:erased-set", "--undo")
     cluster.cli("rotate", "keys", "--leaked")
     cluster.client.put("/v1/password", {"username": "ada", "password": "second"})
@@ -62,6 +66,12 @@ def test_what_no_catalogue_can_confirm_does_not_come_back(start_cluster, tmp_pat
     (tmp_path / "after").write_text("The stores take the new key.")
     cluster.cli("upload", tmp_path / "after", "--to", "B", "--dataset", "demo:after-set")
     cluster.cli("recover")
+    cluster.wait_until(lambda: not (cluster.store_root("A") / former).exists())
+    [renewed] = markers(cluster)
+    assert (cluster.store_root("A") / renewed).is_dir()
+    if loss == "cluster":
+        cluster.cli("restore", tmp_path / "backup", "--yes")
+        assert markers(cluster) != [former]
     cluster.check()
 
 

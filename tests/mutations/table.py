@@ -553,8 +553,31 @@ MUTATIONS = {
     ),
     "new-file-patience": skipping(
         "verification/looks.py",
-        "hidden or not (vouched and trust_in(store).knows_absence)",
+        "hidden or not trust_in(store).knows_absence",
         "catalogue/test_endings_and_stores.py::test_an_unverified_upload_outlasts_a_data_server_that_is_away",
+    ),
+    "no-marker-no-trust": Mutation(
+        "storage/webdav/driver.py",
+        "if not store.awaits_marker:",
+        "if True:",
+        "audit/test_overlap.py::test_one_copy_does_not_count_as_two_where_neither_name_has_a_marker",
+    ),
+    "overlapping-stores-are-one-place": skipping(
+        "decisions/placement.py",
+        "any(map(store.overlaps, self._chosen if store.shows else showing))",
+        "audit/test_overlap.py::test_a_store_within_another_does_not_share_a_rules_copies_with_it",
+    ),
+    "marker-before-deletion": Mutation(
+        "storage/webdav/driver.py",
+        "await self.mounts.require_lately(store := await self._marked(store))",
+        "pass",
+        "audit/test_renewed_markers.py::test_the_backups_cluster_can_no_longer_delete",
+    ),
+    "no-witness-beside-former-marker": Mutation(
+        "decisions/sparing.py",
+        " or store.former_markers:",
+        ":",
+        "audit/test_renewed_markers.py::test_a_store_bears_no_witness_until_its_former_marker_has_been_gone_for_long",
     ),
     "marker-before-check": Mutation(
         "storage/webdav/mounts.py",
@@ -684,12 +707,6 @@ MUTATIONS = {
         "storage/webdav/server_markers.py",
         "incarnation_of(path)",
         "drivers/test_new_data_server.py::test_only_the_sites_own_files_pass_at_a_server_that_was_never_marked",
-    ),
-    "marker-after-first-write": Mutation(
-        "storage/webdav/server_markers.py",
-        "if not store.marker:",
-        "if True:",
-        "drivers/test_new_data_server.py::test_a_cluster_of_the_last_release_gets_no_more_markers",
     ),
     "missing-beside-bare-server": Mutation(
         "verification/looks.py",

@@ -169,8 +169,16 @@ def running_xrootd_cluster(folder, issuer_url, identity, servers=2, lookup=5, fu
         yield members[1:]
 
 
-def wait_for_marker(cluster, servers):
-    """Until each data server has the marker of the store CLUSTER."""
-    marked = "SELECT marker FROM stores WHERE name = 'CLUSTER' AND marker IS NOT NULL"
-    [row] = wait_until(lambda: cluster.sql(marked), 120, every=0.2)
-    wait_until(lambda: all((server.site.root / row["marker"]).is_dir() for server in servers), 120)
+def make_marker(site, marker):
+    """As the site does, on a server that has its mount."""
+    (folder := site.root / marker).mkdir()
+    unprivileged.hand_over(folder)
+
+
+def wait_for_marker(cluster, servers, store="CLUSTER"):
+    """Makes the store's marker on these data servers, and waits until Kestrel has seen it on them."""
+    [row] = cluster.sql("SELECT coalesce(marker, next_marker) AS name FROM stores WHERE name = %s", [store])
+    for server in servers:
+        make_marker(server.site, row["name"])
+    seen = "SELECT FROM stores WHERE name = %s AND marker IS NOT NULL"
+    wait_until(lambda: cluster.sql(seen, [store]), 120, every=0.2)

@@ -23,7 +23,7 @@ from kestrel.storage.tape import Locality
 from kestrel.verification.abilities import Trials
 from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
 from kestrel.verification.looks import Looks
-from kestrel.verification.markers import RollCall, mark_new_stores
+from kestrel.verification.markers import Renewal, RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
 from kestrel.verification.overlaps import Survey
 from kestrel.verification.remains import Sifter
@@ -313,6 +313,7 @@ async def main(context: Context) -> None:
         context.repeat(verifier.recalls.end_needless, every=1),
         context.repeat(verifier.recalls.stagings.sweep, every=SWEEP_EVERY),
         context.repeat(RollCall(context).step, every=1),
+        context.repeat(Renewal(context).step, every=2),
         context.repeat(Survey(context).step, every=1),
         context.repeat(Search(context).step, every=1),
         context.repeat(Trials(context).step, every=1),

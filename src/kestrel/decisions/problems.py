@@ -13,6 +13,7 @@ import msgspec
 from kestrel.decisions.throttle import WORTH_SLOWING
 from kestrel.model.audit import DarkState
 from kestrel.model.findings import NO_COPY_LEFT
+from kestrel.model.markers import what_to_make, what_to_replace
 from kestrel.model.measures import Backup, Cause, Measures
 from kestrel.model.node import ROLES
 from kestrel.model.settings import AUDIT_EVERY, DELETION_PAUSED
@@ -195,10 +196,32 @@ def store_failed_test(now: Measures) -> Iterator[Case]:
             yield Case(store.name, f"It gets no new rules until it passes. {store.failed_test}", store=store.name)
 
 
+@_kind("warning", "{n} store{s} to be marked", "kestrel status", "a-store-awaits-its-marker")
+def store_unmarked(now: Measures) -> Iterator[Case]:
+    for store in (store for store in now.grid.stores.values() if store.in_use):
+        if store.awaits_marker and store.marked_by_site:
+            yield Case(store.name, what_to_make(store), store=store.name)
+        elif store.former_markers:
+            yield Case(store.name, what_to_replace(store), store=store.name)
+
+
+@_kind("warning", "{n} store{s} showing another's marker", "kestrel status", "two-stores-overlap")
+def store_overlapping(now: Measures) -> Iterator[Case]:
+    for store in (store for store in now.grid.stores.values() if store.in_use):
+        for path, id_ in store.shows.items():
+            if (other := now.grid.stores.get(id_)) and other.in_use:
+                detail = (
+                    f"It may be the same storage as {other.name}, so the two count as one place for a rule's copies. "
+                    f"If {store.url}{path} is only a copy, remove that folder."
+                )
+                yield Case(store.name, detail, store=store.name)
+                break
+
+
 @_kind("warning", "{n} data server{s} without a marker", "kestrel status", "a-data-server-lacks-its-marker")
 def server_unmarked(now: Measures) -> Iterator[Case]:
     for store in now.grid.stores.values():
-        if store.unmarked and store.kind is StoreKind.XROOTD_CLUSTER:
+        if store.marker and store.unmarked and store.kind is StoreKind.XROOTD_CLUSTER:
             detail = f"They get no files. Where the mount is there, make the folder: {', '.join(store.unmarked)}"
             yield Case(store.name, detail, count=len(store.unmarked), store=store.name)
 

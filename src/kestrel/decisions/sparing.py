@@ -177,6 +177,8 @@ def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> b
     """A store that is closed to readers still takes uploads. Its copy vouches only for what those left beside it."""
     store = grid.stores[witness.store]
     left_beside = doomed.store == store.id and not doomed.verified_at and not file.was_adopted(doomed)
+    if store.awaits_marker or store.former_markers:  # With a former one, another cluster may delete the copy.
+        return False
     return store.readable(file.seen_at) or (left_beside and store.writable(file.seen_at))
 
 

@@ -13,7 +13,7 @@ from kestrel.catalogue.db.transaction import Tx
 from kestrel.catalogue.grid import ledger
 from kestrel.catalogue.grid.ledger import MISSING, Earlier
 from kestrel.catalogue.people import revocations
-from kestrel.catalogue.restoring import doubts, downtimes, replaced
+from kestrel.catalogue.restoring import doubts, downtimes, markers, replaced
 from kestrel.catalogue.restoring.replaced import Replaced, Unreadable, attempt
 from kestrel.catalogue.restoring.witnesses import line_of
 from kestrel.launcher.postgres import with_database
@@ -39,6 +39,7 @@ class Past:
         self._live_is_read = False
         # By line of catalogues: the newest word on each store, and the dumps that it has been as far as.
         self._downtimes: dict[datetime | None, downtimes.Planned] = {}
+        self._markers: dict[datetime | None, markers.Known] = {}
         self._marks: dict[datetime | None, list[datetime]] = defaultdict(list)
         self._clocks: dict[datetime | None, timekeeping.Reading] = {}
         self._keys: doubts.Keys = []  # The live ones, which stores know already.
@@ -48,7 +49,7 @@ class Past:
         """Returns whether it says who had access."""
         async with replaced.opened(url) as catalogue:
             self._later = await attempt(catalogue, revocations.read)
-            await attempt(catalogue, self._read_downtimes)
+            await attempt(catalogue, self._read_sites)
         self._earlier[entry.name] = entry
         return self._later is not None
 
@@ -58,7 +59,7 @@ class Past:
             done = {one.replaced for one in await backup.read(ledger.listed) if one.compared}
             horizon, unknown = await backup.read(_horizon), await backup.read(_newest)
         found = {one.name: one for one in self._on_server if one.at > horizon}
-        live_answers, at_backups_end = False, dict(self._downtimes)
+        live_answers, at_backups_end = False, (dict(self._downtimes), dict(self._markers))
         with suppress(Unreadable):
             async with replaced.opened(live_url) as live:
                 found |= {one.name: one for one in await attempt(live, ledger.handed_on) or ()}
@@ -70,7 +71,7 @@ class Past:
                     await catalogue.bring_up_to_date()
                     self._served.append(await catalogue.read(revocations.read))
                     await catalogue.read(self._read_marks)
-                    await catalogue.read(self._read_downtimes)
+                    await catalogue.read(self._read_sites)
                     unknown = await catalogue.read(partial(_lacked, rows=unknown))
             except Unreadable:
                 # It may have had the name, and orders on what nobody knows are called off. An account has no such net.
@@ -78,7 +79,7 @@ class Past:
                     unknown.pop("dids", None)
         self._unseen |= live_answers and bool(unknown)
         if self._unseen:  # Then the backup's word is the newer.
-            self._downtimes = at_backups_end
+            self._downtimes, self._markers = at_backups_end
         key = await asyncio.to_thread(new_signing_key)
         self._fresh = [(key.id, key.private_pem, datetime.fromtimestamp(0, UTC))]
 
@@ -90,12 +91,13 @@ class Past:
             await attempt(live, self._read_marks)
         self._keys = await attempt(live, doubts.keys) or []
         if not self._unseen:
-            await attempt(live, self._read_downtimes)
+            await attempt(live, self._read_sites)
             await attempt(live, self._read_clock)
 
-    async def _read_downtimes(self, tx: Tx) -> None:
+    async def _read_sites(self, tx: Tx) -> None:
         line = await line_of(tx)
         self._downtimes[line] = {**self._downtimes.get(line, {}), **await downtimes.read(tx)}
+        self._markers[line] = {**self._markers.get(line, {}), **await markers.read(tx)}
 
     async def _read_clock(self, tx: Tx) -> None:
         self._clocks[await line_of(tx)] = await timekeeping.read(tx.connection)
@@ -127,6 +129,7 @@ class Past:
             notes += await revocations.repeat(tx, self._later)
         if not self._trusted and (missing or not self._live_is_read):
             notes += await doubts.withhold_access(tx, self._fresh if stale else self._keys or self._fresh)
+        await markers.take_over(tx, self._markers.get(line, {}), renew=missing or not self._live_is_read)
         notes += await downtimes.take_over(tx, self._downtimes.get(line, {}))
         return list(dict.fromkeys(notes))
 

@@ -82,7 +82,10 @@ class Store:
     sick_reading_since: datetime | None = None  # The breakers.
     sick_writing_since: datetime | None = None
     sickness: str | None = None
-    marker: str | None = None  # A folder that Kestrel made under the root. A store that lacks it has lost its mount.
+    marker: str | None = None  # A folder that it has shown under its root. A store that lacks it has lost its mount.
+    next_marker: str | None = None  # The name of its next one. None only for a store that is being tried out.
+    former_markers: tuple[str, ...] = ()  # Those on which another cluster may rely, since a restore. They are to go.
+    shows: Mapping[str, int] = field(default_factory=dict)  # Other stores' markers in it: by path, that store.
     marked_at: tuple[str, ...] = ()  # Behind a redirector: the marker's URLs at the data servers that have had it.
     unmarked: tuple[str, ...] = ()  # And at those that lack it now.
     read_urls: tuple[str, ...] = ()  # The same root in other schemes, for readers that ask for them.
@@ -112,6 +115,7 @@ class Store:
         object.__setattr__(self, "read_urls", tuple(self.read_urls))
         object.__setattr__(self, "marked_at", tuple(self.marked_at))
         object.__setattr__(self, "moving_servers", tuple(self.moving_servers))
+        object.__setattr__(self, "former_markers", tuple(self.former_markers))
         object.__setattr__(self, "unmarked", tuple(self.unmarked))
         object.__setattr__(self, "downtimes", tuple(Downtime(*pair) for pair in self.downtimes))
         object.__setattr__(self, "kind", self.kind and StoreKind(self.kind))
@@ -134,6 +138,24 @@ class Store:
     def sums_afresh(self) -> bool:
         """Each request for a checksum costs it a reading of the file, and finds rot."""
         return (self.fresh_sums or self.syncs) and not self.tape
+
+    @property
+    def in_use(self) -> bool:
+        return self.can_read or self.can_write or self.can_delete
+
+    @property
+    def awaits_marker(self) -> bool:
+        """It serves reads, and is trusted with nothing else."""
+        return self.marker is None and self.next_marker is not None
+
+    @property
+    def marked_by_site(self) -> bool:
+        """Kestrel cannot make its marker. A cluster's server without its mount looks like one that is new."""
+        return self.kind is StoreKind.XROOTD_CLUSTER or not self.can_write
+
+    def overlaps(self, other: "Store") -> bool:
+        """One may be a folder of the other, or another name for it. So they are one place for a rule's copies."""
+        return other.id in self.shows.values() or self.id in other.shows.values()
 
     @property
     def lost_markers(self) -> set[str]:
@@ -187,7 +209,9 @@ class Store:
 
     def is_unwell(self, now: datetime) -> bool:
         """Copies to it have to wait, though rules may choose it."""
-        return self.sick_writing_since is not None or self.in_downtime(now)
+        return (
+            self.sick_writing_since is not None or self.in_downtime(now) or (self.awaits_marker and self.marked_by_site)
+        )
 
     def readable(self, now: datetime) -> bool:
         return self.can_read and not self.in_downtime(now)

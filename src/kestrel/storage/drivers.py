@@ -42,10 +42,10 @@ def drivers(
     ca_file: str | None,
     *,
     busy: float = PATIENCE,
-    first_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
+    new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
 ) -> Driver:
     """One driver for all stores, with connections of its own."""
-    return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, first_markers=first_markers)))
+    return cast(Driver, _Drivers(WebDav(signer, ca_file, busy=busy, new_markers=new_markers)))
 
 
 def tapes(driver: Driver) -> Tape:

@@ -3,27 +3,22 @@
 What raises is unknown, and nothing may be listed, deleted or ended on that.
 """
 
-import asyncio
-import random
 from datetime import timedelta
-from functools import partial
 
 from kestrel.catalogue.audit import probes
 from kestrel.catalogue.copies import absences
-from kestrel.catalogue.lifecycle import lost_files
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.decisions.transitions import was_pending
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import PATIENCE
 from kestrel.model.tasks import LONGEST_RETRY, Later
 from kestrel.model.units import format_duration
-from kestrel.runner.batcher import Batcher, batched_writes
+from kestrel.runner.batcher import batched_writes
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, OffMarker, StorageError
 from kestrel.verification.checks import MISSING, facts_of, fault_in, fault_of, worth_reading
 
-NEIGHBOURS = 10  # Replicas that are asked for at a store that has no marker, as one that was never writable.
 MAY_BE_AWAY = "It is not found, but a data server may be away."
 
 
@@ -38,7 +33,6 @@ def _is_replaceable(file: File, replica: Replica) -> bool:
 class Looks:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._neighbours: dict[int, Batcher[int, bool]] = {}
         self._note_absence = batched_writes(context.db, absences.note)
         self._note_failure = batched_writes(context.db, probes.note_failures)
         self._note_wait = batched_writes(context.db, probes.note_waits)
@@ -59,14 +53,13 @@ class Looks:
         if facts := await facts_of(self._context, file, replica, from_disk=False):
             return facts
         store = self._context.db.grid.stores[replica.store]
-        vouched = bool(store.marker) or await self._shows_neighbours(file, store.id)
         if facts := await facts_of(self._context, file, replica, from_disk=False):  # The mount may have just returned.
             return facts
         if patient and not _is_replaceable(file, replica):
             self._require_open(file, replica)
             await self._require_markers(file, replica, "It is not found")
             hidden = trust_in(store).may_hide and replica.state in DISCARDED
-            unsure = hidden or not (vouched and trust_in(store).knows_absence)
+            unsure = hidden or not trust_in(store).knows_absence
             if unsure or await self._context.driver.dangles(store, file.path(replica)):
                 await self.outlast(file, replica, MAY_BE_AWAY)
         return None
@@ -119,24 +112,3 @@ class Looks:
             lasted = await self._note_absence((file.id, replica))
         if (left := self._context.db.grid[PATIENCE] - lasted) > timedelta():
             raise Later(trouble, delay=min(LONGEST_RETRY, left.total_seconds(), max(1, lasted.total_seconds() / 4)))
-
-    async def _shows_neighbours(self, file: File, store: int) -> bool:
-        """False if none is listed, and the store shows only that its root is not empty. Raises if it shows less."""
-        if store not in self._neighbours:
-            self._neighbours[store] = Batcher(partial(self._ask_for_neighbours, store))
-        return await self._neighbours[store](file.id)
-
-    async def _ask_for_neighbours(self, id_: int, askers: list[int]) -> list[Exception | bool]:
-        """One look serves all who heard "not found" before it began."""
-        db, missing = self._context.db, random.choice(askers)
-        store = db.grid.stores[id_]
-        paths = await db.read(lambda tx: lost_files.neighbours(tx, store, missing, NEIGHBOURS))
-        try:
-            if not paths:
-                await self._context.driver.require_mount(store)
-                return [False] * len(askers)
-            found = await asyncio.gather(*(self._context.driver.describe(store, path) for path in paths))
-        except StorageError as error:
-            return [error] * len(askers)
-        bare = Later(f"{store.name} shows none of its other files, so it may have lost its mount.", blamed=store.id)
-        return [True if any(found) else bare] * len(askers)

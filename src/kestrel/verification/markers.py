@@ -1,69 +1,116 @@
-"""Gives each store a marker folder. It shows that the store has its mount, and that no other store is there."""
+"""Looks after each store's marker folder. It shows that the store has its mount, and that no other store is there."""
 
 import asyncio
 import logging
 import time
 from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
-from kestrel.catalogue.grid import stores
+from kestrel.catalogue.grid import markers, settings
 from kestrel.decisions.store_habits import is_redirector
+from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.files import DISCARDED, File, Replica
+from kestrel.model.markers import SEEN_FOR
 from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.runner.context import Context
 from kestrel.storage.errors import StorageError
-from kestrel.storage.markers import new_marker
 from kestrel.verification.overlaps import ends_with, one_copy
 
 log = logging.getLogger(__name__)
 
-ROLL_EVERY, FIRST_RETRY = 60.0, 5.0  # Seconds.
+ROLL_EVERY, RETRY = 60.0, 5.0  # Seconds.
 
 
 async def mark_new_stores(context: Context) -> None:
-    """But for XRootD clusters, which `RollCall` sees to."""
+    """Those whose marker Kestrel makes. `RollCall` looks for the others'."""
     known = context.db.grid.stores.values()
-    new = [store for store in known if store.marker is None and store.can_write and not is_redirector(store)]
-    if made := [made for made in await asyncio.gather(*(_make(context, store) for store in new)) if made]:
-        await context.db.run(lambda tx: stores.set_markers(tx, made))
+    await asyncio.gather(*(_mark(context, one) for one in known if one.awaits_marker and not one.marked_by_site))
 
 
-async def _make(context: Context, store: Store) -> tuple[int, str] | None:
-    marker = new_marker()
+async def _mark(context: Context, store: Store) -> None:
     try:
-        await context.driver.make_folder(store, marker)
-        return store.id, marker
+        await context.new_markers(context.driver, store)
     except StorageError as error:
         log.info("%s has no marker folder yet: %s", store.name, error)
-        return None
 
 
 class RollCall:
-    """Marks the data servers of each new XRootD cluster, and then records which of them show the marker."""
+    """Looks for the markers that sites make, and records which of a cluster's data servers show theirs."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._due: dict[tuple[int, str], float] = {}
+        self._called: dict[tuple[int, str], float] = {}
 
     async def step(self) -> None:
-        now, known = time.monotonic(), self._context.db.grid.stores.values()
-        clusters = [store for store in known if is_redirector(store) and (store.can_write or store.marked_at)]
-        await asyncio.gather(*(self._call(s) for s in clusters if self._due.get((s.id, s.url), now) <= now))
+        await asyncio.gather(*map(self._call, filter(self._is_due, self._context.db.grid.stores.values())))
+
+    def _is_due(self, store: Store) -> bool:
+        if not store.in_use or not (store.marked_by_site if store.awaits_marker else is_redirector(store)):
+            return False
+        last = self._called.get((store.id, store.url))
+        return last is None or time.monotonic() - last >= (RETRY if store.awaits_marker else ROLL_EVERY)
 
     async def _call(self, store: Store) -> None:
-        context, rest = self._context, ROLL_EVERY
+        context = self._context
         try:
-            if store.marked_at:
+            if store.awaits_marker:
+                await context.new_markers(context.driver, store)
+            else:
                 roll = await context.driver.call_roll(store)
                 if not set(roll.shown) <= set(store.marked_at) or tuple(roll.lacking) != store.unmarked:
-                    await context.db.run(partial(stores.note_servers, store=store, **roll._asdict()))
-            else:
-                await context.first_markers(context.driver, store)
+                    await context.db.run(partial(markers.note_servers, store=store, roll=roll))
         except StorageError as error:
-            log.info("%s does not show its marker on its data servers: %s", store.name, error)
-            rest = ROLL_EVERY if store.marked_at else FIRST_RETRY
-        self._due[store.id, store.url] = time.monotonic() + rest
+            log.debug("%s does not show its marker: %s", store.name, error)
+        self._called[store.id, store.url] = time.monotonic()
+
+
+class Renewal:
+    """After a restore, replaces the markers on which the backup's cluster relies. Each step can be repeated."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._removed_at: dict[tuple[int, str, tuple[str, ...]], float] = {}
+
+    async def step(self) -> None:
+        known = self._context.db.grid.stores.values()
+        await asyncio.gather(*(self._renew(one) for one in known if one.former_markers and one.marker and one.in_use))
+
+    async def _renew(self, store: Store) -> None:
+        try:
+            await (self._make_next(store) if store.marker in store.former_markers else self._remove_former(store))
+        except StorageError as error:
+            log.info("the marker of %s is not yet renewed: %s", store.name, error)
+
+    async def _make_next(self, store: Store) -> None:
+        context, renewed = self._context, replace(store, marker=store.next_marker)
+        await self._pass_on(renewed)
+        if await context.driver.has_marker(renewed):
+            await context.db.run(partial(markers.note_shown, store=store))
+
+    async def _pass_on(self, store: Store) -> None:
+        """The former marker shows that the mount is there, so even at a cluster this needs no word from the site."""
+        for former in store.former_markers if store.can_write else ():
+            with suppress(StorageError):  # A data server that is away gets it later.
+                await self._context.driver.pass_marker_on(store, former, store.marker or "")
+
+    async def _remove_former(self, store: Store) -> None:
+        """They count as gone only once no deletion that rested on them can land."""
+        context, key = self._context, (store.id, store.url, store.former_markers)
+        if key not in self._removed_at:
+            await self._pass_on(store)
+            await context.driver.require_mount(store)
+            for former in store.former_markers:
+                await context.driver.remove_marker(store, former)
+            if store.lost_markers:  # The mount that is away may have one.
+                return
+            await context.driver.require_mount(store)
+            self._removed_at[key] = time.monotonic()
+        landing = await context.db.read(settings.token_life) + trust_in(store).token_overrun
+        if time.monotonic() - self._removed_at[key] > SEEN_FOR + landing.total_seconds():
+            await context.db.run(partial(markers.forget_former, store=store))
 
 
 async def require_own_bytes(context: Context, file: File, doomed: Replica, alike: Iterable[File]) -> None:

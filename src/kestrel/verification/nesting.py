@@ -2,6 +2,7 @@
 
 import re
 from collections import deque
+from collections.abc import Container
 
 from kestrel.catalogue.people import scopes
 from kestrel.decisions.store_habits import is_redirector
@@ -18,7 +19,7 @@ _OURS = re.compile(r"(.*\.)?[0-9a-f]+")  # The folders that `replica_path` and `
 class Search(Survey):
     """Walks each store from the top, past Kestrel's own folders. It is slow, so it runs beside the plain survey."""
 
-    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> set[str] | None:
+    async def _markers_at(self, store: Store, wanted: Container[str], folders: set[str]) -> set[str] | None:
         known = await self._context.db.read(scopes.everything)
         shown, unread, left = set(), deque([""]), float(BUDGET)
         async with self._turns:
@@ -34,8 +35,8 @@ class Search(Survey):
                     continue
                 left -= len(entries) / ENTRIES_A_LISTING
                 for name in (entry.name for entry in entries if entry.bytes is None):
-                    if name in markers:
-                        shown.add(name)
+                    if name in wanted:
+                        shown.add(folder + name)
                     elif not (name.startswith(".kestrel-") or (folder[:-1] in known and _OURS.fullmatch(name))):
                         unread.append(f"{folder}{name}/")
         return shown

@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import combinations
 from urllib.parse import urlsplit
 
-from kestrel.catalogue.grid import stores
+from kestrel.catalogue.grid import markers, stores
 from kestrel.model.stores import Store
 from kestrel.runner.context import Context
 from kestrel.storage.driver import Driver
@@ -51,17 +52,22 @@ async def one_copy(driver: Driver, first: Place, second: Place) -> bool | None:
 
 
 class Survey:
-    """Looks at every store whenever one is added, moved or switched on, and switches off second names."""
+    """Looks at every store whenever one is added, moved or switched on.
+
+    Of two that each show the other's marker at their roots, the later is a second name, and is switched off. A marker
+    that shows only one way may be a copy. Nothing tells that from a store within another, or from a door with an old
+    listing. So the two stay in use, and count as one place.
+    """
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self._surveyed: set[tuple[int, str, str | None]] = set()
-        self._shown: dict[int, set[str]] = {}  # The markers at each store that has answered.
+        self._shown: dict[int, set[str]] = {}  # The paths of the markers at each store that has answered.
         self._next = self._next_retry = 0.0
         self._turns = asyncio.Semaphore(AT_ONCE)
 
     async def step(self) -> None:
-        in_use = [s for s in self._context.db.grid.stores.values() if s.can_read or s.can_write or s.can_delete]
+        in_use = [store for store in self._context.db.grid.stores.values() if store.in_use]
         known = {(store.id, store.url, store.marker) for store in in_use}
         if not known <= self._surveyed or time.monotonic() > self._next:
             self._shown, self._next = {}, 0.0
@@ -76,22 +82,37 @@ class Survey:
     async def _find_twins(self, in_use: Sequence[Store]) -> list[tuple[Store, Store]]:
         """Asks the stores that have not answered yet. Gives nothing if none of them does now."""
         silent = [store for store in in_use if store.id not in self._shown and not store.down]
-        markers, folders = {store.marker for store in in_use}, _likely_folders(in_use) if silent else set()
-        found = await asyncio.gather(*(self._markers_at(store, markers, folders) for store in silent))
+        owners = {store.marker: store for store in in_use if store.marker}
+        folders = _likely_folders(in_use) if silent else set()
+        found = await asyncio.gather(*(self._markers_at(store, owners, folders) for store in silent))
         answers = {store.id: each for store, each in zip(silent, found, strict=True) if each is not None}
         self._shown |= answers
+        changes = [(one, _news(one, answers.get(one.id, ()), owners), await self._gone(one)) for one in in_use]
+        if changes := [change for change in changes if any(change[1:])]:
+            await self._context.db.run(partial(markers.note_others, changes=changes))
         self._next_retry = time.monotonic() + RETRY
         return list(_twins(in_use, self._shown)) if answers else []
 
-    async def _markers_at(self, store: Store, markers: set[str | None], folders: set[str]) -> set[str] | None:
-        """Those at its root, and in as many of the folders as it has. None if it does not answer."""
-        shown, unread = set(), [""]
+    async def _gone(self, store: Store) -> list[str]:
+        """The other stores' markers that it has stopped showing, though it has its mount."""
+        gone, driver, known = [], self._context.driver, self._context.db.grid.stores
+        for path, other in store.shows.items() if store.marker and not store.down else ():
+            now = path.rpartition(".kestrel-")[0] + (known[other].marker or "") if other in known else ""
+            with suppress(StorageError):
+                async with driver.mounted(store):
+                    if not now or not (await driver.has_folder(store, path) or await driver.has_folder(store, now)):
+                        gone.append(path)
+        return gone
+
+    async def _markers_at(self, store: Store, wanted: Container[str], folders: set[str]) -> set[str] | None:
+        """The paths of those at its root, and in as many of the folders as it has. None if it does not answer."""
+        shown, unread = set[str](), [""]
         async with self._turns:
             try:
                 while unread:
                     folder = unread.pop()
                     names = {entry.name for entry in await self._context.driver.list_folder(store, folder) or ()}
-                    shown |= names & markers
+                    shown.update(folder + name for name in names if name in wanted)
                     unread += folders.intersection(f"{folder}{name}/" for name in names)
             except StorageError as error:
                 log.warning("%s cannot be compared with the other stores: %s", store.name, error)
@@ -107,9 +128,15 @@ def _likely_folders(in_use: Sequence[Store]) -> set[str]:
     }
 
 
+def _news(store: Store, paths: Iterable[str], owners: Mapping[str, Store]) -> dict[str, int]:
+    found = {path: owners[path.rpartition("/")[2]].id for path in paths if path not in store.shows}
+    return {path: other for path, other in found.items() if other != store.id}
+
+
 def _twins(in_use: Sequence[Store], shown: Mapping[int, set[str]]) -> Iterator[tuple[Store, Store]]:
-    """Each store that is to give way, with the one that it overlaps: the later, unless one lacks its own marker."""
-    owners = {store.marker: store for store in in_use if store.marker in shown.get(store.id, ())}
+    """Each store that is to give way, with its earlier twin."""
+    owners = {store.marker: store for store in in_use}
     for store in in_use:
-        for other in (owners[name] for name in shown.get(store.id, ()) if name in owners and name != store.marker):
-            yield (store, other) if other.id < store.id or store.marker not in owners else (other, store)
+        for other in (owners[path] for path in shown.get(store.id, ()) if path in owners):
+            if other.id < store.id and store.marker in shown.get(other.id, ()):
+                yield store, other

@@ -71,7 +71,8 @@ def _for_an_operator(
     if held := audit.dark.get(DarkState.HELD):
         waiting.append(f"Dark files held: {held:,}, as {holding}. To delete them: kestrel audit approve {name}")
     if probing:
-        advice = f" If it has really lost everything: kestrel audit accept {name}" if "marker" in probing else ""
+        bare = "lacks its marker" in probing or "mount may be away" in probing
+        advice = f" If it has really lost everything: kestrel audit accept {name}" if bare else ""
         waiting.append(f"Replicas cannot be probed: {probing}{advice}")
     if dump and dump.state is DumpState.REFUSED:
         waiting.append(f"Dump {dump.id} was refused: {dump.note}")

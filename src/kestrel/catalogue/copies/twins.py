@@ -42,9 +42,16 @@ async def of(tx: Tx, doomed: Sequence[Doomed]) -> list[Twins]:
     for one, ids, whole in zip(doomed, alike, complete, strict=True):
         listed = {path for id_ in ids if id_ in known for path in _paths_like(known[id_], one)}
         if (decoded := unquote(one.path)) != one.path:
-            listed |= await paths.in_use(tx, one.store, [decoded])
+            listed |= await _in_use_for_its_content(tx, one, decoded)
         found.append(Twins(listed, whole))
     return found
+
+
+async def _in_use_for_its_content(tx: Tx, doomed: Doomed, path: str) -> set[str]:
+    """A replica of a file with other content is another file, since the store has given the doomed path's checksum."""
+    file, _ = (await paths.listed(tx, doomed.store, [path])).get(path, (None, None))
+    differs = file and doomed.adler32 is not None and (file.bytes, file.adler32) != (doomed.bytes, doomed.adler32)
+    return set() if differs else await paths.in_use(tx, doomed.store, [path])
 
 
 def _suffix(path: str) -> str | None:

@@ -131,16 +131,6 @@ async def save(tx: Tx, changes: Mapping[str, Mapping[str, Any]]) -> dict[str, St
     return stores
 
 
-async def set_markers(tx: Tx, rows: Iterable[tuple[int, str]]) -> None:
-    """Each row is a store that has no marker yet, and its marker."""
-    await tx.for_all(SQL.set_markers, rows)
-
-
-async def note_servers(tx: Tx, store: Store, marker: str, shown: list[str], lacking: list[str]) -> None:
-    """The marker's URLs at a cluster's data servers. Ignored if the store has since moved or got another marker."""
-    await tx.execute(SQL.note_servers, store.id, store.url, marker, shown, lacking)
-
-
 async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None:
     """The first of each pair was found on the storage of the second. One that has moved since is left alone.
 
@@ -150,7 +140,7 @@ async def switch_off_twins(tx: Tx, twins: Iterable[tuple[Store, Store]]) -> None
     for twin, other in twins:
         unmoved = all(now.get(store.name, store).url == store.url for store in (twin, other))
         kept = now.get(other.name)
-        in_use = kept and (kept.can_read or kept.can_write or kept.can_delete)
+        in_use = kept and kept.in_use
         if unmoved and in_use and await tx.value(SQL.switch_off, twin.id):
             detail = f"It shows the same storage as {other.name}, so it is switched off."
             tx.events.append(Event("store.overlapping", store=twin.id, detail=detail))

@@ -5,21 +5,16 @@ from datetime import datetime
 from typing import NamedTuple
 
 from kestrel.catalogue.copies import by_store, files, paths
-from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import markers
 from kestrel.catalogue.lifecycle import replicas
 from kestrel.catalogue.names import dids
 from kestrel.model.audit import tails
-from kestrel.model.errors import UnsupportedOperation
 from kestrel.model.events import Event
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.names import Did
 from kestrel.model.stores import Store
 from kestrel.model.urls import path_in
-
-SQL = statements_beside(__file__)
-
-NEAR = 100_000  # File ids on either side, among which neighbours are chosen.
 
 
 class Declared(NamedTuple):
@@ -57,19 +52,11 @@ async def page_at(tx: Tx, store: Store, after: int, verified_before: datetime) -
     return found, ids[-1] if len(ids) == files.MOST_HELD else None
 
 
-async def neighbours(tx: Tx, store: Store, id_: int, count: int) -> list[str]:
-    """Random paths of available replicas at the store, of files that were registered at about the same time."""
-    found = await files.look(tx, await tx.column(SQL.neighbours, store.id, id_ - NEAR, id_ + NEAR, count))
-    return [file.path(replica) for file in found.values() for replica in file.at(store.id, ReplicaState.AVAILABLE)]
-
-
 async def declare(tx: Tx, store: Store, gone: Iterable[File], reason: str) -> None:
     await replicas.declare_bad(tx, [(file.id, store.id) for file in gone], reason, tx.actor)
 
 
 async def accept_as_it_is(tx: Tx, store: Store) -> None:
-    """Has the verifier make a new marker, after which "not found" is believed again."""
-    if not store.can_write:
-        raise UnsupportedOperation(f"{store.name} is closed for writing, so no new marker can be made there.")
-    await tx.execute(SQL.forget_marker, store.id)
+    """It gets a new marker, after which "not found" is believed again."""
+    await markers.forget(tx, store)
     tx.events.append(Event("store.accepted", store=store.id, detail="What it does not have now is lost."))

@@ -37,6 +37,7 @@ class Drift:
         now = self._now
         return bool(self._index.matching(clause.expression)) and (
             now.draining
+            or bool(now.shows)
             or now.id not in self._grid.index.matching(clause.expression)
             or weight_of(now, weight) is None
             or clause.place_of(now) != clause.place_of(self._before)

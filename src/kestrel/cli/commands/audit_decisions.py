@@ -73,7 +73,7 @@ def accept(store: str, yes: bool) -> None:
     confirm(f"Is the storage of {store} mounted, and are its missing files really gone?", yes)
     connect().post(route("v1", "audit", store, "accept"))
     advice = f"To unlist all that it had at once: kestrel audit declare-lost {store} --all"
-    output.show({"store": store}, f"{store} gets a new marker. {advice}")
+    output.show({"store": store}, f"{store} gets a new marker. kestrel status says if its site must make it. {advice}")
 
 
 @audit.command("declare-lost")

@@ -3,8 +3,8 @@
 import re
 import secrets
 import zlib
-from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable
-from contextlib import AbstractAsyncContextManager, suppress
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from datetime import UTC, datetime
 from email.utils import mktime_tz, parsedate_tz
 from math import inf
@@ -14,12 +14,12 @@ from xml.etree import ElementTree
 
 from kestrel.decisions.store_habits import habits_of, is_redirector, may_move_at
 from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.markers import Roll, what_to_make
 from kestrel.model.stores import Abilities, FreeSpace, Seal, Store
 from kestrel.net.clock import clock
 from kestrel.storage.busy import PATIENCE, Busy
 from kestrel.storage.driver import UNSUMMED, Check, Checked, Driver, Entry, Facts, Node, Permit
 from kestrel.storage.errors import Failure, NoServerWithRoom, OffMarker, StorageError, failure_of
-from kestrel.storage.markers import Roll
 from kestrel.storage.tokens import Signer, url_of
 from kestrel.storage.webdav import sealing, space
 from kestrel.storage.webdav.abilities import abilities_of
@@ -44,7 +44,7 @@ class WebDav:
 
     A short request fails after `timeout` seconds, and a copy or download after `stall` seconds without progress.
     One that a store refuses as too many is repeated for `busy` seconds.
-    `first_markers` is awaited before a write to a cluster that has no server on record, and gives the store anew.
+    `new_markers` is asked about a store that awaits its marker. It gives the store with one, or raises.
     """
 
     def __init__(
@@ -55,13 +55,13 @@ class WebDav:
         timeout: float = 10,
         stall: float = 30,
         busy: float = PATIENCE,
-        first_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
+        new_markers: Callable[[Driver, Store], Awaitable[Store]] | None = None,
     ) -> None:
         self.session = Session(signer, ca_file, timeout, Busy(busy))
         self._stall = stall
         self._redirectors = Redirectors(self.session)
-        self.server_markers = ServerMarkers(self.session, self._redirectors, self._names_at)
-        self._first_markers = first_markers
+        self.server_markers = ServerMarkers(self.session, self._redirectors)
+        self._new_markers = new_markers
         self.mounts = Mounts(self.session, self.require_mount)
         self._tape = TapeApi(self.session)
         self._upload_folders = UploadFolders(self)
@@ -140,6 +140,7 @@ class WebDav:
         not_after: float | None = None,
     ) -> None:
         """Never overwrites. Success is only a hint, and a failed or cancelled copy may leave a partial file."""
+        destination = await self._marked(destination)
         pull = Pull(self.session, source, source_path, destination, path, progress, self._stall, token, not_after)
         if not is_redirector(destination):
             return await self._pull(pull)
@@ -155,8 +156,7 @@ class WebDav:
 
     async def _server_for_new_file(self, store: Store) -> str:
         """The store's root at a data server that has just shown its marker. A redirector names the others too."""
-        if self._first_markers and not store.marked_at:
-            store = await self._first_markers(self, store)
+        store = await self._marked(store)
         tries = _MOST_TRIES
         while True:
             root = await self._redirectors.server_for_new_file(store)
@@ -200,6 +200,7 @@ class WebDav:
             raise StorageError(
                 f"{path!r} names no file under the root of {store.name}.", store=None, kind=Failure.OTHER
             )
+        await self.mounts.require_lately(store := await self._marked(store))
         if await self._delete(store, path, expires):
             return True
         if store.marker:
@@ -344,7 +345,7 @@ class WebDav:
         return checked
 
     async def require_own_mount(self, store: Store, path: str) -> None:
-        if is_redirector(store) and store.marked_at:
+        if is_redirector(store) and (store := await self._marked(store)).marker:
             await self.server_markers.require_beneath(store, path)
 
     async def exists(self, store: Store, path: str) -> bool:
@@ -359,20 +360,37 @@ class WebDav:
         return await (self.server_markers.shown(store, asked) if is_redirector(store) and store.marker else asked)
 
     async def require_mount(self, store: Store) -> None:
-        if not await (self.has_marker(store) if store.marker else self.list_folder(store, "")):
-            sign = "lacks its marker folder" if store.marker else "shows nothing at its root"
-            raise StorageError(
-                f"{store.name} {sign}, so it may have lost its mount.", store=store.id, kind=Failure.OTHER
-            )
+        if not await self.has_marker(await self._marked(store)):
+            message = f"{store.name} lacks its marker folder, so it may have lost its mount."
+            raise StorageError(message, store=store.id, kind=Failure.OTHER)
 
-    def mounted(self, store: Store) -> AbstractAsyncContextManager[None]:
-        return self.mounts.shown(store)
+    @asynccontextmanager
+    async def mounted(self, store: Store) -> AsyncIterator[None]:
+        async with self.mounts.shown(await self._marked(store)):
+            yield
 
-    async def servers(self, store: Store) -> set[str]:
-        return await self.server_markers.servers(store)
+    async def _marked(self, store: Store) -> Store:
+        if not store.awaits_marker:
+            return store
+        if not self._new_markers:
+            raise OffMarker(what_to_make(store), store=store.id, kind=Failure.OTHER)
+        return await self._new_markers(self, store)
 
-    async def mark_first(self, store: Store, roots: set[str]) -> Roll:
-        return await self.server_markers.mark_first(store, roots)
+    async def pass_marker_on(self, store: Store, former: str, marker: str) -> None:
+        async def at(place: Store) -> None:
+            if await self.has_folder(place, former):
+                await self.make_folder(place, marker)
+
+        await self.server_markers.everywhere(store, at)
+
+    async def remove_marker(self, store: Store, former: str) -> None:
+        async def at(place: Store) -> None:
+            if await self.has_folder(place, former) and await self.has_folder(place, store.marker or former):
+                await self._delete(place, former, clock.seconds() + 60)
+            if await self.has_folder(place, former):
+                raise StorageError(f"{place.url}{former} is still there.", store=store.id, kind=Failure.OTHER)
+
+        await self.server_markers.everywhere(store, at)
 
     async def call_roll(self, store: Store) -> Roll:
         return await self.server_markers.call_roll(store)
@@ -406,10 +424,6 @@ class WebDav:
                     entries |= await self._describe(store, path, depth=1, root=root) or {}
         own = _clean_path(url_of(store, path))
         return sorted(Entry(href.rpartition("/")[2], node.bytes) for href, node in entries.items() if href != own)
-
-    async def _names_at(self, store: Store, root: str) -> list[str] | None:
-        entries, own = await self._describe(store, "", depth=1, root=root), _clean_path(root)
-        return None if entries is None else [href.rpartition("/")[2] for href in entries if href != own]
 
     async def _describe(self, store: Store, path: str, depth: int, root: str = "") -> dict[str, Node] | None:
         url = url_of(store, path, root)

@@ -1,12 +1,15 @@
 """A store that has lost its mount finds none of its files, and takes new ones that vanish when the mount is back."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from contextvars import Context
+from math import inf
 
 from kestrel.decisions.store_kinds import trust_in
+from kestrel.model.markers import SEEN_FOR
 from kestrel.model.stores import Store
 from kestrel.storage.webdav.session import Session
 
@@ -16,11 +19,19 @@ class Mounts:
         self._session, self._require_marker = session, require_marker
         self._next: dict[tuple[str, str | None], asyncio.Task[None]] = {}  # Looks that have not begun.
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._seen: dict[tuple[str, str | None], float] = {}  # When the last look that passed began.
         self._looks: set[asyncio.Task[None]] = set()
 
     def close(self) -> None:
         for look in self._looks:
             look.cancel()
+
+    async def require_lately(self, store: Store) -> None:
+        """Before a deletion. A cluster whose markers a restored successor has removed must stop deleting."""
+        began = time.monotonic()
+        if store.marker and began - self._seen.get((store.url, store.marker), -inf) > SEEN_FOR:
+            await asyncio.shield(self._next.get((store.url, store.marker)) or self._queue_look(store))
+            self._seen[store.url, store.marker] = began
 
     @asynccontextmanager
     async def shown(self, store: Store) -> AsyncIterator[None]:

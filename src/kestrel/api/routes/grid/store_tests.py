@@ -1,5 +1,7 @@
 """Tries a store out."""
 
+from dataclasses import replace
+
 import msgspec
 
 from kestrel.api.call import Call
@@ -7,7 +9,8 @@ from kestrel.api.table import Input, Who, route
 from kestrel.catalogue.grid import stores
 from kestrel.decisions.store_habits import needs_trial
 from kestrel.model.errors import Conflict
-from kestrel.storage.errors import StorageError
+from kestrel.model.stores import Store
+from kestrel.storage.errors import Failure, OffMarker, StorageError
 
 
 class Trial(Input):
@@ -28,6 +31,9 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     peer = await call.store(body.peer) if body.peer else None
     store, driver = await call.store(rse), call.context.driver
     try:
+        store, lacking = await _with_marker(call, store)
+        if isinstance(lacking, OffMarker) and store.marked_by_site:
+            return [Outcome("marker", str(lacking))]
         own = checks = await driver.test(store, peer)
         if peer and any(check.problem for check in checks):
             own = await driver.test(store)
@@ -39,4 +45,18 @@ async def try_store(call: Call, rse: str, body: Trial) -> list[Outcome]:
     await call.write(lambda tx: stores.note_test(tx, store, failure))
     if found:
         await call.write(lambda tx: stores.note_abilities(tx, store, found))
-    return [Outcome(*check) for check in checks]
+    return [*(Outcome(*check) for check in checks), Outcome("marker", str(lacking) if lacking else None)]
+
+
+async def _with_marker(call: Call, store: Store) -> tuple[Store, StorageError | None]:
+    """And why it shows none. It is then tried out without, since the other checks may say more."""
+    driver = call.context.driver
+    try:
+        if not await driver.has_marker(store := await call.context.new_markers(driver, store)):
+            message = f"It lacks its marker. Once its disk is mounted, make the empty folder {store.url}{store.marker}"
+            raise OffMarker(message, store=store.id, kind=Failure.OTHER)
+        return store, None
+    except StorageError as error:
+        if error.kind is Failure.BUSY:
+            raise
+        return replace(store, marker=None, next_marker=None), error

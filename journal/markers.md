@@ -1,0 +1,31 @@
+# No marker, no trust
+
+**Status:** in use. `runner/new_markers.py` gets a store its marker, `verification/markers.py` keeps it, and `verification/overlaps.py` compares stores.
+
+## The problem
+Kestrel guessed which storage a store was. At a new cluster it marked the servers that looked mounted, by what their folders held ([KP8](bugs/KP8-bare-data-server.md)).
+A store that it could not write had no marker, and was believed while it showed ten neighbouring files, or anything at its root ([KW9](bugs/KW9-unmarked-twins.md)).
+A marker at another store switched one of the two off, though it might be a copy ([the original went off](bugs/copied-marker-switches-off-original.md)).
+And only a sentence in the manual kept an old cluster from deleting beside its restored successor.
+
+## The choice
+The marker's name is drawn when the store is added, and the store is trusted only once that folder has shown. Where Kestrel cannot know, the site makes it.
+The gate is in the driver, on the way of every check, copy and deletion. The choice of servers and the look at neighbours are deleted.
+
+| Question | Answer | Why not otherwise |
+|---|---|---|
+| Who records the marker? | Whichever process needs it first | Left to the verifier, an upload just after `store add` would fail. Unrecorded, it could be made again on a bare mount point |
+| What of clusters that earlier versions marked? | They need a new marker from the site. Its name follows from the old, so it can be made beforehand | Renewed by Kestrel, a server that is bare at that moment would be marked again. With only a warning, it would stay trusted |
+| A marker that shows one way | Both stores stay in use, as one place for a rule's copies | A copy, a nested store and a door with an old listing look the same. Counting as one is safe for all three |
+| When are markers renewed? | When no catalogue on the server went on from the backup | Otherwise the live catalogue's markers are kept, or a second restore would bring back one that was removed |
+| Who renews them? | Kestrel, beside the former one | That shows the mount, so even a cluster's site has nothing to do |
+| What waits for the renewal? | That store's copies bear no witness | Refusing to resume deletion would let one dead store stop it everywhere |
+
+Removing the former marker was not enough. An erased or dark file goes with no witness, and so with no look at any marker, and the successor's new files are dark to the old cluster.
+So each process looks at a store's marker before it deletes there, at most once in 10 s.
+
+## What cannot be caught
+- **A marker that is made on a bare mount point,** by a site or when a single server is added. Every answer of such a server is one that a mounted, empty server gives, so no client can tell them apart.
+  When the mount returns the marker is gone, and the store is no longer trusted.
+- **A store within another, beyond the search.** WebDAV shows nothing above a root, so only a walk of the outer store can find the inner one, and a tree of links has no end. Registration and deletion still see it by the markers.
+- **Two restores of one backup into different new clusters.** The second finds the marker gone, and trusts nothing. An operator who then accepts the stores lets both run.

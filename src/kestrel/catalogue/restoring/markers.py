@@ -1,0 +1,28 @@
+"""A marker tells of a site as it is now, so a restore takes the newest word on it.
+
+If the backup's cluster may still be running elsewhere, the markers are renewed. It then deletes nothing there.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+from kestrel.catalogue.db.transaction import Tx
+
+Known = Mapping[tuple[str, str], tuple[Any, ...]]  # By the store's name and URL.
+
+_READ = "SELECT name, url, marker, next_marker, former_markers, marked_at, unmarked FROM stores"
+_TAKE_OVER = """UPDATE stores SET marker = $3, next_marker = $4, former_markers = $5, marked_at = $6, unmarked = $7
+    WHERE name = $1 AND url = $2 AND ($3::text IS NOT NULL OR marker IS NULL)"""
+_RENEW = """UPDATE stores SET former_markers = array_remove(former_markers, marker) || marker, next_marker = DEFAULT
+    WHERE marker IS NOT NULL AND can_delete"""
+
+
+async def read(tx: Tx) -> Known:
+    return {(name, url): tuple(rest) for name, url, *rest in await tx.rows(_READ)}
+
+
+async def take_over(tx: Tx, newest: Known, *, renew: bool) -> None:
+    for store, markers in newest.items():
+        await tx.execute(_TAKE_OVER, *store, *markers)
+    if renew:
+        await tx.execute(_RENEW)

@@ -1,0 +1,38 @@
+"""A store's marker is a folder with a random name under its root. It shows that the store has its mount."""
+
+from typing import NamedTuple
+
+from kestrel.model.stores import Store, StoreKind
+
+MOST_NAMED = 20
+SEEN_FOR = 10.0  # Seconds for which one look at the marker allows deletions.
+
+
+class Roll(NamedTuple):
+    """The marker's URLs at the servers that answered."""
+
+    marker: str
+    shown: list[str]
+    lacking: list[str]
+
+
+def what_to_make(store: Store) -> str:
+    """For the site of a store that has no marker yet."""
+    said = f"{store.name} has no marker yet, so it takes no copy or registration, and bears no witness."
+    if store.kind is not StoreKind.XROOTD_CLUSTER:
+        return f"{said} Once its disk is mounted, the site must make the empty folder {store.url}{store.next_marker}"
+    some = f": {', '.join(store.unmarked[:MOST_NAMED])}" if store.unmarked else "."
+    return (
+        f"{said} On each data server whose disk is mounted, the site must make the empty folder {store.next_marker} "
+        f"in the store's folder{some}"
+    )
+
+
+def what_to_replace(store: Store) -> str:
+    """For the site of a store whose marker a restore is renewing."""
+    former = " and ".join(store.url + name for name in store.former_markers)
+    new = store.next_marker if store.marker in store.former_markers else store.marker
+    return (
+        f"It bears no witness while the cluster that the backup came from could still delete there. "
+        f"Kestrel is replacing the folder {former} by {new}. If it cannot, the site must rename it on each server."
+    )

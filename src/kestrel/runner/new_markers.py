@@ -1,0 +1,69 @@
+"""Gets a store its marker. Whichever process needs it first does that, so that a new store can be used at once."""
+
+import asyncio
+from collections import defaultdict
+from dataclasses import replace
+from functools import partial
+
+from kestrel.catalogue.db.database import Database
+from kestrel.catalogue.db.transaction import Tx
+from kestrel.catalogue.grid import markers
+from kestrel.decisions.store_habits import is_redirector
+from kestrel.model.errors import ServiceUnavailable
+from kestrel.model.markers import Roll, what_to_make
+from kestrel.model.stores import Store
+from kestrel.storage.driver import Driver
+from kestrel.storage.errors import Failure, OffMarker, StorageError
+
+
+class NewMarkers:
+    def __init__(self, db: Database) -> None:
+        self._db = db
+        self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._failures: dict[int, StorageError] = {}
+
+    async def __call__(self, driver: Driver, store: Store) -> Store:
+        """The store with its marker. Raises if it has none. Those who wait for a try share its failure."""
+        earlier = self._failures.get(store.id)
+        async with self._turns[store.id]:
+            if (failure := self._failures.get(store.id)) and failure is not earlier:
+                raise type(failure)(str(failure), store=store.id, kind=failure.kind)
+            try:
+                marked = await self._marked(driver, store)
+                return replace(store, marker=marked.marker, marked_at=marked.marked_at, unmarked=marked.unmarked)
+            except ServiceUnavailable as error:
+                self._failures[store.id] = StorageError(error.message, store=store.id, kind=Failure.BUSY)
+            except StorageError as error:
+                self._failures[store.id] = error
+            raise self._failures[store.id]
+
+    async def _marked(self, driver: Driver, store: Store) -> Store:
+        if not self._latest(store).marker:
+            await self._db.refresh_grid()  # Made again, it could land on a mount point that is bare by now.
+        if not (store := self._latest(store)).marker:
+            await self._look(driver, store)
+            await self._db.refresh_grid()
+        if not (store := self._latest(store)).marker:
+            raise OffMarker(what_to_make(store), store=store.id, kind=Failure.OTHER)
+        return store
+
+    async def _look(self, driver: Driver, store: Store) -> None:
+        awaited = replace(store, marker=store.next_marker)
+        if is_redirector(store):
+            roll = await driver.call_roll(awaited)
+            if roll.shown or tuple(roll.lacking) != store.unmarked:
+                await self._db.run(partial(_note_roll, store=store, roll=roll))
+            return
+        if not store.marked_by_site:
+            await driver.make_folder(store, store.next_marker or "")
+        if await driver.has_marker(awaited):
+            await self._db.run(partial(markers.note_shown, store=store))
+
+    def _latest(self, store: Store) -> Store:
+        return self._db.grid.stores.get(store.id, store)
+
+
+async def _note_roll(tx: Tx, store: Store, roll: Roll) -> None:
+    await markers.note_servers(tx, store, roll)
+    if roll.shown:
+        await markers.note_shown(tx, store)

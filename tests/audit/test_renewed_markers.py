@@ -1,0 +1,98 @@
+"""A restore into a new cluster renews the markers, so that the backup's cluster deletes nothing more."""
+
+import time
+from datetime import timedelta
+from functools import partial
+from unittest.mock import AsyncMock
+
+import pytest
+
+from kestrel.catalogue.db.migrate import MIGRATIONS
+from kestrel.catalogue.restoring import markers as restored
+from kestrel.model.markers import SEEN_FOR, what_to_replace
+from kestrel.standin.faults import set_fault
+from kestrel.storage.errors import StorageError
+from kestrel.verification import markers
+from tests.audit.test_overlap import reap
+from tests.support.rule_steps import change_store, sql
+
+
+async def renew(rig):
+    await rig.db.run(partial(restored.take_over, newest={}, renew=True))
+    await rig.db.refresh_grid()
+
+
+async def steps(rig, renewal):
+    for _ in range(3):
+        await renewal.step()
+        await rig.db.refresh_grid()
+
+
+def markers_at(rig, store):
+    return {path.name for path in rig.sites[store].root.glob(".kestrel-*")}
+
+
+async def test_the_backups_cluster_can_no_longer_delete(rig):
+    as_it_knows_it, kept = rig.store("A"), rig.sites["A"].plant("new/f", b"physics")
+    await renew(rig)
+    await steps(rig, markers.Renewal(rig.context))
+    assert markers_at(rig, "A") == {rig.store("A").marker} != {as_it_knows_it.marker}
+    with pytest.raises(StorageError, match="lacks its marker"):
+        await rig.context.driver.delete(as_it_knows_it, "new/f", time.time() + 60)
+    assert kept.exists()
+
+
+async def test_a_store_bears_no_witness_until_its_former_marker_has_been_gone_for_long(rig, monkeypatch):
+    await rig.set("upload.keep", "0s")
+    for store in "AB":
+        await rig.upload("f", store)
+    await renew(rig)
+    await steps(rig, renewal := markers.Renewal(rig.context))
+    await reap(rig, "B")
+    assert len(rig.on_disk("f")) == 2
+    monkeypatch.setattr(markers.settings, "token_life", AsyncMock(return_value=-timedelta(seconds=SEEN_FOR)))
+    await steps(rig, renewal)
+    await reap(rig, "B")
+    assert list(rig.on_disk("f")) == ["A"]
+
+
+async def test_a_bare_mount_point_gets_no_new_marker(rig):
+    former = rig.store("A").marker
+    await renew(rig)
+    (rig.sites["A"].root / former).rmdir()
+    await steps(rig, markers.Renewal(rig.context))
+    assert not markers_at(rig, "A") and rig.store("A").former_markers == (former,) == (rig.store("A").marker,)
+
+
+async def test_a_store_that_was_down_is_renewed_when_it_is_back(rig):
+    former, renewal = rig.store("A").marker, markers.Renewal(rig.context)
+    await renew(rig)
+    set_fault(rig.sites["A"].state, "down")
+    await steps(rig, renewal)
+    await renew(rig)  # Another restore.
+    set_fault(rig.sites["A"].state, "ok")
+    await steps(rig, renewal)
+    assert markers_at(rig, "A") == {rig.store("A").marker} != {former}
+    assert markers_at(rig, "B") == {rig.store("B").marker} and len(rig.store("B").former_markers) == 2
+
+
+async def test_the_site_renames_the_marker_of_a_store_that_takes_no_writes(rig):
+    await change_store(rig, "A", can_write=False)
+    await change_store(rig, "B", can_write=False, can_delete=False)
+    await renew(rig)
+    await steps(rig, renewal := markers.Renewal(rig.context))
+    store = rig.store("A")
+    assert f"{store.url}{store.marker} by {store.next_marker}" in what_to_replace(store)
+    (rig.sites["A"].root / store.marker).rename(rig.sites["A"].root / store.next_marker)
+    await steps(rig, renewal)
+    assert rig.store("A").marker == store.next_marker and not rig.store("B").former_markers
+
+
+async def test_the_upgrade_trusts_no_marker_that_kestrel_made_at_a_cluster(rig):
+    [script] = (one.read_text() for one in MIGRATIONS if one.stem.endswith("no_marker_no_trust"))
+    update = script[script.index("UPDATE stores SET") :].partition(";")[0]
+    await sql(rig, "UPDATE stores SET kind = 'xrootd-cluster', marker = 'm', marked_at = '{a/m}' WHERE name = 'A'")
+    await sql(rig, update)
+    await rig.db.refresh_grid()
+    store = rig.store("A")
+    assert store.awaits_marker and (store.next_marker, store.marked_at) == ("m-2", ("a/m-2",)) and rig.store("B").marker
