@@ -13,7 +13,8 @@ from tests.support.cluster import wait_until
 
 
 def now(cluster):
-    return cluster.sql("SELECT catalogue_now()")[0]["now"]
+    """The time of day, as backups tell it. A release's catalogue answers this too."""
+    return cluster.sql("SELECT now()")[0]["now"]
 
 
 def backup_problems(cluster):
