@@ -24,6 +24,7 @@ from kestrel.storage.tokens import Signer, jwks, new_signing_key
 from kestrel.storage.webdav.driver import WebDav
 from tests.support.warm import fork_standin
 
+PRELUDE = ""  # Code that a stand-in runs first. A test may patch it.
 GO = pytest.param("go", marks=pytest.mark.slow)  # The daily mix's stand-in, which needs a compiler.
 store_ids = itertools.count(1)
 
@@ -98,7 +99,7 @@ class Standins:
     """Stores, given as {name: options of StoreSpec, and its kind}, served by `processes` that share the ports."""
 
     def __init__(self, folder, issuer, stores, processes=1, language="python"):
-        self._launch = _launch_in_go if language == "go" else fork_standin
+        self._launch = _launch_in_go if language == "go" else lambda spec: fork_standin(spec, PRELUDE)
         specs = [
             StoreSpec(
                 name=name,

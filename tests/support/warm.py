@@ -38,13 +38,13 @@ class Forked:
         return self._process and self._process.wait()
 
 
-def fork_standin(spec):
-    """It gets today's environment and standard error, as a child would."""
+def fork_standin(spec, prelude):
+    """It gets today's environment and standard error, as a child would, and runs the code in `prelude` first."""
     with _one_at_a_time:
         channel = _channel()
         socket.send_fds(channel, [b"."], [2])
         with channel.makefile("rwb") as stream:
-            pickle.dump((spec, dict(os.environ)), stream)
+            pickle.dump((spec, prelude, dict(os.environ)), stream)
             stream.flush()
             return Forked(pickle.load(stream))
 
@@ -62,13 +62,14 @@ def _fork_on_request(channel):
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # So that the dead leave no zombies.
     while errors := socket.recv_fds(channel, 1, 1)[1]:
         with channel.makefile("rb") as stream:
-            spec, environment = pickle.load(stream)
+            spec, prelude, environment = pickle.load(stream)
         if not (pid := os.fork()):
             channel.close()
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             os.dup2(errors[0], 2)
             os.environ.clear()
             os.environ.update(environment)
+            exec(prelude, {})
             return serve(spec)
         os.close(errors[0])
         channel.sendall(pickle.dumps(pid))

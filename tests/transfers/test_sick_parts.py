@@ -25,7 +25,7 @@ def collapse_to(monkeypatch):
 
     def collapse_to(rate):
         patch = f"from kestrel.standin import front, link; front.SLOW_DELAY, link.SLOW_RATE = 0, {rate}"
-        monkeypatch.setattr(standins, "_SERVE", patch + standins._SERVE)
+        monkeypatch.setattr(standins, "PRELUDE", patch)
 
     return collapse_to
 

@@ -267,7 +267,7 @@ async def test_a_long_copy_on_a_slow_link_outlasts_every_timeout_and_trips_nothi
 @pytest.fixture
 async def two_sources(start, monkeypatch):
     """A and B have the dataset "set", and A is known to be the faster. A store that is slow still answers at once."""
-    monkeypatch.setattr(standins, "_SERVE", "import kestrel.standin.front as f; f.SLOW_DELAY = 0" + standins._SERVE)
+    monkeypatch.setattr(standins, "PRELUDE", "import kestrel.standin.front as f; f.SLOW_DELAY = 0")
     rig = await start(B={"delay": 0.5})
     await rig.fill("set", "B", 1, size=4_000_000)  # 80 s at a crawl.
     await rig.fill("at-a", "A", 1, size=4_000_000)
