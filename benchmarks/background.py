@@ -188,7 +188,7 @@ class _Rows:
             keys += locked if dataset.ruled else [(Counter.HELD, owner, store)]
             keys.append((Counter.CHARGED, owner, int(not dataset.ruled)))
         total = sum(size for size, _ in facts)
-        for key in keys if dataset.attached else [key for key in keys if key[0] in (Counter.STORED, Counter.HELD)]:
+        for key in (key for key in keys if dataset.attached or key[0] not in (Counter.CONTENT, Counter.PRESENT)):
             self.counts[key][0] += len(ids)
             self.counts[key][1] += total
 

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from itertools import chain
+from typing import NamedTuple
 
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.consequences import guards
@@ -13,6 +14,13 @@ from kestrel.model.files import File, Lock
 from kestrel.model.rules import Rule
 
 LOTS = 10_000  # So many draws spread a rule over its stores to within a few per cent of their weights.
+
+
+class Holding(NamedTuple):
+    """The stores at which an account pays for a file without a lock."""
+
+    stores: list[int]
+    locked: bool  # It has a lock on the file elsewhere.
 
 
 class Purse:
@@ -27,29 +35,34 @@ class Purse:
         self.drawn: dict[tuple[int, int], int] = defaultdict(int)  # From reservations, by rule and store.
         self.charged: set[tuple[int, int]] = set()  # Accounts and stores with new charges.
         self.refused: dict[int, tuple[int, int]] = {}  # By rule: a store and size that did not fit.
-        self._taken_over: set[tuple[int, int]] = set()  # Accounts and files.
-        self._claimed: dict[int, Counter[int]] = defaultdict(Counter)  # Their held bytes, by account and store.
+        self._holdings: dict[int, dict[int, Holding]] = defaultdict(dict)  # By account and file, each worked out once.
+        self._claimed: dict[int, Counter[int]] = defaultdict(Counter)  # Held bytes taken over, by account and store.
 
-    def _held_among(self, account: int, files: list[File]) -> list[tuple[File, int]]:
-        """Each with a store at which the account pays for it without a lock, if that could matter."""
+    def _held_among(self, account: int, files: list[File]) -> list[tuple[File, Holding]]:
+        """Those for which the account pays somewhere without a lock, if that could matter."""
         if not any(limit.held and limit.bytes < math.inf for limit in self.budgets[account].limits):
             return []
-        new = (file for file in files if (account, file.id) not in self._taken_over)
-        return [(file, store) for file in new for store in unlocked_for(file, account)]
+        known, own = self._holdings[account], [file for file in files if account in (file.owner, file.keeper)]
+        for file in own:
+            if file.id not in known:
+                stores = unlocked_for(file, account)
+                locked = bool(stores) and any(lock.account == account and lock.store > 0 for lock in file.locks)
+                known[file.id] = Holding(stores, locked)
+        return [(file, holding) for file in own if (holding := known[file.id]).stores]
 
     def weigh(self, account: int, files: list[File]) -> None:
         """Has what the account holds count against locks on these files, but for the files themselves."""
-        taken, claimed = Counter[int](), self._claimed[account].copy()
-        for file, store in self._held_among(account, files):
-            locked = any(lock.account == account and lock.store > 0 for lock in file.locks)
-            (claimed if locked else taken)[store] += file.bytes
+        taken, claimed = defaultdict[int, int](int), defaultdict(int, self._claimed[account])
+        for file, (stores, locked) in self._held_among(account, files):
+            for store in stores:
+                (claimed if locked else taken)[store] += file.bytes
         self.budgets[account].weigh(taken, claimed)
 
     def take_over(self, account: int, files: list[File]) -> None:
         """They have gained a lock."""
-        for file, store in self._held_among(account, files):
-            self._taken_over.add((account, file.id))
-            self._claimed[account][store] += file.bytes
+        for file, holding in self._held_among(account, files):
+            self._holdings[account][file.id] = Holding([], True)
+            self._claimed[account].update(dict.fromkeys(holding.stores, file.bytes))
 
     def refund_unmet(self, account: int, files: list[File], stores: Iterable[int], *, undo: bool = False) -> None:
         """For locks that leave these stores. Those that keep no bytes go in this very transaction."""
