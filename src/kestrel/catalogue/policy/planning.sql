@@ -54,7 +54,7 @@ FROM ({}) grouped, LATERAL (
     FROM (SELECT id, bytes FROM dids WHERE id = ANY(ids) AND kind = 'file' OFFSET 0) f, LATERAL (
         SELECT array_agg(store) AS held, array_agg(store) FILTER (WHERE NOT EXISTS (
             SELECT FROM unpacked_replicas(s.replicas) r WHERE r.store = l.store AND state IN ('available', 'bad'))) AS unmet
-        FROM file_states s, unpacked_locks(s.locks) l
+        FROM file_states s, unpacked_locks(CASE WHEN length(s.locks) > 17 * 8 THEN locks_of_rule(s.locks, $2) ELSE s.locks END) l
         WHERE $2::bigint IS NOT NULL AND file = f.id AND rule = $2 AND store > 0 AND coalesce(account = $3, NOT leaving)) own
     GROUP BY 1, 2) totals;
 
