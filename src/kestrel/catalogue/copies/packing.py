@@ -40,6 +40,7 @@ class _Memo(dict[Key, Value]):
 
 
 def _pack_locks(locks: frozenset[Lock]) -> bytes:
+    """In order, on which `locks_of_rule` relies."""
     return b"".join(sorted([_LOCK.pack(lock.rule, lock.store, lock.account, lock.leaving) for lock in locks]))
 
 

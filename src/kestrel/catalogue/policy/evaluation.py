@@ -55,9 +55,9 @@ async def evaluate(tx: Tx, *, bulk: bool, skipper: Skipper | None = None, share:
             wanted = None if file.id in for_every_rule else frozenset(asked[file.id])
             alike[wanted, coverage.likeness(file)].append(file)
         portion = Portion(bulk=bulk)
-        for (wanted, _), group in alike.items():
-            rules_asked = coverage.rules_of(group[0]) if wanted is None else wanted
-            if admitted := portion.admit(group, len(rules_asked)):
+        groups = [(wanted or coverage.rules_of(group[0]), group) for (wanted, _), group in alike.items()]
+        async for rules_asked, group in tx.paced(sorted(groups, key=lambda one: len(one[0]))):
+            if admitted := portion.admit(group, len(rules_asked), len(coverage.by_file & rules_asked)):
                 coverage.apply(admitted, rules_asked)
         if portion.left:
             pending.postpone(tx, pieces, portion.left)
@@ -92,6 +92,7 @@ class _Coverage:
         self._rules, self._any_redirected = found, any(rule.redirected for rule in found.values())
         self._above = above  # For a dataset or file: each rule that covers it, and the stores if they are chosen.
         self._purse, self._former = purse, former
+        self.by_file = {id_ for id_, rule in found.items() if rule.each_file_alone}
         self._placers: dict[int, Placer] = {}
         self._judges: dict[int, Placer] = {}
         self._free: dict[int, int] = {}
