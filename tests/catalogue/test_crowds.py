@@ -5,12 +5,24 @@ from types import SimpleNamespace
 
 import pytest
 
-from kestrel.catalogue.policy import evaluation, rules, shortfalls
+from kestrel.catalogue.copies import packing
+from kestrel.catalogue.policy import evaluation, pending, rules, shortfalls
 from kestrel.daemons import evaluator
-from kestrel.decisions import portions
-from kestrel.model.files import DidKind
+from kestrel.decisions import locking, portions
+from kestrel.model.files import DidKind, Lock
+from kestrel.model.rules import Grouping
 from tests.support.rig import eventually
-from tests.support.rule_steps import add_as, locked_at, new_account
+from tests.support.rule_steps import add_as, locked_at, new_account, sql
+
+
+@pytest.fixture
+def calls(monkeypatch):
+    def count(module, name):
+        real, made = getattr(module, name), []
+        monkeypatch.setattr(module, name, lambda *arguments: made.append(arguments) or real(*arguments))
+        return made
+
+    return count
 
 
 async def fill(rig, dataset, count):
@@ -43,6 +55,77 @@ async def test_files_with_many_rules_leave_the_small_lane_and_are_locked_in_boun
     assert await locks() == 20
     await rig.evaluate()
     assert [(await rig.progress(rule)).ok for rule in crowd] == [12] * 5
+
+
+@pytest.mark.parametrize("datasets", ["one", "each its own"])
+async def test_many_accounts_rules_on_the_same_files_write_each_file_once(rig, monkeypatch, calls, datasets):
+    monkeypatch.setattr(pending, "SMALL_AT_ONCE", 20)
+    names, crowd = await fill(rig, "source", 4), []
+    tops = ["source"] * 30 if datasets == "one" else [f"own{n}" for n in range(30)]
+    for top in set(tops) - {"source"}:
+        await rig.create(top)
+        await rig.attach(top, *names)
+    await rig.evaluate()
+    for n, top in enumerate(tops):
+        crowd.append(await add_as(rig, await new_account(rig, f"u{n}", {"*": None}), top, "A"))
+    written = calls(packing, "pack_locks")
+    await rig.evaluate()
+    assert len(written) == len(names)
+    assert {(await rig.progress(rule)).ok for rule in crowd} == {4}
+
+
+async def test_what_an_account_holds_of_a_file_is_worked_out_once_for_all_its_rules(rig, calls):
+    names = await fill(rig, "source", 4)
+    await rig.set_quota("B", 1)
+    await rig.create("popular")
+    crowd = [await rig.add_rule("popular", "B" + "|B" * n) for n in range(10)]
+    await rig.evaluate()
+    await rig.attach("popular", *names)
+    await rig.set_quota("*", 1)
+    looks = calls(locking, "unlocked_for")
+    await rig.evaluate()
+    assert len(looks) == len(names)
+    assert {(await rig.progress(rule)).stuck for rule in crowd} == {4}
+
+
+async def test_rules_that_place_each_file_alone_fill_a_transaction_sooner_and_after_the_others(rig, monkeypatch):
+    monkeypatch.setattr(portions, "MOST_DECISIONS", 7)
+    names = await fill(rig, "source", 6)
+    await fill(rig, "other", 1)
+    await rig.create("popular")
+    crowd = [await rig.add_rule("popular", "A" + "|A" * n, grouping=Grouping.NONE) for n in range(3)]
+    await rig.evaluate()
+    await rig.attach("popular", *names)
+    bystanders = [await rig.add_rule("other", where) for where in ("A", "A|A")]
+    await rig.db.run(partial(evaluation.evaluate, bulk=False))
+    assert {(await rig.progress(rule)).state for rule in bystanders} == {"OK"}
+    assert [(await rig.progress(rule)).ok for rule in crowd] == [1] * 3
+    await rig.evaluate()
+    assert [(await rig.progress(rule)).ok for rule in crowd] == [6] * 3
+
+
+async def test_accounts_take_turns_to_have_their_stuck_rules_tried(rig, monkeypatch):
+    monkeypatch.setattr(shortfalls, "A_TURN", 2)
+    names = await fill(rig, "source", 1)
+    await rig.create("set")
+    for name, count in (("ben", 5), ("cho", 1)):
+        account = await new_account(rig, name, {"*": 1})
+        for n in range(count):
+            await add_as(rig, account, "set", "B" + "|B" * n)
+    await rig.attach("set", *names)
+    await rig.evaluate()
+    outlooks, rounds = shortfalls.Outlooks({}, {}), []
+    for _ in range(4):
+        hopeful, outlooks = await rig.db.read(partial(shortfalls.hopeful, earlier=outlooks))
+        rounds.append(sorted(hopeful))
+    assert rounds == [[1, 2, 6], [3, 4], [5], []]
+
+
+async def test_one_rules_locks_are_found_among_many(rig):
+    locks = frozenset(Lock(rule, store, 1) for rule in range(2, 600, 2) for store in range(-1, rule % 3))
+    asked = "SELECT rule, locks_of_rule($1, rule) FROM generate_series(0, 601) rule"
+    for rule, found in await sql(rig, asked, packing.pack_locks(locks)):
+        assert packing.unpack_locks(found) == {lock for lock in locks if lock.rule == rule}
 
 
 async def test_of_files_that_arrive_together_those_that_fit_the_quota_get_their_locks(rig):

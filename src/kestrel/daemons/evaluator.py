@@ -153,9 +153,10 @@ async def main(context: Context) -> None:
             await asyncio.sleep(BULK_GIVES_WAY)
         return more
 
-    async def retry_shortfalls() -> None:
+    async def retry_shortfalls() -> bool:
         nonlocal outlooks
         outlooks = await retry_hopeful(db, outlooks)
+        return bool(outlooks.queued)
 
     async def count_buffered() -> None:
         began = time.monotonic()

@@ -2,7 +2,9 @@
 
 import math
 import time
+from collections import defaultdict
 from collections.abc import Hashable, Mapping
+from itertools import zip_longest
 from typing import NamedTuple
 
 from kestrel.catalogue.db.statements import statements_beside
@@ -16,6 +18,7 @@ from kestrel.model.rules import Terms
 SQL = statements_beside(__file__)
 
 PROMPT_TRIES = 4  # In a row, for a little more room. Further ones rest, twice as long each time.
+A_TURN = 100  # Rules of one account that are tried before the other accounts' are looked at again.
 FIRST_REST, LONGEST_REST = 10.0, 300.0  # Seconds.
 
 # The quota left at each writable store, by clause, id, site, and whether held bytes count.
@@ -47,29 +50,31 @@ class Outlooks(NamedTuple):
     accounts: dict[int, Hashable]  # All that the outlooks of an account's rules depend on.
     rules: dict[int, dict[int, Outlook]]  # By account and rule.
     wakes: Mapping[int, float] = {}  # By account: when the first rest ends of its rules that are owed a try.
+    queued: Mapping[int, list[int]] = {}  # By account: the hopeful rules that wait for its next turn.
 
 
 async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
     """The rules whose outlook is better than `earlier` or that have rested long, and the outlooks to pass next time.
 
-    It reads the rules of an account only if something about that account has changed.
+    It reads the rules of an account only if something about that account has changed, and none of them is queued.
     """
     summaries = await tx.rows(SQL.short_accounts, LockStatus.UNPLACED)
     budgets = await quotas.budgets(tx, (row["account"] for row in summaries))
     now = time.monotonic()
     wakes = {account: moment for account, moment in earlier.wakes.items() if moment > now}
     latest = Outlooks({}, {}, wakes)
-    found: set[int] = set()
+    found: dict[int, set[int]] = defaultdict(set)  # By account.
     for account, rested, *totals in summaries:
         limits = tuple((limit.expression, limit.left, limit.held) for limit in budgets[account].limits)
-        latest.accounts[account] = tx.grid.version, limits, *totals
+        state = tx.grid.version, limits, *totals
+        latest.accounts[account] = earlier.accounts[account] if account in earlier.queued else state
         latest.rules[account] = earlier.rules.get(account, {})
-        found.update(rested or ())
+        found[account].update(rested or ())
     woken = earlier.wakes.keys() - wakes.keys()
     changed = [id_ for id_, state in latest.accounts.items() if state != earlier.accounts.get(id_) or id_ in woken]
     latest.rules.update({account: {} for account in changed})
     rooms: dict[Hashable, Room] = {}
-    for row in await tx.rows(SQL.short_rules, LockStatus.UNPLACED, changed) if changed else ():
+    async for row in tx.paced(await tx.rows(SQL.short_rules, LockStatus.UNPLACED, changed) if changed else ()):
         rule = rules.from_row(row)
         before = earlier.rules.get(rule.account, {}).get(rule.id)
         if row["walking"]:
@@ -79,16 +84,19 @@ async def hopeful(tx: Tx, earlier: Outlooks) -> tuple[list[int], Outlooks]:
             rooms[wish] = _room(rule.terms, tx.grid, budgets[rule.account])
         outlook = Outlook(rooms[wish], row["unplaced"], 1, now)
         if not before or outlook.is_much_better_than(before):
-            found.add(rule.id)
+            found[rule.account].add(rule.id)
         elif not outlook.is_better_than(before):
             outlook = outlook._replace(tries=before.tries, tried_at=before.tried_at)
         elif now < before.rests_until:
             outlook, wakes[rule.account] = before, min(wakes.get(rule.account, math.inf), before.rests_until)
         else:
-            found.add(rule.id)
+            found[rule.account].add(rule.id)
             outlook = outlook._replace(tries=before.tries + 1 if now < before.rests_until + LONGEST_REST else 1)
         latest.rules[rule.account][rule.id] = outlook
-    return sorted(found), latest
+    lines = {id_: list(dict.fromkeys([*earlier.queued.get(id_, ()), *sorted(own)])) for id_, own in found.items()}
+    turns = zip_longest(*(line[:A_TURN] for line in lines.values()))
+    queued = {account: line[A_TURN:] for account, line in lines.items() if line[A_TURN:]}
+    return [rule for turn in turns for rule in turn if rule], latest._replace(queued=queued)
 
 
 def _room(terms: Terms, grid: Grid, budget: Budget) -> Room:
