@@ -20,14 +20,15 @@ FROM unnest($1::bigint[], $2::bigint[], $3::boolean[], $4::boolean[], $5::int[])
 GROUP BY dataset, releasing, bulk, part;
 
 -- name: take_small
--- Row by row until they have $1 files, so that it locks no row that it leaves.
-WITH RECURSIVE taken AS (
+-- Row by row until they have $1 files, so that it locks no row that it leaves. With $2, only those whose turn has come.
+WITH RECURSIVE last (turn) AS MATERIALIZED (SELECT CASE WHEN $2 THEN catalogue_now() ELSE 'infinity' END),
+taken AS (
     SELECT * FROM (SELECT id, turn, size + 1 AS total FROM pending
-                   WHERE NOT bulk AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
+                   WHERE NOT bulk AND turn <= (TABLE last) AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
                    ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) first
     UNION ALL
     SELECT following.id, following.turn, total + size + 1 FROM taken, LATERAL (
-        SELECT id, turn, size FROM pending WHERE NOT bulk AND (turn, id) > (taken.turn, taken.id)
+        SELECT id, turn, size FROM pending WHERE NOT bulk AND (turn, id) > (taken.turn, taken.id) AND turn <= (TABLE last)
             AND id NOT IN (SELECT item[1] FROM set_aside WHERE step = 'Evaluation')
         ORDER BY turn, id LIMIT 1 FOR UPDATE SKIP LOCKED) following
     WHERE total < $1::int)
