@@ -13,9 +13,9 @@ from benchmarks.transfers import stage
 
 STORES = [f"S{n}" for n in range(10)]
 TRICKLE_RATE, LONGEST = 3, 400
-AFTERMATH = 30  # Seconds in which rules that have become stuck are tried again.
 SHARED = f"{stage.SCOPE}:shared"
-WAITING = "SELECT FROM pending p JOIN dids d ON d.id = p.did WHERE d.scope = %s LIMIT 1"
+UNSETTLED = """SELECT FROM dids d WHERE scope = 'mei' AND (EXISTS (SELECT FROM pending WHERE did = d.id)
+    OR EXISTS (SELECT FROM rules WHERE did = d.id AND shortfall IS NOT NULL AND updated_at = created_at))"""
 
 
 def popular(cluster, size):
@@ -80,9 +80,8 @@ def no_quota(cluster, size):
         _until(cluster, _state(cluster, wishes), _is_ok)
         began = time.monotonic()
         mei.attach(top, _names(loose))
-    cluster.wait_until(lambda: not cluster.sql(WAITING, ["mei"]), LONGEST)
-    print(f"All {200 * size:,} locks are made or refused after {time.monotonic() - began:.1f} s.")
-    time.sleep(AFTERMATH)
+    cluster.wait_until(lambda: not cluster.sql(UNSETTLED), LONGEST)
+    print(f"All {size:,} rules are stuck, and have been tried again, after {time.monotonic() - began:.1f} s.")
     return began, []
 
 
