@@ -12,11 +12,13 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Revising a rule in place, and reserving quota that is sure to fit](revising-rules.md)
 - [Sentences: the plain meaning, or a refusal](sentences.md)
 - [Luck that belongs to the dataset, and leaving a full store](placing-together.md)
+- [Pinging idle stores](idle-stores.md)
 - [Matching a thousand subscriptions](subscriptions.md)
 - [Subscriptions decide once](decide-once.md)
 - [Metadata as one indexed row for each key](metadata-index.md)
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)
+- [One clock](one-clock.md)
 - [The event feed's cursor](event-feed.md)
 - [Packed rows and shards](packed-and-sharded.md)
 - [A thousand rules on one dataset](crowds.md)

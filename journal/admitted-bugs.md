@@ -23,7 +23,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 | KW4 | A resent attach fails an upload | [Fixed](bugs/KW4-resent-attach-fails-upload.md) |
 | KW5 | A lost replica is listed until noticed | Limit: stores report no losses |
 | KW6 | Sentences are misread | Four more were found and fixed. Then none of 110 new ones, by a model that had not seen the grammar, was misread |
-| KW7 | Event ids repeat after two restores | True only above a mean of 7,800 batches a second between two restores. Not run |
+| KW7 | Event ids repeat after two restores | Fixed: ids go on from the replaced catalogue's. Where that cannot be read, nothing knows them, and the clock's microseconds stay the bound |
 | KW8 | A removed rule is remade | See [its page](bugs/KW8-waiting-match-remakes-rule.md) |
 | KW9 | Twin stores without markers | [Partly fixed](bugs/KW9-unmarked-twins.md) |
 | KW10 | Like rules differ | [Fixed](bugs/KW10-same-rules-differ.md) |

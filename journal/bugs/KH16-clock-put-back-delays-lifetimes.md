@@ -1,6 +1,6 @@
 # A lifetime that was given while the clock was ahead ends late by as much
 
-**Open.** No fix was built, since the one that we could think of can lose data.
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), so no date need be moved. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
 
 **Found by** the project's own [fault tests](../fault-testing.md).
 
@@ -8,7 +8,7 @@
 
 **Cause.** A lifetime is stored as the date of its end.
 
-**Why it stays.** The fix would be to move such dates back with the clock. But the catalogue sees the same when a right clock is wrongly put back. The dates
+**Why it stayed.** The fix would be to move such dates back with the clock. But the catalogue sees the same when a right clock is wrongly put back. The dates
 would then be too early once that is mended, and data would go before its time. Nor does a row say whether its user gave a duration or a date. Late is the safe side.
 For the same reason, after a fast clock that had been believed is put back, lifetimes are [dated by it for another hour](clock-put-right-ends-settling.md).
 

@@ -1,4 +1,6 @@
-# A clock that leapt ahead ended lifetimes early (partly fixed)
+# A clock that leapt ahead ended lifetimes early
+
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
 
 **Found by** the project's own list of known bugs.
 
@@ -17,7 +19,7 @@ trusted after an hour too: before, one leap that had been believed left the next
 **Cost.** After a true step ahead, lifetimes, grace periods and upload windows end up to an hour late. So they do if a virtual machine was frozen
 while Kestrel was stopped. The catalogue gains a row for each boot.
 
-**Still open:** a clock that is wrong on most machines from a reboot on, or for over an hour, cannot be told from an outage. Rules then end early and
+**Left open then:** a clock that is wrong on most machines from a reboot on, or for over an hour, cannot be told from an outage. Rules then end early and
 their spare copies go. The same goes for [a store's settling](leap-ends-settling.md). The day for which `--register-after-upload` keeps an unregistered path goes by the catalogue alone.
 
 A model that had not written it checked the change to the expected failure: the rule that shows that the expirer has looked is backdated, and the assertion is the same.

@@ -1,4 +1,6 @@
-# A slow clock that was put right, or a second leap, ended rules and settlings (partly fixed)
+# A slow clock that was put right, or a second leap, ended rules and settlings
+
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
 
 **Found by:** an independent test of the fixes to uploads, by a model
 
@@ -13,7 +15,7 @@ that clock is behind the trusted time is lengthened by the lag. A second leap is
 **Cost:** After a step ahead, a copy whose date lies in the skipped stretch settles once more. Lifetimes end [late](KH16-clock-put-back-delays-lifetimes.md) by the lag if the slow
 clock is not put right, or was the right one. A transaction that gives a lifetime takes one more round trip.
 
-**Still open:** Other periods that begin after [the wait of 15 s](slow-primary-ends-settling.md) are stamped with the slow clock: an upload's window, `upload.keep`, a
+**Left open then:** Other periods that begin after [the wait of 15 s](slow-primary-ends-settling.md) are stamped with the slow clock: an upload's window, `upload.keep`, a
 dump's grace. A daemon that had no heartbeat while the clock was slow knows of no skip. A clock that is slow for over an hour, or from a boot on, is believed.
 
 **Test:** `tests/faults/test_clock.py`, `test_a_slow_clock_that_is_put_right_ends_no_rule_and_confirms_no_upload`; the test of lifetimes in

@@ -1,5 +1,7 @@
 # A clock that leapt ahead confirmed uploads that had not settled
 
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
+
 **Found by:** a lead from an independent test of the fixes to uploads, by a model
 
 **How it showed:** In the tests. After a leap of two hours, an upload that had just been written was listed, or called safe in a tape's buffer. A copy as young

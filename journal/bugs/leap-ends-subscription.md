@@ -1,5 +1,7 @@
 # A primary's fast clock ended a subscription for seconds, and datasets of those seconds got no rule
 
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
+
 **Found by** an independent test of the fixes to clocks, by a model.
 
 **How it showed.** With an hour left and the primary two hours ahead, 8 and 14 of 269 datasets were missed in silence. Version 0.2 did the same.

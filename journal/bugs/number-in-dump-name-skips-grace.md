@@ -1,5 +1,7 @@
 # A job's number in a dump's name outweighed its date
 
+**Fixed.** A dump's grace period now runs from its arrival, so no number can shorten it. Test: `tests/audit/test_dark.py`. The rest of this page is as of its time.
+
 **Found by:** an independent test of earlier leads, by a model
 
 **How it showed:** Two dumps of seconds ago were taken to be 18 years old, and a new file was deleted at once.

@@ -1,5 +1,7 @@
 # Under a slow clock, a rule that ended sooner stood in for a subscription's
 
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
+
 **Found by** an independent test of the fixes to clocks, by a model.
 
 **How it showed.** A rule with five minutes left stood in for one of two hours.

@@ -1,5 +1,7 @@
 # What a slow primary had stamped ended as soon as it was replaced
 
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
+
 **Found by:** an independent test of the fixes to uploads, by a model
 
 **How it showed:** The primary's clock went two hours back, and it handed over as promised. Rules for an hour that were acknowledged in those 3 s expired at once,

@@ -1,5 +1,7 @@
 # A stand-in took the place of a real store
 
+**Fixed.** The launcher records the URLs at which it runs stand-ins, and a restore moves only those. For a backup of an earlier release, the upgrade takes those at `/data/` on loopback or on the issuer's host, or of the kind `standin`. The rest of this page is as of its time.
+
 **Found by** a model that tested the operator's tools, as a lead.
 
 **How it showed.** `kestrel up --grid` with an entry that had no url pointed the real store of that name at an empty stand-in. A

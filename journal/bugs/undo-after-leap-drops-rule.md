@@ -1,5 +1,7 @@
 # An erasure during a leap took the leap off its rules' lifetimes
 
+**Fixed.** Every wait now runs on [one clock](../one-clock.md), and the corrections below are gone. Tests: `tests/catalogue/test_clock.py` and `tests/faults/test_clock.py`. The rest of this page is as of its time.
+
 **Found by** an independent test of the fixes to clocks, by a model.
 
 **How it showed.** After the undo, a rule for an hour was gone with no word, and one for three hours had one left.

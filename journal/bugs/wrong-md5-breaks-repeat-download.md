@@ -1,5 +1,7 @@
 # A file with a wrong MD5 downloaded once, and each repeat failed
 
+**Fixed.** A registration's MD5 is now checked for a small file on disk. Reading larger ones would make a registration last hours, and dropping their MD5 would lose what the operator gave. So it is kept as unchecked, and a download that meets a difference asks whether it is. Test: `tests/audit/test_adoption.py`. The rest of this page is as of its time.
+
 **Found by:** an independent test of the connectors, by a model
 
 **How it showed:** The first download said "checked", and the repeat called its own file a different one.

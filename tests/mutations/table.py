@@ -110,6 +110,24 @@ MUTATIONS = {
         "nextval('orders_and_rights')",
         "catalogue/test_standing_orders.py::test_delete_after_takes_no_file_that_was_inherited_since",
     ),
+    "grace-from-arrival": Mutation(
+        "catalogue/audit/dumps.sql",
+        "received_at + $2::interval <= catalogue_now()",
+        "latest + $2::interval <= wall_now()",
+        "audit/test_dark.py::test_grace_runs_from_a_dumps_arrival_whatever_number_is_in_its_name",
+    ),
+    "date-needs-both-clocks": Mutation(
+        "catalogue/policy/rules.sql",
+        "coalesce(expires_at + wall_ahead <= wall_now(), true)",
+        "true",
+        "catalogue/test_clock.py::test_a_date_that_was_typed_needs_both_clocks",
+    ),
+    "outage-ages-evidence": Mutation(
+        "model/timeline.py",
+        "for index in crossed)",
+        "for index in ())",
+        "catalogue/test_clock.py::test_an_outage_moves_the_dates_to_come_and_not_those_that_are_past",
+    ),
     "unwatched-time": Mutation(
         "catalogue/migrations/0420_one_clock.sql",
         "least(greatest(step, '0'), '10 seconds')",

@@ -136,7 +136,7 @@ REPORTED_BYTES = _define(
 HISTORY_KEEP = _define("history.keep", "90d", read_duration, "How long events stay in the feed and the history.")
 DRAIN_WINDOW = _define("drain.window", "200000", parse_positive, "Last copies that drains may be moving at once.")
 
-AUDIT_GRACE = _define("audit.grace", "3d", read_duration, "How old a dump must be, and how far apart two must be.")
+AUDIT_GRACE = _define("audit.grace", "3d", read_duration, "How long a dump waits, and how far apart two must be.")
 AUDIT_EVERY = _define("audit.every", "7d", parse_period, "How often dumps are collected from the stores, or never.")
 AUDIT_DARK_SHARE = _define(
     "audit.dark_share", "5%", parse_share, "With more of a store's files dark, their clean-up waits for an operator."

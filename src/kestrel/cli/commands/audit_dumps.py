@@ -32,7 +32,7 @@ def _parse_time(text: str) -> datetime:
 @click.argument("file", type=click.File("rb"))
 @click.option("--taken-at", type=Parsed("TIME", _parse_time), help="When the listing began, if the file does not say.")
 @click.option("--prefix", help="What its paths have in front of the store's root, if Kestrel cannot tell.")
-@click.option("--wait", is_flag=True, help="Wait until it is judged, which is a grace period after it was taken.")
+@click.option("--wait", is_flag=True, help="Wait until it is judged, which is a grace period after it arrives.")
 def submit(store: str, file: BinaryIO, taken_at: datetime | None, prefix: str | None, wait: bool) -> None:
     """Hand in a list of all the files at a store.
 
