@@ -15,7 +15,7 @@ DROP SCHEMA IF EXISTS mix CASCADE;
 CREATE SCHEMA mix;
 CREATE TABLE mix.steps (began timestamptz, file bigint, earlier bytea, later bytea, locks bytea);
 CREATE FUNCTION mix.note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-    INSERT INTO mix.steps VALUES (catalogue_now(), NEW.file, OLD.replicas, NEW.replicas, OLD.locks || NEW.locks);
+    INSERT INTO mix.steps VALUES (now(), NEW.file, OLD.replicas, NEW.replicas, OLD.locks || NEW.locks);
     RETURN NULL;
 END $$;
 CREATE TRIGGER mix_note AFTER UPDATE ON file_states FOR EACH ROW

@@ -38,7 +38,7 @@ def loaded(root, catalogue_url):
     background.load(catalogue_url, "s", LOADED, container="all", jobs=1)
     with psycopg.connect(catalogue_url) as connection:
         connection.execute("UPDATE stores SET sick_reading_since = catalogue_now() WHERE name = 'SICK'")
-        connection.execute("UPDATE stores SET downtimes = ARRAY[[catalogue_now(), NULL]] WHERE name = 'DOWN'")
+        connection.execute("UPDATE stores SET downtimes = ARRAY[[wall_now(), NULL]] WHERE name = 'DOWN'")
 
 
 def test_every_file_beneath_a_container_is_listed_once_though_datasets_share_them(root):

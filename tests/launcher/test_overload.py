@@ -89,7 +89,7 @@ def test_an_outage_is_answered_on_the_same_connection_and_only_the_stock_client_
 
 
 def test_a_call_that_waits_for_a_lock_is_no_outage(cluster):
-    waited = "SELECT FROM pg_locks WHERE NOT granted AND waitstart < catalogue_clock() - interval '2.5s'"
+    waited = "SELECT FROM pg_locks WHERE NOT granted AND waitstart < clock_timestamp() - interval '2.5s'"
     with psycopg.connect(cluster.database_url) as holder:
         holder.execute("LOCK TABLE dids IN SHARE MODE")
         connection = begin_creating(cluster, "patient")

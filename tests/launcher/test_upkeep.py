@@ -45,7 +45,7 @@ def test_the_authority_is_replaced_by_three_rolling_restarts(cluster, traffic, t
 def test_a_new_signing_key_takes_over_and_the_old_one_is_retired_later(cluster, traffic):
     [first] = cluster.sql("SELECT id FROM signing_keys")
     assert cluster.json("rotate", "keys", "--after", "1s")["retired"] == []
-    cluster.wait_until(lambda: not cluster.sql("SELECT FROM signing_keys WHERE signs_from > catalogue_now()"))
+    cluster.wait_until(lambda: not cluster.sql("SELECT FROM signing_keys WHERE signs_from > wall_now()"))
     traffic.wait_for_more()
     cluster.sql("UPDATE signing_keys SET signs_from = signs_from - interval '2 days'")
     assert cluster.json("rotate", "keys")["retired"] == [first["id"]]
