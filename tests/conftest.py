@@ -7,6 +7,7 @@ import hypothesis
 import pytest
 
 from kestrel.net.clock import clock
+from tests.support import clocks
 from tests.support.cluster import Cluster
 from tests.support.database import fresh_database, running_server
 
@@ -19,6 +20,8 @@ hypothesis.settings.register_profile(
     "unhurried", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )
 hypothesis.settings.load_profile("unhurried")
+
+Cluster.ahead = clocks.CLUSTERS_AHEAD
 
 pytest_plugins = ["tests.support.longest_first"]
 

@@ -128,6 +128,36 @@ MUTATIONS = {
         "for index in ())",
         "catalogue/test_clock.py::test_an_outage_moves_the_dates_to_come_and_not_those_that_are_past",
     ),
+    "idle-stores-pinged": Mutation(
+        "runner/breakers.py",
+        "        self._rouse(stores)\n",
+        "",
+        "transfers/test_idle_stores.py::test_a_thousand_idle_stores_share_a_few_pings_a_second_and_each_gets_one",
+    ),
+    "restore-moves-only-stand-ins": Mutation(
+        "launcher/standins.py",
+        "store.url in stand_in_urls",
+        "store.url.endswith(PREFIX)",
+        "launcher/test_operators_slips.py::test_no_stand_in_takes_the_place_of_a_real_store",
+    ),
+    "event-ids-go-on": Mutation(
+        "launcher/restore.py",
+        "feed.restart(tx, last_event)",
+        "feed.restart(tx)",
+        "launcher/test_restoring_again.py::test_two_restores_in_one_second_keep_both_catalogues_and_repeat_no_event_id",
+    ),
+    "restore-keeps-time": Mutation(
+        "launcher/restore.py",
+        "await database.run(past.hand_on_clock)",
+        "pass",
+        "launcher/test_restoring_again.py::test_the_time_that_had_passed_is_not_given_back_by_a_restore",
+    ),
+    "manifest-md5-checked": Mutation(
+        "verification/adoption.py",
+        "not read or read.md5 != upload.md5",
+        "False",
+        "audit/test_adoption.py::test_a_wrong_md5_is_refused_where_it_can_be_checked_and_else_spoils_no_download",
+    ),
     "unwatched-time": Mutation(
         "catalogue/migrations/0420_one_clock.sql",
         "least(greatest(step, '0'), '10 seconds')",

@@ -18,6 +18,7 @@ from kestrel.catalogue.db.database import Database
 from kestrel.launcher.certificates import Authority
 from kestrel.launcher.ports import free_ports
 from kestrel.storage.tokens import new_signing_key
+from tests.support import clocks
 from tests.support.database import migrate_quickly
 from tests.support.standins import wait_for_port
 
@@ -62,6 +63,7 @@ class Http:
 
 async def _found(database_url):
     await migrate_quickly(database_url)
+    await clocks.fall_behind(database_url)
     db = Database(database_url)
     await db.run(lambda tx: bootstrap(tx, ROOT_PASSWORD, *astuple(new_signing_key())))
     db.close()

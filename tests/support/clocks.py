@@ -2,6 +2,8 @@
 
 from datetime import timedelta
 
+from kestrel.launcher.postgres import connected
+
 RIGS_BEHIND = timedelta(days=400)  # As after outages.
 CLUSTERS_AHEAD = timedelta(hours=3)  # A running catalogue's cannot go back, and nothing falls due in this time.
 
@@ -25,9 +27,14 @@ def leaping(by):
         SELECT keep_time()"""
 
 
-def falling_behind(by):
-    """SQL for a catalogue that has only been migrated."""
-    step = f"make_interval(secs => {by.total_seconds()})"
-    return f"""UPDATE clock SET moment = wall_now() - {step}, reading = wall_now();
-        UPDATE scrubber SET moved_at = wall_now() - {step};
-        INSERT INTO clock_gaps (moment, wall) VALUES (timestamptz 'epoch' - {step}, 'epoch')"""
+async def fall_behind(url):
+    """For a catalogue that has only been migrated. One that is in use keeps its time."""
+    step = f"make_interval(secs => {RIGS_BEHIND.total_seconds()})"
+    async with connected(url) as connection:
+        if not await connection.fetchval("SELECT count(*) FROM accounts"):
+            await connection.execute(
+                f"""UPDATE clock SET moment = wall_now() - {step}, reading = wall_now();
+                UPDATE scrubber SET moved_at = wall_now() - {step};
+                DELETE FROM clock_gaps;
+                INSERT INTO clock_gaps (moment, wall) VALUES (timestamptz 'epoch' - {step}, 'epoch')"""
+            )

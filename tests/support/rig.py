@@ -41,6 +41,7 @@ STORES = {"A": {}, "B": {}, "C": {}}
 @asynccontextmanager
 async def running_rig(database_url, folder, stores=STORES):
     await migrate_quickly(database_url)
+    await clocks.fall_behind(database_url)
     with (
         # No public authority signs for a rig's stores, and each daemon would take 25 ms to load them all.
         patch.object(ssl.SSLContext, "set_default_verify_paths", lambda _: None),
