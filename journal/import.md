@@ -53,3 +53,9 @@ Metadata's records are by DID, in the catalogue, and compared there: the client 
 
 They are added up when asked for. A counter would have to be kept by every attachment and every change of metadata, on
 the main job's path, for a number that few read. Where no DID has `events`, the sum costs one look at an index.
+With a million files that all had one it took 7.6 s on a busy machine, too near a read's limit of 20 s, so answers stop at 250,000.
+
+## Tried
+
+Against a real Rucio 41.5.1 on the same busy machine, with 2,000 files in 20 datasets, 6,000 metadata values and 20 rules on
+`type=DATADISK`, in single runs: a dry run took 4.0 s, the import 6.7 s and a repeat 4.7 s.

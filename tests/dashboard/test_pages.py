@@ -97,6 +97,7 @@ def test_lost_and_dark_files_show_their_evidence(page):
     expect(page.get_by_role("link", name="amara:fit-results.root")).to_be_visible()
     page.get_by_role("link", name="VANCOUVER_DISK").click()
     expect(page.get_by_role("row", name="core.31337")).to_contain_text("suspected")
+    expect(page.get_by_role("row", name="core.31337")).to_contain_text(re.compile(r"1 dump \(no\. \d+\)"))
 
 
 def test_search_works_from_the_keyboard(page, cluster):

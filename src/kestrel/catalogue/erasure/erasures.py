@@ -40,6 +40,7 @@ class Erasure(msgspec.Struct):
     ended_rules: list[str]
     files: int | None = None  # In the answer to the request: what the dataset holds, or the file itself.
     bytes: int | None = None
+    rule: str | None = None  # The one whose "delete after" will begin it.
 
 
 class Undone(msgspec.Struct):
@@ -236,8 +237,8 @@ async def page_by_rules(
 
 async def _foretold(tx: Tx, erasing: Sequence[UUID]) -> list[Erasure]:
     return [
-        Erasure(name, kind, account, Cause.DELETE_AFTER, "scheduled", due, [], [])
-        for name, kind, account, due in await tx.rows(SQL.by_rules, erasing)
+        Erasure(name, kind, account, Cause.DELETE_AFTER, "scheduled", due, [], [], rule=rule.hex)
+        for name, kind, account, due, rule in await tx.rows(SQL.by_rules, erasing)
     ]
 
 

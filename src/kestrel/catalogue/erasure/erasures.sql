@@ -56,7 +56,7 @@ WHERE erases AND NOT ended AND (account, did) > (greatest($1::int, $2::int), $3)
 ORDER BY account, did FETCH FIRST $4 ROWS WITH TIES;
 
 -- name: by_rules
-SELECT d.scope || ':' || d.name, d.kind::text, a.name, r.expires_at
+SELECT d.scope || ':' || d.name, d.kind::text, a.name, r.expires_at, r.uuid
 FROM rules r JOIN dids d ON d.id = r.did JOIN accounts a ON a.id = r.account
 WHERE r.uuid = ANY($1::uuid[]) AND r.expires_at IS NOT NULL ORDER BY r.expires_at;
 

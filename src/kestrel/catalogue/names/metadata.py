@@ -13,7 +13,7 @@ from kestrel.model.metadata import MOST_KEYS, encoded
 
 SQL = statements_beside(__file__)
 
-MOST_ADDED_UP = 1_000_000  # Files whose events one statement adds up.
+MOST_ADDED_UP = 250_000  # Files whose events are added up for an answer. That takes about two seconds.
 # Of the DID `d`: its own count, or else the sum over the files beneath it, each once.
 EVENTS = """coalesce((SELECT number FROM metadata WHERE did = d.id AND key || '' = 'events'), (
     SELECT sum(number) FROM (

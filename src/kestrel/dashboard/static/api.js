@@ -47,6 +47,10 @@ export const route = (...parts) => parts.map((part) => `/${encodeURIComponent(pa
 export const get = (path, query = {}) => call("GET", path + queryString(query));
 export const post = (path, body) => call("POST", path, body);
 
+// A mistake in what someone has typed is given back, so that the page can keep the box in which to mend it.
+export const orRefusal = (answer) =>
+  answer.catch((error) => (error.status >= 400 && error.status < 429 && error.status !== 401 ? error : Promise.reject(error)));
+
 const remembered = new Map();
 let oldestReuse = Infinity;
 

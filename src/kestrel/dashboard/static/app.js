@@ -1,7 +1,7 @@
 // Shows the view that the address names, and keeps it fresh.
 //
 // A view is an async function from the address's parameters to {title, command, body}. `still: true` stops the
-// refreshing, for a form or a search.
+// refreshing, for a search. A form gives `renew`, which brings its figures up to date and leaves the rest alone.
 
 import { fetchedAt, get, post, signedIn, signOut, useToken } from "./api.js";
 import { go, present } from "./dom.js";
@@ -22,8 +22,9 @@ const VIEWS = new Map(Object.entries({
 }));
 const REFRESH_MS = 4000;
 const LATE_MS = 6000; // After it was due to be renewed.
-const STILL_FRESH_MS = 30000; // For a view that is never renewed.
-const REST = 10; // A costly view rests this many times as long as it took, to spare the catalogue.
+const LONGEST_FRESH_MS = 30000; // However costly a view is, and for one that is never renewed.
+const REST = 10; // A costly view rests this many times as long as it takes, to spare the catalogue.
+const LONGEST_REST_MS = 20000;
 
 const main = document.querySelector("main");
 const trouble = document.querySelector("#trouble");
@@ -33,6 +34,8 @@ let timer;
 let shownAt = null;
 let freshUntil = Infinity;
 let failure = ""; // Of the last try to renew the view.
+let lastTook = 0; // Likewise.
+let form = null; // The view that is shown, if it renews itself.
 
 function place() {
   const [path, parameters] = location.hash.replace(/^#\/?/, "").split("?");
@@ -46,7 +49,6 @@ function show({ title, command = "", body }) {
   main.querySelector("[autofocus]")?.focus();
   document.title = `${title} · Kestrel`;
   document.querySelector("#command").textContent = command;
-  shownAt = command ? fetchedAt() : null;
 }
 
 // The mark goes by the age of what is shown, whatever has kept it from being renewed.
@@ -72,27 +74,35 @@ async function draw(again = false) {
     tab.ariaCurrent = [`#/${path}`, `#/${path}s`].includes(tab.hash) ? "page" : null;
   }
   const started = Date.now();
-  const rest = () => Math.max(REFRESH_MS, REST * (Date.now() - started));
   let page;
-  if (!again) freshUntil = Math.min(freshUntil, started + 1000); // The last view must not pass for the new one.
+  let rest = REFRESH_MS;
+  if (!again) [lastTook, form, freshUntil] = [0, null, Math.min(freshUntil, started + 1000)]; // The last view must not pass for this.
   fetchedAt(); // Forgets the last view's answers.
   try {
     const view = signedIn() ? (VIEWS.get(path) ?? overview) : () => signInForm(() => draw());
-    if (!(again && document.hidden)) page = await view(query);
+    const shown = form;
+    if (!(again && document.hidden)) page = await (shown ? shown.renew().then(() => shown) : view(query));
     if (mine !== turn) return;
-    if (page) failure = "";
-    if (page && !(again && inUse())) {
-      show(page);
-      freshUntil = Date.now() + (page.still ? STILL_FRESH_MS : rest() + (Date.now() - started) + LATE_MS);
+    const cost = Math.min(lastTook, Date.now() - started); // One slow answer does not make a view costly.
+    if (page) [failure, lastTook] = ["", Date.now() - started];
+    rest = Math.min(Math.max(REFRESH_MS, REST * cost), LONGEST_REST_MS);
+    if (page && (shown || !(again && inUse()))) {
+      if (!shown) show(page);
+      form = page.renew ? page : null;
+      shownAt = page.command ? Math.min(fetchedAt(), started) : null; // A late answer may be as old as its question.
+      freshUntil = started + Math.min(page.still ? Infinity : rest + 2 * cost + LATE_MS, LONGEST_FRESH_MS);
     }
   } catch (error) {
     if (mine !== turn) return;
     if (error.status === 401) return leave();
-    failure = again && !(error.status < 429) ? error.message : "";
-    if (!failure) show({ title: "Error", body: banner("bad", error.message), still: true });
+    failure = again && (form || !(error.status < 429)) ? error.message : "";
+    if (!failure) {
+      show({ title: "Error", body: banner("bad", error.message) });
+      shownAt = null;
+    }
   }
   showAge();
-  if (!page?.still) timer = setTimeout(draw, page ? rest() : REFRESH_MS, true);
+  if (!page?.still) timer = setTimeout(draw, rest, true);
 }
 
 function leave() {

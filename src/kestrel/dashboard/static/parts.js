@@ -68,5 +68,8 @@ export function filters(view, query, ...inputs) {
     h("button.plain", "Find"));
 }
 
+export const refusedFilter = (heading, form, refusal) =>
+  ({ title: heading, body: [title(heading, h(".end", form)), banner("bad", refusal.message)] });
+
 export const shortened = (shown, all, advice) =>
   shown < all && h("p.note", `The first ${shown.toLocaleString("en")} of ${all.toLocaleString("en")}. ${advice}`);

@@ -1,31 +1,46 @@
-import { get, post, route } from "../api.js";
+import { get, orRefusal, post, route } from "../api.js";
 import { address, h } from "../dom.js";
 import { count, plural, quoted, size, when } from "../format.js";
 import { badge, banner, bar, card, columns, didLink, facts, filters, link, storeLink, table, title } from "../parts.js";
 import { ruleTable } from "./rules.js";
 
 const MOST = 100;
+const MOST_SCOPES = 10000;
 
 function split(did) {
   const colon = did.indexOf(":");
   return colon < 0 ? [null, did] : [did.slice(0, colon), did.slice(colon + 1)];
 }
 
+// There are too many files to search by a part of the name, but a whole one is found at once.
+async function filesNamed(scopes, name) {
+  if (!name || name.includes("*")) return [];
+  const found = await orRefusal(post("/dids/bulkmeta", { dids: scopes.slice(0, MOST_SCOPES).map((scope) => ({ scope, name })) }));
+  return (found instanceof Error ? [] : found).filter((one) => one.did_type === "FILE")
+    .map((one) => ({ did: `${one.scope}:${one.name}`, type: "file", owner: one.account, files: 1, bytes: one.bytes }));
+}
+
 export async function datasets(query) {
   const [scope, name] = split((query.q ?? "").trim());
   const pattern = name.includes("*") ? name : `*${name}*`;
-  const found = await get("/v1/overview/datasets", { scope, pattern, limit: MOST + 1 });
+  const search = (scope, pattern) => get("/v1/overview/datasets", { scope, pattern, limit: MOST + 1 });
+  const scopes = scope ? [scope] : name ? await get("/scopes") : [];
+  const named = !scope && scopes.find((one) => one.toLowerCase() === name.toLowerCase());
+  const [files, inScope, matching] = await Promise.all([filesNamed(scopes, name), named ? search(named, "*") : [], search(scope, pattern)]);
+  const found = [...new Map([...files, ...inScope, ...matching].map((one) => [one.did, one])).values()];
+  const command = files.length ? `kestrel dataset show ${quoted(files[0].did)}`
+    : inScope.length ? `kestrel dataset list ${quoted(`${named}:*`)}` : listing(matching, scope, pattern);
   const body = [
     title("Datasets"),
-    filters("datasets", query, ["q", "Part of a name, or scope:pattern with *"]),
+    filters("datasets", query, ["q", "Part of a name, a scope, scope:pattern with *, or a file's whole name"]),
     card(null, null,
-      table(found.slice(0, MOST), "No dataset or container matches.",
+      table(found.slice(0, MOST), "Nothing matches. A file is found only by its whole name.",
         ["Name", (one) => didLink(one.did), "prose"], ["Type", (one) => one.type], ["Owner", (one) => one.owner],
         ["Files", (one) => one.files !== null && count(one.files), "figure"],
         ["Size", (one) => one.bytes !== null && size(one.bytes), "figure"]),
       found.length > MOST && h("p.note", `These are the newest ${MOST}. Give a scope or more of the name.`)),
   ];
-  return { title: "Datasets", command: listing(found, scope, pattern), body, still: true };
+  return { title: "Datasets", command, body, still: true };
 }
 
 // The command takes one scope and minds letter case, so it is spelt after what was found.
@@ -36,14 +51,13 @@ function listing([newest], scope, pattern) {
   return `kestrel dataset list ${quoted(`${scope ?? itsScope}:${spelt.join("*")}`)}`;
 }
 
-function erasureBanner({ did, cause, stage, due, waits_for }) {
+function erasureBanner({ did, stage, due, waits_for, rule }) {
   const text = {
     scheduled: due && `is to be erased ${when(due)}.`,
     waiting: `is being erased. That waits for ${waits_for.join(", ")}.`,
     window: due && `is being erased. That becomes final ${when(due)}.`,
   }[stage] ?? "is being erased.";
-  const byRule = stage === "scheduled" && cause === "delete after";
-  const remedy = byRule ? "kestrel rule update RULE --lifetime forever" : `kestrel erase ${quoted(did)} --undo`;
+  const remedy = rule ? `kestrel rule update ${rule} --lifetime forever` : `kestrel erase ${quoted(did)} --undo`;
   return banner(stage === "scheduled" ? "warn" : "bad", `${did} ${text}`,
     stage !== "final" && [" To keep it: ", h("code", remedy)]);
 }
@@ -65,6 +79,12 @@ async function whereFileIs([scope, name]) {
 async function lossesIn(did) {
   const { files, more } = await get("/v1/overview/lost", { did });
   return files > 0 && banner("bad", `${more ? "Over " : ""}${count(files)} of its files cannot be read: no good copy is left. `, link("See why", "findings"));
+}
+
+// A banner, if some of the data cannot be read.
+export async function unreadable(did) {
+  const { type } = await get(route("dids", ...split(did)));
+  return type === "FILE" ? (await whereFileIs(split(did))).warning : lossesIn(did);
 }
 
 async function whereDatasetIs(parts, length) {

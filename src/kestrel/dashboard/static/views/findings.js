@@ -2,7 +2,7 @@
 
 import { first, get, getSeldom, route } from "../api.js";
 import { h } from "../dom.js";
-import { count, quoted, size, when } from "../format.js";
+import { count, plural, quoted, size, when } from "../format.js";
 import { badge, banner, card, descending, didLink, link, table, title } from "../parts.js";
 
 const MOST = 50;
@@ -16,15 +16,17 @@ const lossTable = (rows, empty, command) => [
   table(rows, empty,
     ["File", (one) => didLink(one.did), "name"], ["Store", (one) => link(one.store, "findings", { store: one.store })],
     ["Owner", (one) => one.owner], ["Outcome", (one) => badge(one.outcome)], ["Found", (one) => when(one.found_at), "figure"],
-    ["Evidence", (one) => [one.evidence, one.dump && h("span.dim", ` (dump ${one.dump})`)], "prose"]),
+    ["Evidence", (one) => [one.evidence, one.dump && h("span.dim", ` (dump no. ${one.dump})`)], "prose"]),
   more(rows, command),
 ];
+
+const seenIn = (dumps) => dumps.length > 0 && [plural(dumps.length, "dump"), h("span.dim", ` (no. ${dumps.join(" and ")})`)];
 
 const darkTable = (rows, command) => [
   table(rows, "The dumps show nothing that the catalogue lacks.",
     ["Path", (one) => h("code", one.path), "prose"], ["Size", (one) => one.bytes !== null && size(one.bytes), "figure"],
     ["State", (one) => badge(one.state)], ["Since", (one) => when(one.changed_at), "figure"],
-    ["Seen in dumps", (one) => [one.first_dump, one.second_dump].filter(Boolean).join(" and ")],
+    ["Seen in", (one) => seenIn([one.first_dump, one.second_dump].filter(Boolean))],
     ["Note", (one) => one.note, "prose"]),
   more(rows, command),
 ];

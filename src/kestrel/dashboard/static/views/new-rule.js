@@ -1,12 +1,11 @@
 // A rule can be made only after its dry run has been shown, and any edit asks for another.
 
 import { get, post } from "../api.js";
-import { go, h, present } from "../dom.js";
-import { plural, quoted, size } from "../format.js";
-import { banner, card, columns, facts, storeLink, title } from "../parts.js";
+import { address, go, h, present } from "../dom.js";
+import { plural, quoted, size, when } from "../format.js";
+import { badge, banner, card, columns, facts, storeLink, title } from "../parts.js";
+import { unreadable } from "./datasets.js";
 import { quotaTable } from "./quotas.js";
-
-const field = (label, hint, properties) => h("label", label, h("input", { autocomplete: "off", ...properties }), h("small", hint));
 
 // Chosen here, so that pressing the button again after a lost answer makes no second rule.
 const newId = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
@@ -14,6 +13,10 @@ const newId = () => Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte
 function requestOf(form) {
   const entries = [...new FormData(form)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
   const values = Object.fromEntries(entries);
+  if (values.sentence && (values.where || values.copies || values.lifetime)) {
+    throw new Error("Fill in either “In words”, or “Where” with its copies and lifetime, and not both.");
+  }
+  if (!values.sentence && !values.where) throw new Error("Say where the copies are to be: fill in “In words” or “Where”.");
   return { ...values, ...(values.copies && { copies: Number(values.copies) }), id: newId() };
 }
 
@@ -28,27 +31,47 @@ async function send(request, dryRun) {
   return answer;
 }
 
-export async function newRule({ did }) {
+// What would keep an accepted rule from being satisfied.
+async function obstacles(did, chosen) {
+  const [stores, losses] = await Promise.all([get("/v1/stores"), unreadable(did)]);
+  const unwell = stores.filter((one) => chosen.includes(one.name) && one.state !== "ok");
+  return [losses, unwell.map((one) => banner(one.state === "sick" ? "bad" : "warn", storeLink(one.name), " ", badge(one.state), " ", one.reason))];
+}
+
+export async function newRule(query) {
+  const { did } = query;
   const { account } = await get("/accounts/whoami");
-  const quotas = await get("/v1/quotas", { account });
+  const [quotas, age] = [h("div"), h("span")];
+  let triedAt = Date.now();
   const outcome = h(".stack", { "aria-live": "polite" });
   const tell = (...children) => outcome.replaceChildren(...present(children));
   const refuse = (error) => tell(banner("bad", error.message));
   let edits = 0;
+
+  async function renew() {
+    quotas.replaceChildren(quotaTable(await get("/v1/quotas", { account })));
+    age.textContent = when(triedAt);
+  }
+
+  // So that the browser's Back finds the form as it was left.
+  const remember = () => history.replaceState(null, "", address("new-rule", Object.fromEntries(new FormData(form))));
 
   function forget() {
     edits += 1;
     tell(h("p.dim", "A dry run shows where the copies would go and what they would cost. It changes nothing."));
   }
 
-  async function preview(event) {
-    event.preventDefault();
-    const [request, asked] = [requestOf(event.target), edits];
-    const plan = await send(request, true).catch(refuse);
-    if (!plan || asked !== edits) return;
+  async function tryOut() {
+    const [request, asked] = [requestOf(form), edits];
+    const plan = await send(request, true);
+    const warnings = await obstacles(request.did, plan.stores);
+    if (asked !== edits) return;
+    triedAt = Date.now();
+    age.textContent = when(triedAt);
     const make = () => send(request, false).then(({ id }) => go("rule", { id }), refuse);
     tell(
       banner("ok", "This rule would be accepted. Nothing has been changed yet."),
+      warnings,
       facts({
         Data: `${plural(plan.files, "file")}, ${size(plan.bytes)}`,
         Understood: plan.understood.map((line) => h("p", line)),
@@ -57,13 +80,24 @@ export async function newRule({ did }) {
         "Quota left": Object.entries(plan.quota_left).map(([where, left]) =>
           h("p", left === null ? "no limit" : size(left), " at ", h("code", where))),
         Command: h("code", commandFor(request)),
+        Tried: age,
       }),
       h("div", h("button", { type: "button", onclick: make }, "Make this rule")));
   }
 
+  function preview(event) {
+    event.preventDefault();
+    remember();
+    tryOut().catch(refuse);
+  }
+
+  const field = (label, hint, properties) =>
+    h("label", label, h("input", { autocomplete: "off", value: query[properties.name], ...properties }), h("small", hint));
+
   forget();
+  await renew();
   const form = h("form.stack", { onsubmit: preview, oninput: forget },
-    field("Dataset", "Or a container or a file.", { name: "did", value: did, placeholder: "scope:name", required: true, autofocus: !did }),
+    field("Dataset", "Or a container or a file.", { name: "did", placeholder: "scope:name", required: true, autofocus: !did }),
     field("In words", "Or leave this empty, and fill in the next three.",
       { name: "sentence", placeholder: "two copies on tape at different sites, one on disk in Asia", autofocus: Boolean(did) }),
     field("Where", "Store names and attributes, joined by & (and), | (or) and \\ (but not).",
@@ -76,7 +110,7 @@ export async function newRule({ did }) {
   const body = [
     title("New rule"),
     columns(card("What you want", null, form), card("What would happen", null, outcome)),
-    card(`Quota of ${account}`, null, quotaTable(quotas)),
+    card(`Quota of ${account}`, null, quotas),
   ];
-  return { title: "New rule", command: "kestrel rule add --help", body, still: true };
+  return { title: "New rule", command: "kestrel rule add --help", body, renew };
 }

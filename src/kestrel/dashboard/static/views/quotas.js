@@ -1,7 +1,7 @@
-import { get, getSeldom } from "../api.js";
+import { get, getSeldom, orRefusal } from "../api.js";
 import { h } from "../dom.js";
 import { percent, quoted, size } from "../format.js";
-import { card, descending, fill, filters, fullness, link, shortened, table, title } from "../parts.js";
+import { card, descending, fill, filters, fullness, link, refusedFilter, shortened, table, title } from "../parts.js";
 
 const MOST = 200;
 
@@ -19,10 +19,12 @@ export const quotaTable = (list) =>
 
 export async function quotas(query) {
   const { account } = query;
-  const found = await (account ? get("/v1/quotas", { account }) : getSeldom("/v1/quotas"));
+  const found = await (account ? orRefusal(get("/v1/quotas", { account })) : getSeldom("/v1/quotas"));
+  const form = filters("quotas", query, ["account", "Account"]);
+  if (found instanceof Error) return refusedFilter("Quotas", form, found);
   const list = found.toSorted(descending((one) => fullness(taken(one), one.limit)));
   const body = [
-    title("Quotas", h(".end", filters("quotas", query, ["account", "Account"]))),
+    title("Quotas", h(".end", form)),
     card(null, null, quotaTable(list.slice(0, MOST)), shortened(MOST, list.length, "The fullest come first."),
       h("p.note", "Held bytes are the uploads and last copies that no rule pays for. They count against the limit too.")),
   ];

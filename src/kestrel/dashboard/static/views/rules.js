@@ -1,7 +1,9 @@
-import { get, route } from "../api.js";
+import { get, orRefusal, route } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, percent, plural, quoted, secondsSince, size, when } from "../format.js";
-import { badge, banner, bar, card, columns, didLink, facts, filters, key, link, ruleLink, storeLink, table, tabs, title } from "../parts.js";
+import {
+  badge, banner, bar, card, columns, didLink, facts, filters, key, link, refusedFilter, ruleLink, storeLink, table, tabs, title,
+} from "../parts.js";
 import { causeName } from "./problems.js";
 
 // A rule that waits only for an upload, for tape or for a lost file has nothing queued, and yet is not satisfied.
@@ -53,13 +55,14 @@ export function ruleTable(list, empty, brief = false) {
 export async function rules(query) {
   const { state = "active", account, cause, store, before } = query;
   const [found, causes] = await Promise.all([
-    get("/v1/overview/rules", { state, account, cause, store, before, limit: PAGE }),
+    orRefusal(get("/v1/overview/rules", { state, account, cause, store, before, limit: PAGE })),
     state === "stuck" && !cause && !account && get("/v1/overview/problems").then(({ stuck }) => stuck),
   ]);
+  const form = filters("rules", query, ["account", "Account"]);
+  if (found instanceof Error) return refusedFilter("Rules", form, found);
   const states = { active: "In progress", stuck: "Stuck", all: "All" };
   const body = [
-    title(cause ? `Stuck rules: ${causeName(query)}` : "Rules", tabs("rules", { account }, "state", state, states),
-      h(".end", filters("rules", query, ["account", "Account"]))),
+    title(cause ? `Stuck rules: ${causeName(query)}` : "Rules", tabs("rules", { account }, "state", state, states), h(".end", form)),
     causes.length > 0 && card("By cause", null, table(causes, "",
       ["Cause", (one) => link(causeName(one), "rules", { state, cause: one.cause, store: one.store })],
       ["Rules", (one) => count(one.rules), "figure"], ["Since", (one) => when(one.since), "figure"],

@@ -1,8 +1,8 @@
-import { get } from "../api.js";
+import { get, orRefusal } from "../api.js";
 import { h } from "../dom.js";
 import { count, percent, plural, quoted, size } from "../format.js";
 import {
-  badge, banner, card, columns, descending, facts, fill, filters, fullness, link, shortened, storeLink, table, title,
+  badge, banner, card, columns, descending, facts, fill, filters, fullness, link, refusedFilter, shortened, storeLink, table, title,
 } from "../parts.js";
 import { linksCard, throughputCard, trafficFor } from "./transfers.js";
 
@@ -27,11 +27,13 @@ export const storeTable = (list, brief = false) =>
   ].filter(Boolean));
 
 export async function stores(query) {
-  const [all, matching] = await Promise.all([get("/v1/stores"), query.where && get("/rses/", { expression: query.where })]);
+  const [all, matching] = await Promise.all([get("/v1/stores"), query.where && orRefusal(get("/rses/", { expression: query.where }))]);
+  const form = filters("stores", query, ["where", "type=disk&continent=asia"]);
+  if (matching instanceof Error) return refusedFilter("Stores", form, matching);
   const names = matching && new Set(matching.map((one) => one.rse));
   const list = byNeed(all.filter((one) => !names || names.has(one.name)));
   const body = [
-    title("Stores", h(".end", filters("stores", query, ["where", "type=disk&continent=asia"]))),
+    title("Stores", h(".end", form)),
     card(null, null, storeTable(list.slice(0, MOST)), shortened(MOST, list.length, "Narrow them with an expression.")),
   ];
   return { title: "Stores", command: `kestrel store list${query.where ? ` --where ${quoted(query.where)}` : ""}`, body };
