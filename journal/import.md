@@ -59,3 +59,7 @@ With a million files that all had one it took 7.6 s on a busy machine, too near 
 
 Against a real Rucio 41.5.1 on the same busy machine, with 2,000 files in 20 datasets, 6,000 metadata values and 20 rules on
 `type=DATADISK`, in single runs: a dry run took 4.0 s, the import 6.7 s and a repeat 4.7 s.
+
+The nine scripts for earlier bugs of the import have a mock that lacks the routes now read, so the import stops there: four
+failed in their set-up, one showed its bug, and four passed without meaning. With a copy of that mock that also answers for
+expressions, limits, QoS policies and subscriptions, and the scripts themselves unchanged, all nine are clean.
