@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from kestrel.client.transport import route
+from tests.support.released import RELEASE_0_3, ReleasedCluster
 from tests.support.small_rucio import DAY, date, small_rucio
 
 CLUSTER = {"grid": "[stores.A]\n[stores.B]\n[stores.OWN]", "settings": {"deletion.token_life": "1s"}}
@@ -81,6 +83,8 @@ def test_an_attribute_that_kestrel_computes_gets_another_name_unasked(rucio):
     assert rucio.run() == {}
     assert wheres(rucio) == ["A|B\\rucio_type=DATADISK", "rucio_type=disk"]
     assert [one["both"] for one in rucio.report["expressions"]] == [["B"], ["B"]]
+    as_before = rucio.cluster.cli("rule", "add", f"{rucio.name}:run", "--where", "*\\type=DATADISK", check=False)
+    assert as_before.returncode and "Did you mean rucio_type=DATADISK?" in as_before.stderr
 
 
 def test_a_rule_that_an_earlier_version_took_word_for_word_is_reworded(rucio):
@@ -173,3 +177,21 @@ def test_a_bad_new_name_changes_nothing(rucio, renames):
     done = rucio.command(*(f"--rename={one}" for one in renames))
     assert done.returncode and "Traceback" not in done.stderr
     assert rucio.name not in [one["account"] for one in rucio.cluster.client.get("/accounts")]
+
+
+def test_a_repeat_brings_what_0_3_left_behind(tmp_path):
+    with (
+        ReleasedCluster(tmp_path / "old", CLUSTER["settings"], grid=CLUSTER["grid"], commit=RELEASE_0_3) as cluster,
+        small_rucio(cluster, tmp_path) as rucio,
+    ):
+        rucio.attributes_at, rucio.fields["run"] = {"A": {"type": "DATADISK"}}, {"project": "x", "created_at": LONG_AGO}
+        rucio.shared_limits = {"A|B\\type=DATADISK": 10**9}
+        rule = rucio.add_rule(copies=1, rse_expression="A|B\\type=DATADISK")
+        assert list(rucio.run()) == ["attribute type of A"]
+        cluster.upgrade()
+        assert "Remove that one" in rucio.run()[f"limit of {rucio.name} on A|B\\rucio_type=DATADISK"]
+        cluster.client.delete(route("accounts", rucio.name, "limits", "global", *rucio.shared_limits))
+        assert (rucio.run(), wheres(rucio)) == ({}, ["A|B\\rucio_type=DATADISK"])
+        assert (meta(rucio)["project"], meta(rucio)["created_at"]) == ("x", LONG_AGO)
+        cluster.client.wait(rule["id"], timeout=60)
+        assert {lock["rse"] for lock in cluster.client.get(f"/rules/{rule['id']}/locks")} == {"B"}

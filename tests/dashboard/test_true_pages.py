@@ -8,9 +8,8 @@ from playwright.sync_api import expect
 from tests.dashboard.browser import chromium, new_page
 
 pytestmark = pytest.mark.slow
-CLUSTER = {
-    "grid": '[stores.A]\n[stores.B]\n[stores.C]\n[stores.SICK]\n[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'
-}
+STORES = "[stores.A]\n[stores.B]\n[stores.C]\n[stores.SICK]\n"
+CLUSTER = {"grid": STORES + '[accounts.root]\nscopes = ["demo"]\nquotas = { "*" = "1TB" }'}
 PATIENCE = {"timeout": 30_000}
 
 

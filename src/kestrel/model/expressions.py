@@ -20,6 +20,7 @@ _NUMBER = re.compile(r"-?\d+(\.\d+)?")
 _OPERATORS = {"|": operator.or_, "&": operator.and_, "\\": operator.sub}
 _COMPARISONS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 _CASELESS_KEYS = ("type", "rse_type")
+_TYPES = ("disk", "tape")
 
 StoreIds = frozenset[int]
 
@@ -120,6 +121,11 @@ class _Evaluation:
             hint = suggestion(key, self._index.values)
             raise InvalidRSEExpression(f"No store has the name or attribute {key!r}.{hint}")
         values = self._index.values.get(key, {})
+        if self._strict and key in _CASELESS_KEYS and relation == "=" and wanted.lower() not in _TYPES:
+            # In Rucio it is a free attribute. Here it would match nothing, and so exclude nothing.
+            having = (f"{other}={wanted}" for other, known in self._index.values.items() if wanted in known)
+            hint = f" Did you mean {meant}?" if (meant := min(having, default=None)) else suggestion(wanted, _TYPES)
+            raise InvalidRSEExpression(f"No store can have {key}={wanted}: a store's type is disk or tape.{hint}")
         if relation == "=":
             return frozenset(values.get(_folded(key, wanted), ()))
         if not _NUMBER.fullmatch(wanted):
