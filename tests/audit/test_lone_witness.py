@@ -131,16 +131,6 @@ async def test_readings_at_a_hung_store_are_bounded_and_hold_up_no_others(rig, d
     await asyncio.wait([hung])
 
 
-@pytest.mark.parametrize(("earlier", "copies"), [("30min", 1), ("2h", 0)])
-async def test_an_operator_may_let_an_earlier_reading_count(rig, doubts, audit, earlier, copies):
-    await rig.set("deletion.earlier_reading", earlier)
-    file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
-    await audit.sql("UPDATE replicas SET read_at = read_at - interval '1h'")
-    await reap(rig, doubts, file)
-    assert set(rig.on_disk("f")) == {"B"}
-    assert copies_made(rig, "B") == copies
-
-
 async def test_two_tasks_for_one_replica_make_one_copy(rig, doubts):
     file = await doubts.leave_spare("f", "A", keep="B", data=LARGE)
     one, task = reaper.Reaper(rig.context), doubts.task("reap", "A", file)

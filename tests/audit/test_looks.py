@@ -69,12 +69,23 @@ async def test_a_bare_mount_point_takes_no_copy(rig):
 
 
 @pytest.mark.parametrize("size", [7, 3000])
-async def test_a_bare_mount_point_bears_no_witness(rig, doubts, size):
+async def test_a_bare_mount_point_bears_no_witness(rig, doubts, audit, size):
+    """It may hold what was listed before the store had its marker."""
     await rig.set("verify.read_directly", "1kB")
     file = await doubts.leave_spare("f", "A", keep="B", data=os.urandom(size))
+    await audit.sql("UPDATE stores SET marker_since = catalogue_now()")
+    await rig.db.refresh_grid()
     with without_marker(rig, "B"), pytest.raises(Later):
         await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
     assert "A" in rig.on_disk("f")
+
+
+async def test_a_bare_mount_point_lacks_a_witness_that_was_listed_beside_the_marker(rig, doubts, audit):
+    file = await doubts.leave_spare("f", "A", keep="B")
+    set_fault(rig.sites["B"].state, "bare")
+    with pytest.raises(Later, match="lost its mount"):
+        await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert "A" in rig.on_disk("f") and not await audit.sql("SELECT FROM tasks WHERE job = 'probe'")
 
 
 @pytest.fixture

@@ -112,7 +112,7 @@ async def test_a_witness_that_was_just_read_proves_itself_in_one_request(rig, do
 
     monkeypatch.setattr(session.http, "send", counted)
     await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
-    assert calls == ["PROPFIND", "GET", "DELETE"]
+    assert calls == ["GET", "DELETE"]
 
 
 @pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])

@@ -367,7 +367,6 @@ async def test_a_file_adopted_at_a_dcache_is_no_witness_until_it_was_seen_online
     assert bool((await rig.file("f")).at(rig.store("T").id, ReplicaState.BAD)) == (online is Locality.DISK)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known-KL1-rotten-large-witnesses")
 async def test_a_tape_copy_that_has_rotted_behind_its_checksum_is_no_witness(rig):
     doubts = Doubts(rig)
     await rig.upload("f", "T", LARGE)

@@ -1,5 +1,6 @@
 """What the reaper finds out about a spare copy just before it would delete it."""
 
+import asyncio
 import os
 import time
 
@@ -59,5 +60,10 @@ async def test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness(rig):
     assert set(rig.on_disk("f")) == {"A", "T"}
 
     os.utime(taped, (1, 1))
+    with pytest.raises(Later, match="being recalled"):
+        await reap_at(rig, "A")
+    path = str(taped.relative_to(rig.sites["T"].root))
+    while not (await rig.context.tape.localities(rig.store("T"), [path]))[path].readable:
+        await asyncio.sleep(0.05)
     await reap_at(rig, "A")
     assert set(rig.on_disk("f")) == {"T"}

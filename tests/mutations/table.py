@@ -251,9 +251,10 @@ MUTATIONS = {
         "True",
         "audit/test_lone_witness.py::test_a_rotten_one_is_copied_once_and_then_left_to_the_verifier",
     ),
-    "witness-read-since-queued": skipping(
+    "witness-read-since-queued": Mutation(
         "decisions/sparing.py",
-        "doomed.verified_at or file.was_adopted(doomed)",
+        "if was_good(file, doomed):",
+        "if False:",
         "audit/test_lone_witness.py::test_one_copy_within_the_store_proves_it_and_goes_with_the_spare_one",
     ),
     "reading-after-dispute": Mutation(
@@ -278,9 +279,51 @@ MUTATIONS = {
         "transfers/test_unchecked_copies.py::test_a_copy_that_is_found_later_is_read_before_another_goes_on_its_word",
     ),
     "witness-on-tape": skipping(
-        "daemons/reaper.py",
-        "not (await self._locality(file, witness)).on_tape",
+        "verification/witnesses.py",
+        "locality is not Locality.DISK_AND_TAPE",
         "catalogue/test_last_look.py::test_a_copy_that_is_only_in_a_tape_buffer_is_no_witness",
+    ),
+    "tape-witness-read": Mutation(
+        "decisions/sparing.py",
+        "store.fresh_sums or not was_good(file, doomed)",
+        "True",
+        "transfers/test_witnesses.py::test_a_tape_copy_that_has_rotted_lets_no_copy_go_and_is_written_again",
+    ),
+    "listing-on-tape-is-no-reading": Mutation(
+        "decisions/sparing.py",
+        "witness.read_at == witness.verified_at",
+        "False",
+        "transfers/test_witnesses.py::test_a_move_to_tape_reads_what_the_tape_has",
+    ),
+    "fresh-sum-shown": Mutation(
+        "verification/witnesses.py",
+        "not checked.read",
+        "False",
+        "transfers/test_witnesses.py::test_a_store_whose_program_has_gone_is_not_believed",
+    ),
+    "witness-older-than-marker": Mutation(
+        "decisions/sparing.py",
+        "witness.verified_at > store.marker_since",
+        "True",
+        "audit/test_looks.py::test_a_bare_mount_point_bears_no_witness",
+    ),
+    "look-of-this-connection": Mutation(
+        "storage/webdav/mounts.py",
+        " or not connection or connection != line.connection",
+        "",
+        "transfers/test_witnesses.py::test_checks_at_a_store_with_several_doors_share_their_looks",
+    ),
+    "scratch-slots-shared": Mutation(
+        "catalogue/queues/scratch_loans.py",
+        "pool - sum(others)",
+        "pool",
+        "transfers/test_witnesses.py::test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_leave",
+    ),
+    "move-only-if-open-files-are-held": Mutation(
+        "storage/webdav/abilities.py",
+        "if passed:",
+        "if False:",
+        "drivers/test_sealing.py::test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out",
     ),
     # Listing an upload.
     "clients-path-rescued-in-place": Mutation(
@@ -653,8 +696,8 @@ MUTATIONS = {
     ),
     "reading-of-minutes": Mutation(
         "decisions/sparing.py",
-        "max(queued_at, file.seen_at - LATELY)",
-        "queued_at",
+        "queued_at, file.seen_at - LATELY)",
+        "queued_at)",
         "audit/test_lone_witness.py::test_a_good_copy_does_not_go_on_a_reading_of_an_hour_ago",
     ),
     "access-after-turn": Mutation(

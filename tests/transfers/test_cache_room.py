@@ -160,10 +160,11 @@ async def test_files_are_recalled_once_for_a_full_cache(start, stagings):  # noq
     async with rig.running():
         await cache(rig, "old", "A", 20)
         await archive(rig, "set", 20)
-    async with rig.running(evaluator, mover, verifier):  # No reaper yet, so the files arrive before the room.
+    async with rig.running(evaluator, mover, verifier):  # No reaper yet, so no room comes.
         rule = await rig.add_rule("set", "B")
-        await rig.until_true(lambda: stagings)
+        await rig.until(EVICTED)
         await asyncio.sleep(2)
+        assert not stagings
         async with rig.running(reaper):
             await rig.until_state(rule)
     assert sum(map(len, stagings)) == 20

@@ -6,7 +6,6 @@ import os
 import zlib
 from datetime import timedelta
 from functools import partial
-from itertools import cycle
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
@@ -22,7 +21,6 @@ from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.webdav.driver import WebDav
-from kestrel.verification.scratch import Scratches
 from tests.support.rig import did, eventually, only
 
 DATA, EDITED = b"cut=121\n", b"cut=202\n"  # They have the same adler32.
@@ -319,28 +317,6 @@ async def test_the_failure_of_a_file_that_never_arrived_is_told_with_its_name(st
     file, replica = await rig.start_upload("f", "A", DATA)
     await rig.db.run(lambda tx: uploads.conclude(tx, [uploads.Finding(file.id, replica, "it is missing")]))
     assert await rig.value("SELECT detail FROM events WHERE kind = 'upload.failed'") == "t:f: it is missing"
-
-
-TOGETHER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="scratch-copies-pass-max-inbound")
-
-
-@pytest.mark.parametrize(("processes", "allowed"), [(1, 2), pytest.param(4, 4, marks=TOGETHER)])
-async def test_copies_that_read_replicas_keep_within_their_stores_limits(start, processes, allowed):
-    rig = await start()
-    await rig.change("A", max_inbound=4)
-    files, scratches = await rig.fill("set", "A", 10), cycle([Scratches(rig.context) for _ in range(processes)])
-    copy, flying, most = rig.context.driver.copy, set(), []
-
-    async def counted(*arguments):
-        flying.add(arguments[-1])
-        most.append(len(flying))
-        await asyncio.sleep(0 if processes == 1 else 2)  # So that they overlap, however slow the catalogue is.
-        await copy(*arguments)
-        flying.remove(arguments[-1])
-
-    rig.context.driver.copy = counted
-    assert all(await asyncio.gather(*(next(scratches).proof_of(file, *file.available) for file in files)))
-    assert max(most) <= allowed
 
 
 async def test_an_upload_that_the_verifier_finishes_while_its_claim_is_checked_has_arrived(start):

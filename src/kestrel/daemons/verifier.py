@@ -1,27 +1,30 @@
 """The verifier: checks uploads, confirms that they are safe, probes suspects, scrubs, and rescues lost files."""
 
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 
 from kestrel.catalogue.audit import probes, scrubbing
 from kestrel.catalogue.lifecycle import replicas, uploads
 from kestrel.catalogue.lifecycle.replicas import Observation, Verdict
 from kestrel.catalogue.policy import buffers
-from kestrel.decisions import upload_copies
+from kestrel.decisions import sparing, upload_copies
 from kestrel.decisions.store_kinds import may_be_off_tape, trust_in
 from kestrel.decisions.transitions import buffer_reading_due, goes_to_tape, left_to_settle
 from kestrel.model.files import DISCARDED, File, Replica, ReplicaState
 from kestrel.model.settings import ARCHIVE_DEADLINE, READ_DIRECTLY
+from kestrel.model.stores import Store
 from kestrel.model.tasks import LONGEST_RETRY, Job, Kept, Later, Obstructed, Task, Urgency
 from kestrel.model.units import format_duration
 from kestrel.runner.batcher import batched_reads, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.process import together
 from kestrel.runner.worker import Worker, looker
+from kestrel.storage.driver import Facts
 from kestrel.storage.errors import Failure, StorageError
 from kestrel.storage.tape import Locality
 from kestrel.verification.abilities import Trials
-from kestrel.verification.checks import MISSING, fault_in, fault_of, worth_reading
+from kestrel.verification.checks import MISSING, fault_in, fault_of, size_of, worth_reading
 from kestrel.verification.looks import Looks
 from kestrel.verification.markers import Renewal, RollCall, mark_new_stores
 from kestrel.verification.nesting import Search
@@ -110,6 +113,9 @@ class Verifier:
     async def _fault_when_read_back(self, task: Task, file: File, replica: Replica, locality: Locality) -> str | None:
         """Of a sole copy that reached tape unread. What a power cut left in the buffer may have been archived."""
         self._require_settled(task, file, replica)
+        return await self._fault_when_recalled(file, replica, locality)
+
+    async def _fault_when_recalled(self, file: File, replica: Replica, locality: Locality) -> str | None:
         try:
             await self.recalls.require_on_disk(file, replica, locality)
         except Later as wait:
@@ -184,11 +190,18 @@ class Verifier:
         if not store.readable(file.seen_at):
             raise Later(f"{store.name} is not open for reading.", delay=30)
         for replica in file.at(store.id, ReplicaState.AVAILABLE):
-            facts = await self._looks.facts(file, replica)
+            if not (store.sums_afresh and await self._has_its_size(file, replica)):
+                facts = await self._looks.facts(file, replica)
+            elif task.job == Job.PROBE:
+                facts = Facts(file.bytes, file.adler32)  # Its checksum would cost a reading, and one follows.
+            else:
+                continue
             fault = fault_in(file, facts)
             read = not store.tape and worth_reading(file, facts) and (task.job == Job.PROBE or fault is not None)
             if read:
                 fault = await self._read_in_turn(task, file, replica)
+            elif task.job == Job.PROBE and not fault and _is_to_bear_witness(file, replica, store):
+                fault, read = await self._fault_on_tape(file, replica), True
             elif task.job == Job.PROBE and file.bytes and not fault and may_be_off_tape(store, replica):
                 fault, read = await self._fault_when_online(file, replica), True
             elif store.tape:
@@ -197,6 +210,17 @@ class Verifier:
                 fault = await self._looks.serving(file, replica)
             if fault or read:
                 await self._record(Observation(file.id, replica, Verdict.FAULTY if fault else Verdict.READ, fault))
+
+    async def _has_its_size(self, file: File, replica: Replica) -> bool:
+        async with self._context.driver.mounted(self._context.db.grid.stores[replica.store]):
+            return await size_of(self._context, file, replica) == file.bytes
+
+    async def _fault_on_tape(self, file: File, replica: Replica) -> str | None:
+        """By a reading, which may need a recall."""
+        locality = await self._locality(file, replica)
+        if locality is not Locality.TAPE and locality is not Locality.DISK_AND_TAPE:
+            return await self._fault_when_online(file, replica)
+        return await self._fault_when_recalled(file, replica, locality)
 
     async def _fault_when_online(self, file: File, replica: Replica) -> str | None:
         locality = await self._proven_locality(file, replica)
@@ -277,6 +301,13 @@ class Verifier:
     async def _fault_in_bytes(self, file: File, replica: Replica) -> str | None:
         """A large file is copied within its store, which then sums it afresh, so that its bytes need not come here."""
         grid = self._context.db.grid
+        if grid.stores[replica.store].sums_afresh:
+            with suppress(StorageError):
+                checked = await self._context.driver.check(
+                    grid.stores[replica.store], file.path(replica), file.bytes, adler32=file.adler32
+                )
+                if checked and checked.read and not fault_in(file, checked.facts):
+                    return None
         by_copy = file.bytes > grid[READ_DIRECTLY] and grid.stores[replica.store].takes_scratch(file.seen_at)
         if by_copy and (scratch := await self._scratches.proof_of(file, replica)):
             await self._scratches.release(file, scratch)
@@ -289,6 +320,12 @@ def _rest_between_writes(file: File, last: Replica, why: str) -> None:
     rest = min(LONGEST_REWRITE_REST, REWRITE_REST * 4**earlier)
     if last.read_at and 0 <= (waited := (file.seen_at - last.read_at).total_seconds()) < rest:
         raise Later(why, delay=min(LONGEST_RETRY, rest - waited))
+
+
+def _is_to_bear_witness(file: File, replica: Replica, store: Store) -> bool:
+    """Only then is a copy on tape worth a recall."""
+    others = (one for one in sparing.spare(file) if one.incarnation != replica.incarnation)
+    return store.tape and any(not sparing.needs_no_recall(file, replica, one, store) for one in others)
 
 
 def _fault_at(locality: Locality) -> str | None:

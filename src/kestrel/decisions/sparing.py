@@ -4,11 +4,12 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from datetime import datetime, timedelta
 
+from kestrel.decisions.store_kinds import may_be_off_tape
 from kestrel.model.erasure import Undoable
 from kestrel.model.files import DISCARDED, DidState, File, Replica, ReplicaState
 from kestrel.model.grid import Grid
 from kestrel.model.rules import Clause
-from kestrel.model.settings import EARLIER_READING, ERASURE_WINDOW, WITNESS_FRESHNESS
+from kestrel.model.settings import ERASURE_WINDOW, WITNESS_FRESHNESS
 from kestrel.model.stores import Store
 
 SOON = timedelta(seconds=5)  # By then the expirer should have taken an erasure's next step.
@@ -163,14 +164,32 @@ def needs_witness(file: File) -> bool:
     return file.state is DidState.REGISTERED
 
 
+def was_good(file: File, replica: Replica) -> bool:
+    return replica.verified_at is not None or file.was_adopted(replica)
+
+
 def read_lately(file: File, witness: Replica, doomed: Replica, queued_at: datetime, grid: Grid) -> bool:
     """Whether the witness's last reading will do. A copy that was ever good goes only on one of the last minutes."""
     since = file.seen_at - grid[WITNESS_FRESHNESS]
-    if doomed.verified_at or file.was_adopted(doomed):
-        since = max(since, max(queued_at, file.seen_at - LATELY) - grid[EARLIER_READING])
-    if witness.read_at is None:
+    if was_good(file, doomed):
+        since = max(since, queued_at, file.seen_at - LATELY)
+    # A tape copy is listed on its checksum, and that is no reading.
+    if witness.read_at is None or (grid.stores[witness.store].tape and witness.read_at == witness.verified_at):
         return False
     return timedelta() <= grid.timeline.age(witness.read_at, file.seen_at) <= file.seen_at - since
+
+
+def needs_no_recall(file: File, witness: Replica, doomed: Replica, store: Store) -> bool:
+    """Whether a tape's checksum will do: no bytes are at stake that were ever good, or the site vouches for it."""
+    believed = store.fresh_sums or not was_good(file, doomed)
+    return store.tape and (not file.bytes or (believed and not may_be_off_tape(store, witness)))
+
+
+def listed_on_mount(file: File, witness: Replica, store: Store) -> bool:
+    """Kestrel wrote it, and saw it beside the marker. So whatever serves its unique path is no bare mount point."""
+    if file.was_adopted(witness) or not (witness.verified_at and store.marker_since):
+        return False
+    return witness.verified_at > store.marker_since
 
 
 def can_be_asked(file: File, witness: Replica, doomed: Replica, grid: Grid) -> bool:

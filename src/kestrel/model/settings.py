@@ -105,15 +105,6 @@ WITNESS_FRESHNESS = _define(
     read_duration,
     "How lately a disk witness must have been written or read, to delete a failed write.",
 )
-# Above zero, a large file whose last other copy was written or read that lately needs no copy within the store: 2 calls
-# in place of 4, and no bytes. It is off because rot in that time then costs the file. Turn it on where stores check
-# their own disks, or where short-lived rules keep them busy with such copies. See journal/rotten-witness.md.
-EARLIER_READING = _define(
-    "deletion.earlier_reading",
-    "0s",
-    read_duration,
-    "How long before a good copy became spare its witness may have been written or read.",
-)
 READ_DIRECTLY = _define(
     "verify.read_directly", "1MiB", parse_size, "Files up to this size are read by Kestrel; larger ones by their store."
 )

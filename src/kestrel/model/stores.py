@@ -103,11 +103,15 @@ class Store:
     token_base: str | None = None  # The folder from which it counts the paths in a token, if not that of its URL.
     failed_test: str | None = None  # What its last `kestrel store test` found wrong.
     seal: Seal | None = None  # The operator's choice. See `decisions.store_habits.seal_of`.
-    fresh_sums: bool = False  # The site's word that it reads the file for each checksum that it gives.
+    # The site's word that its checksums are true to the bytes: a disk reads the file for each, and a tape system
+    # checks its own tapes. It spares each deletion a copy of its witness, or a recall. It is off because rot behind a
+    # checksum that is only cached then costs the file. See journal/rotten-witness.md.
+    fresh_sums: bool = False
     moves_safely: bool = False  # These four are its `abilities`.
     moving_servers: tuple[str, ...] = ()
     move_problem: str | None = None
     syncs: bool = False
+    marker_since: datetime | None = None  # When it got this marker, URL and kind.
     timeline: Timeline = field(default=LEVEL, compare=False, repr=False)  # Downtimes are by the time of day.
 
     def __post_init__(self) -> None:
@@ -156,6 +160,20 @@ class Store:
     def overlaps(self, other: "Store") -> bool:
         """One may be a folder of the other, or another name for it. So they are one place for a rule's copies."""
         return other.id in self.shows.values() or self.id in other.shows.values()
+
+    @property
+    def scratch_slots(self) -> int:
+        """Of both its limits on copies, those that the movers leave to copies within it. With none, Kestrel reads."""
+        return 0 if self.sums_afresh else min(self.max_inbound, self.max_outbound) // 10
+
+    @property
+    def inbound_slots(self) -> int:
+        """For the movers."""
+        return self.max_inbound - self.scratch_slots
+
+    @property
+    def outbound_slots(self) -> int:
+        return self.max_outbound - self.scratch_slots
 
     @property
     def lost_markers(self) -> set[str]:
@@ -221,7 +239,7 @@ class Store:
 
     def takes_scratch(self, now: datetime) -> bool:
         """A copy that is made only to read another can be written, and will go again."""
-        return self.writable(now) and self.can_delete
+        return self.writable(now) and self.can_delete and self.scratch_slots > 0
 
     def open_for_deletion(self, now: datetime) -> bool:
         return self.can_delete and not self.in_downtime(now)

@@ -31,7 +31,7 @@ class Trials:
         await asyncio.gather(*map(self._try, [store for store in known if self._is_due(store)][:AT_ONCE]))
 
     def _is_due(self, store: Store) -> bool:
-        if not (needs_trial(store) and store.marker and store.takes_scratch(clock.now()) and not store.sick):
+        if store.sick or not (needs_trial(store) and store.marker and store.writable(clock.now()) and store.can_delete):
             return False
         now = time.monotonic()
         if store.id not in self._due and store.abilities.tried:

@@ -10,7 +10,7 @@ from kestrel.catalogue.copies import files
 from kestrel.catalogue.db.statements import statements_beside
 from kestrel.catalogue.db.transaction import Gate, Tx
 from kestrel.catalogue.queues.aside import WHOLE, Share
-from kestrel.decisions.dooming import AS_SOURCE, SETTLING
+from kestrel.decisions.dooming import AS_SOURCE, RECALLING, SETTLING
 from kestrel.decisions.sparing import spare, waiting_rules
 from kestrel.model.events import Event
 from kestrel.model.files import EVICTED, File, Replica, ReplicaState
@@ -80,7 +80,7 @@ async def make_room(tx: Tx, store: int, sizes: Collection[int], *, refused: bool
     closed = _unreadable(tx) - {store}
     bearable = int(UNDELETABLE * (await written(tx, [store]))[store])
     [(going, put_off, failing)] = await tx.rows(
-        SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON, SETTLING
+        SQL.evicting, store, [*closed], AS_SOURCE, bearable, WAITED_FOR, SOON, f"{SETTLING}|{RECALLING}"
     )
     free = 0 if refused else (await free_at(tx, [store]))[store]
     while put_off and free + going < sum(sizes):

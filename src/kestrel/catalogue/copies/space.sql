@@ -28,7 +28,7 @@ judged AS (
     SELECT files, bytes, blamed, since, attempts, error IS NULL AND due <= since AS new, CASE
         WHEN error IS NULL THEN true
         WHEN blamed IS NOT NULL THEN blamed <> ALL($2::int[]) AND since > catalogue_now() - $5::interval
-        WHEN strpos(error, $7) > 0 THEN true  -- The witness is settling, which ends by itself.
+        WHEN error ~ $7::text THEN true  -- The witness is settling or being recalled, which ends by itself.
         ELSE error <> $3 AND since > catalogue_now() - '10min'::interval AND due < catalogue_now() + '2min' END AS going
     FROM queued)
 SELECT (SELECT coalesce(sum(bytes), 0)::bigint FROM judged WHERE new),

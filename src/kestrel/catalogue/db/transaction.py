@@ -39,6 +39,7 @@ class Gate(IntEnum):
     EVICTION = 21
     LOANS = 22
     STORE = 23
+    SCRATCH_LOANS = 53
     STORE_FILES = 62
     CHECK = 63
 

@@ -24,7 +24,7 @@ from kestrel.runner.batcher import Batcher, batched_writes
 from kestrel.runner.context import Context
 from kestrel.runner.worker import BUSY_REST, outcome_of
 from kestrel.storage.driver import Permit
-from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError
+from kestrel.storage.errors import Failure, NoServerWithRoom, StorageError, TooSmall
 from kestrel.verification.checks import MISSING, fault_of
 
 SILENT = (Failure.UNREACHABLE, Failure.TIMEOUT)
@@ -177,7 +177,7 @@ class Copier:
         return Ending.ABSENT if node is None else Ending.HOLLOW if node.bytes == 0 else Ending.FAILED
 
     def _blame(self, copy: Copy, mishap: Mishap) -> None:
-        if mishap.side not in (None, Side.FILE):
+        if mishap.side not in (None, Side.FILE) and not mishap.unfit:
             self._scheduler.failed(copy, time.monotonic())
         self._outcomes.failed(copy.lane, copy.file, mishap)
 
@@ -194,6 +194,8 @@ class Copier:
         except StorageError as error:
             if error.kind is Failure.BUSY:
                 return Mishap(str(error), Side.BUSY, unsent=error.store == destination.id)
+            if isinstance(error, TooSmall):
+                return Mishap(str(error), Side.DESTINATION, unfit=True)
             if error.store == origin.id:
                 side = Side.FILE if error.kind is Failure.MISSING else Side.SOURCE
                 return Mishap(str(error), side, suspect=True)

@@ -34,6 +34,7 @@ class Mishap(NamedTuple):
     side: Side | None  # None if we stopped the copy ourselves.
     suspect: bool = False  # The source's replica should be read.
     unsent: bool = False  # The destination never began it.
+    unfit: bool = False  # The destination takes no such file, which says nothing of its health or of the link.
 
 
 class Outcomes:
@@ -66,6 +67,8 @@ class Outcomes:
         now, totals = time.monotonic(), self._totals[lane.source, lane.store]
         totals.failed += 1
         totals.error = mishap.text
+        if mishap.unfit:
+            return None
         if mishap.side is Side.FILE:
             return self._breakers.doubt(lane.source)  # A store that has lost its mount lacks every file.
         for store, direction, peer, innocent in (

@@ -22,7 +22,7 @@ from kestrel.decisions.scheduling.stalls import Stall, Stalls
 from kestrel.decisions.store_habits import habits_of
 from kestrel.model.files import File, ReplicaState
 from kestrel.model.settings import RECALLS_AT_ONCE
-from kestrel.model.tasks import Later, Obstructed
+from kestrel.model.tasks import Later
 from kestrel.model.transfers import Ticket
 from kestrel.runner.context import Context
 from kestrel.runner.wakeups import wait_for
@@ -176,7 +176,10 @@ class Recalls:
                         request.add(opened, id_, file.path(there[0]) if file and there else None)
 
     async def _refusals(self, request: "_Request", wanted: list[tuple[Ticket, File]]) -> dict[int, Later]:
-        """Why some of these files are not recalled now. A cache begins to make room for those that are."""
+        """Why some of these files are not recalled now.
+
+        A cache makes room first. For that it may have to read a witness on tape, which our pins would keep waiting.
+        """
         grid, id_, refused = self._context.db.grid, request.flow.key.store, dict[int, Later]()
         if not (store := grid.stores.get(id_)):
             return refused
@@ -195,8 +198,7 @@ class Recalls:
                 free[id_] -= file.bytes
             elif id_ in free and file.id not in asked:
                 asked[file.id] = self._room.ask(ticket, file.id, file.bytes)
-        answers = zip(asked, await asyncio.gather(*asked.values()), strict=True)
-        return refused | {file: later for file, later in answers if isinstance(later, Obstructed)}
+        return refused | dict(zip(asked, await asyncio.gather(*asked.values()), strict=True))
 
     def close(self) -> None:
         self.stagings.close()

@@ -6,12 +6,24 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from contextvars import Context
+from dataclasses import dataclass, field
 from math import inf
 
 from kestrel.decisions.store_kinds import trust_in
 from kestrel.model.markers import SEEN_FOR
 from kestrel.model.stores import Store
+from kestrel.net.client import LINE
 from kestrel.storage.webdav.session import Session
+
+LONGEST_TURN = 0.1  # Seconds for which a caller waits for the shared connection. It then takes one of its own.
+
+
+@dataclass(slots=True)
+class _Line:
+    number: int  # Below 0, since the session numbers its own from 1.
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    looked_at: float = 0  # When its last look began.
+    connection: int | None = None  # On which that look saw the marker.
 
 
 class Mounts:
@@ -20,6 +32,7 @@ class Mounts:
         self._next: dict[tuple[str, str | None], asyncio.Task[None]] = {}  # Looks that have not begun.
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._seen: dict[tuple[str, str | None], float] = {}  # When the last look that passed began.
+        self._lines: defaultdict[tuple[str, str | None], _Line] = defaultdict(lambda: _Line(-1 - len(self._lines)))
         self._looks: set[asyncio.Task[None]] = set()
 
     def close(self) -> None:
@@ -46,9 +59,34 @@ class Mounts:
             await asyncio.shield(self._next.get((store.url, store.marker)) or self._queue_look(store))
             yield
         else:
-            async with self._session.one_connection(store):
-                await self._require_marker(store)
+            async with self._at_one_door(store):
                 yield
+
+    @asynccontextmanager
+    async def _at_one_door(self, store: Store) -> AsyncIterator[None]:
+        """Callers take turns on one connection, and a look there serves all who were waiting when it began."""
+        line, asked = self._lines[store.url, store.marker], time.monotonic()
+        try:
+            async with asyncio.timeout(LONGEST_TURN):
+                await line.turn.acquire()
+        except TimeoutError:
+            pass
+        else:
+            outer = LINE.set(line.number)
+            try:
+                connection = self._session.http.connection_of_line(store.url)
+                if line.looked_at <= asked or not connection or connection != line.connection:
+                    line.connection, line.looked_at = None, time.monotonic()
+                    await self._require_marker(store)
+                    line.connection = self._session.http.connection_of_line(store.url)
+                yield
+            finally:
+                LINE.reset(outer)
+                line.turn.release()
+            return
+        async with self._session.one_connection(store):
+            await self._require_marker(store)
+            yield
 
     def _queue_look(self, store: Store) -> asyncio.Task[None]:
         """It serves all who ask before it begins."""

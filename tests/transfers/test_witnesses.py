@@ -1,0 +1,224 @@
+"""No copy that was good goes on a checksum that a tape or a cache has only remembered."""
+
+import asyncio
+import os
+from itertools import cycle
+
+import pytest
+
+from kestrel.daemons import reaper, verifier
+from kestrel.decisions import dooming
+from kestrel.model.tasks import Later
+from kestrel.standin.spec import TapeSpec
+from kestrel.storage.webdav.driver import WebDav
+from kestrel.verification.scratch import Scratches
+from tests.audit.test_lone_witness import rot
+from tests.support.standins import speaking
+from tests.support.trust import Doubts
+from tests.transfers.test_recalls import archive, stagings, until_released  # noqa: F401
+
+LARGE = os.urandom(3000)
+TAPE = {"tape": TapeSpec(archive_delay=0, mount_delay=0.01)}
+SYNCED = speaking("xrootd-synced") | {"kind": "xrootd"}
+
+
+def noting(rig, monkeypatch):
+    """The requests that the test's own process sends from now on, and whether each asks for a checksum."""
+    http, sent = rig.context.driver.webdav.session.http, []
+    send = http.send
+
+    async def noted(method, url, headers, *rest):
+        sent.append(method + "?" * ("Want-Digest" in headers))
+        return await send(method, url, headers, *rest)
+
+    monkeypatch.setattr(http, "send", noted)
+    return sent
+
+
+async def also_on_disk(rig):
+    """One file on tape, with a copy at A that a rule holds."""
+    [path] = await archive(rig, "set", 1)
+    await rig.until_state(rule := await rig.add_rule("set", "A"))
+    await until_released(rig, [path])
+    return rule, rig.sites["T"].root / path
+
+
+async def test_a_tape_copy_that_has_rotted_lets_no_copy_go_and_is_written_again(start):
+    rig = await start(T=TAPE)
+    async with rig.running():
+        rule, taped = await also_on_disk(rig)
+        good = taped.read_bytes()
+        rot(taped)
+        await rig.remove_rule(rule)
+        await rig.until_true(lambda: not rig.files_at("A"))
+        assert good in [path.read_bytes() for path in rig.files_at("T")]
+
+
+@pytest.mark.parametrize(("vouched", "recalls"), [(False, 1), (True, 0)])
+async def test_the_last_copy_on_disk_costs_one_recall_unless_the_site_vouches(start, stagings, vouched, recalls):  # noqa: F811
+    rig = await start(T=TAPE)
+    await rig.change("T", fresh_sums=vouched)
+    async with rig.running():
+        rule, _ = await also_on_disk(rig)
+        stagings.clear()
+        await rig.remove_rule(rule)
+        await rig.until_true(lambda: not rig.files_at("A"))
+        await rig.until("SELECT count(*) = 0 FROM stage_requests")
+    assert len(stagings) == recalls
+
+
+async def test_a_move_to_tape_reads_what_the_tape_has(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=1, mount_delay=0.01)})
+    await rig.fill("set", "A", 1)
+    [good] = [path.read_bytes() for path in rig.files_at("A")]
+    async with rig.running():
+        await rig.add_rule("set", "T")
+        await rig.until("SELECT count(*) FROM replicas WHERE state = 'archiving'")
+        rot(*rig.files_at("T"))
+        await rig.until_true(lambda: not rig.files_at("A"))
+        assert good in [path.read_bytes() for path in rig.files_at("T")]
+
+
+async def test_a_full_cache_and_a_small_buffer_do_not_wait_for_each_other(start):
+    rig = await start(T={"tape": TapeSpec(archive_delay=0, mount_delay=0.01, buffer=1000)})
+    await rig.change("B", cache=True, capacity=4000)
+    async with rig.running():
+        for name in ("old", "new"):
+            await archive(rig, name, 40)
+        await rig.until_state(rule := await rig.add_rule("old", "B"))
+        await rig.remove_rule(rule)
+        await rig.until_idle()
+        await rig.until_state(await rig.add_rule("new", "B"))
+
+
+@pytest.mark.parametrize("rotten", [False, True])
+async def test_a_store_that_sums_afresh_proves_a_large_witness_in_one_request(start, monkeypatch, rotten):
+    rig = await start(B=SYNCED)
+    await rig.set("verify.read_directly", "1kB")
+    await rig.change("B", fresh_sums=True)
+    file = await (doubts := Doubts(rig)).leave_spare("f", "A", keep="B", data=LARGE)
+    sent, deleting = noting(rig, monkeypatch), reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    if rotten:
+        rot(rig.on_disk("f")["B"])
+        with pytest.raises(Later, match="witness at B failed"):
+            await deleting
+    else:
+        await deleting
+        assert sent == ["GET?", "DELETE"]
+    assert ("A" in rig.on_disk("f")) == rotten
+
+
+async def test_a_store_whose_program_has_gone_is_not_believed(start):
+    rig = await start(B=speaking("xrootd-5.9") | {"kind": "xrootd"})
+    await rig.set("verify.read_directly", "1kB")
+    await rig.change("B", syncs=True)
+    file = await (doubts := Doubts(rig)).leave_spare("f", "A", keep="B", data=LARGE)
+    rot(rig.on_disk("f")["B"])
+    with pytest.raises(Later, match="witness at B failed"):
+        await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+
+
+async def test_a_reading_that_outlasts_a_witnesss_validity_still_counts(start, monkeypatch):
+    rig, check = await start(B=SYNCED), WebDav.check
+    await rig.set("verify.read_directly", "1kB")
+    await rig.change("B", fresh_sums=True)
+    file = await (doubts := Doubts(rig)).leave_spare("f", "A", keep="B", data=LARGE)
+
+    async def slowly(*arguments, **named):
+        await asyncio.sleep(3)
+        return await check(*arguments, **named)
+
+    monkeypatch.setattr(dooming, "WITNESS_VALIDITY", dooming.WITNESS_VALIDITY / 15)
+    monkeypatch.setattr(WebDav, "check", slowly)
+    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert set(rig.on_disk("f")) == {"B"}
+
+
+@pytest.mark.parametrize(("job", "readings"), [("check", 0), ("probe", 1)])
+async def test_the_scrubber_has_such_a_store_read_only_what_is_in_its_budget(start, monkeypatch, job, readings):
+    rig = await start(B=SYNCED)
+    await rig.set("verify.read_directly", "1kB")
+    await rig.change("B", fresh_sums=True)
+    file = await rig.upload("f", "B", LARGE)
+    sent = noting(rig, monkeypatch)
+    await verifier.Verifier(rig.context).probe(Doubts(rig).task(job, "B", file), file.id)
+    assert [method for method in sent if method != "PROPFIND"] == ["GET?"] * readings
+
+
+@pytest.mark.parametrize("processes", [1, 4, 6])
+async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_leave(start, monkeypatch, processes):
+    rig, copy, flying, most = await start(), WebDav.copy, set(), []
+    await rig.change("A", max_inbound=40)
+    files, scratches = await rig.fill("set", "A", 12), cycle([Scratches(rig.context) for _ in range(processes)])
+
+    async def counted(*arguments):
+        flying.add(arguments[4])
+        most.append(len(flying))
+        await asyncio.sleep(1)  # So that they overlap, however slow the catalogue is.
+        await copy(*arguments)
+        flying.remove(arguments[4])
+
+    monkeypatch.setattr(WebDav, "copy", counted)
+    assert all(await asyncio.gather(*(next(scratches).proof_of(file, *file.available) for file in files)))
+    assert 1 < max(most) <= 40 - rig.store("A").inbound_slots
+
+
+async def test_the_movers_leave_those_slots_free(start, monkeypatch):
+    rig, copy, flying, most = await start(), WebDav.copy, set(), []
+    await rig.change("B", max_inbound=10)
+    await rig.fill("set", "A", 60)
+
+    async def counted(*arguments):
+        flying.add(arguments[4])
+        most.append(len(flying))
+        await asyncio.sleep(0.3)
+        await copy(*arguments)
+        flying.remove(arguments[4])
+
+    monkeypatch.setattr(WebDav, "copy", counted)
+    async with rig.running():
+        await rig.until_state(await rig.add_rule("set", "B"))
+    assert max(most) == 9
+
+
+async def test_a_store_with_few_slots_has_its_witnesses_read_by_kestrel(start, monkeypatch):
+    rig = await start()
+    await rig.set("verify.read_directly", "1kB")
+    await rig.change("B", max_inbound=4)
+    file = await (doubts := Doubts(rig)).leave_spare("f", "A", keep="B", data=LARGE)
+    sent = noting(rig, monkeypatch)
+    await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
+    assert sent == ["GET?", "DELETE"]
+
+
+async def test_checks_at_a_store_with_several_doors_share_their_looks(start, monkeypatch):
+    rig = await start(B=speaking("xrootd-5.9") | {"kind": "xrootd"})
+    monkeypatch.setattr("kestrel.storage.webdav.mounts.LONGEST_TURN", 60)
+    driver, store = rig.context.driver, rig.store("B")
+    rig.sites["B"].plant("there", LARGE)
+    sent = noting(rig, monkeypatch)
+    assert all(await asyncio.gather(*(driver.check(store, "there", len(LARGE)) for _ in range(20))))
+    assert sent.count("PROPFIND") <= 2
+    sent.clear()  # This store hangs up after a 404, and the next connection may lead to another door.
+    assert not any(await asyncio.gather(*(driver.check(store, "missing", 1) for _ in range(5))))
+    assert sent == ["PROPFIND", "GET?"] * 5
+
+
+async def test_a_store_that_takes_no_small_file_stays_well_and_gets_the_others(start):
+    rig = await start(B=speaking("storm", least_bytes=1000))
+    await rig.fill("small", "A", 30, 100)
+    await rig.fill("large", "A", 3, 2000)
+    async with rig.running():
+        await rig.add_rule("small", "B")
+        assert "too small" in await rig.until("SELECT min(error) FROM tasks WHERE job = 'copy' AND attempts >= 2")
+        await rig.until_state(await rig.add_rule("large", "B"))
+    assert not await rig.value("SELECT count(*) FROM events WHERE kind = 'store.sick'")
+
+
+async def test_the_verifier_finds_by_itself_how_a_store_can_seal(start):
+    rig = await start(B=SYNCED, C=speaking("xrootd-5.5") | {"kind": "xrootd"})
+    async with rig.running(verifier):
+        await rig.until("SELECT moves_safely AND syncs FROM stores WHERE name = 'B'")
+        assert "ofs.persist" in await rig.until("SELECT move_problem FROM stores WHERE name = 'C'")
+    await rig.change("B", kind="storm")
+    assert not rig.store("B").abilities.tried
