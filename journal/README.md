@@ -39,6 +39,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [No marker, no trust](markers.md)
 - [Keeping a bad replica until it is replaced](bad-replicas.md)
 - [Reading the last other copy before a good one goes](rotten-witness.md)
+- [Sealing an upload by a move, behind one driver interface](sealing.md)
 - [The CPU of a deletion and of a call to a store](deleting.md)
 - [How far a store is believed](believing-stores.md)
 - [Speaking to dCache, EOS and StoRM, and to a busy store](storage-dialects.md)

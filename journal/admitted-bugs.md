@@ -6,7 +6,7 @@ The eased tests, KT1 to KT21, are in [eased-tests.md](eased-tests.md).
 
 | | It was | Outcome |
 |---|---|---|
-| KL1 | A witness that has rotted | [Fixed on disk](bugs/known-KL1-rotten-large-witnesses.md). Open for tape, which only a recall for each deletion could prove |
+| KL1 | A witness that has rotted | [Fixed](bugs/known-KL1-rotten-large-witnesses.md), on tape by a recall for each deletion |
 | KL2 | A witness dies before the DELETE lands | No fix exists: a look at one store and a deletion at another cannot be one step |
 | KL3 | A power cut after the checksum | [Fixed](bugs/kl3-power-loss-after-checksum.md) |
 | KL4 | A data server away for over a day | [Fixed for uploads](bugs/known-KL4-pending-upload-in-downtime.md). Nobody can tell "away" from "gone", and the rest leaves only dark files |

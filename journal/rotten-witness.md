@@ -1,7 +1,7 @@
 # Reading the last other copy before a good one goes
 
-**Status:** in use. The reaper reads a lone large witness itself, by one copy within its store. That copy can be spared with
-`deletion.earlier_reading`, which is off. Since 0.3 two large witnesses are no longer enough, and a reading counts for minutes only:
+**Status:** in use. The reaper reads a lone large witness itself, by one copy within its store. A store that sums afresh needs no such copy,
+and a witness on tape is recalled. `deletion.earlier_reading`, of which this page tells, was removed in 0.4. Since 0.3 two large witnesses are no longer enough, and a reading counts for minutes only:
 see `bugs/known-KL1-rotten-large-witnesses.md` and `bugs/known-KL1-stale-reading.md`.
 
 ## The problem
@@ -53,6 +53,33 @@ case for a W of an hour, and it would spare every copy in the benchmark's mix, w
 brings back the loss in the trial above. And real rules last days, so a short W would help the benchmark and hardly anyone else.
 The copy is not all waste, as the scrubber then passes that replica over.
 
+## A witness on tape
+Until 0.4 a tape's checksum, which is a database entry, let the last good copy go. Worse, listing a tape copy counted as reading it, so a move to tape never read what the tape had.
+
+| Option | Outcome |
+|---|---|
+| Believe two tapes | Two cached checksums had already failed on disk |
+| Read each tape copy once, after it is archived | Finds a bad write, and no later rot |
+| Let a reading of the last day count | That is `earlier_reading` again |
+| Recall and read before each deletion that has no witness on disk | Chosen. It had been tried, and undone for a stall |
+
+The stall was a deadlock. The mover pinned files in the buffer while their cache made room, and room needed recalls into that buffer. We had taken it for a cost of the recalls.
+Now nothing is recalled for a cache until the room is there, so every pin is on its way out. A deletion that waits for a recall counts as room to come, or the cache would empty itself meanwhile.
+The case that stalled (40 files cached, 40 more wanted, a buffer for 10) is now a test.
+
+The price is a recall for each such deletion, and its bytes through a reaper: a copy within a tape store would be archived. A cache that is filled from tape and evicts to it doubles the tape's reading.
+`fresh_sums` at a tape store buys that back on the site's word. A failed write still goes on a tape's checksum, since it never had good bytes on record.
+
+### What no fix can reach
+1. **A witness can die after its check.** The check and the DELETE are two requests to two systems that share no transaction. Take any run that deletes, and the same run in which the witness
+   dies just after its last answer. Kestrel sees the same in both, so it deletes in both. Only never deleting avoids that.
+2. **A file that is in the buffer is served from there.** The tape API has stage, release and archiveinfo. None names the medium to read from, and a release ends only our own pin, so a site may keep the buffered copy for ever.
+   Take two such stores that differ only in the bytes on tape. They answer every request alike. A deletion that waited for the difference would never happen at the sound one.
+
+## Slots for copies within a store
+Movers, verifiers and reapers each kept to a store's limits, and together passed them. Lending the movers' slots on demand needs every mover to confirm that its long copies have ended, since all of them share a source's.
+So the movers leave a fixed tenth, and verifiers and reapers borrow that from the catalogue, twice a second while they want any. A slot for each copy would have cost two more transactions for each.
+The price is a tenth of the movers' slots, and 20 such copies at once by default where a reaper had 100. A store that sums afresh gives up none. Nor does one with a limit under 10, whose files Kestrel reads itself.
+
 ## What would reopen it
-Stores that can be told to sum a file afresh, which would spare the write. Or sites whose file systems check every block, which
-would want the setting for each store.
+A tape API that can verify a file where it lies.

@@ -1,5 +1,7 @@
 # Two large witnesses that had rotted let the only good copy go
 
+**Status:** fixed: [a witness on tape is recalled and read](../rotten-witness.md#a-witness-on-tape). That page proves what no fix can reach. The tests are in `tests/transfers/test_witnesses.py`. The rest is as of before that.
+
 **Found by:** an independent test of deletion, by a model
 
 **How it showed:** Both passed on their cached checksums.

@@ -1,5 +1,7 @@
 # Copies within a store ignored its limits
 
+**Status:** fixed: such copies have [slots of their own](../rotten-witness.md#slots-for-copies-within-a-store). The tests are in `tests/transfers/test_witnesses.py`. The rest is as of before that.
+
 **Found by:** an independent test of storage, by a model
 
 **How it showed:** 28 copies at once, at a store whose limits were 2.

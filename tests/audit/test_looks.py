@@ -92,6 +92,7 @@ async def test_a_bare_mount_point_lacks_a_witness_that_was_listed_beside_the_mar
 def two_doors(rig, monkeypatch):
     """Every other connection leads to a door that has lost its mount."""
     send_once, doors = Http._send_once, {}
+    monkeypatch.setattr("kestrel.storage.webdav.mounts.LONGEST_TURN", 0)  # So that more than one is opened.
 
     async def through_a_door(http, method, url, *arguments):
         reply = await send_once(http, "PROPFIND" if method == "DELETE" else method, url, *arguments)

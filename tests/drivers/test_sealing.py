@@ -193,7 +193,10 @@ async def test_a_cluster_seals_at_the_one_server_that_was_signed_for(issuer, dri
         store = replace(store, marker=roll.marker, marked_at=roll.shown)
         store = replace(store, **(await driver.abilities(store))._asdict())
         assert seal_of(store) is Seal.MOVE and len(store.moving_servers) == 2
-        server = await driver.server_for_upload(store)
+        newcomer, began = issuer.driver(), time.monotonic()
+        server = await newcomer.server_for_upload(store)
+        assert time.monotonic() - began < 1  # The redirector's delay.
+        await newcomer.close()
         [other] = set(store.moving_servers) - {server}
         url = driver.sign(store, "create", path, time.time() + 60, server)
         assert (await driver.session.call(store, "PUT", url.replace(server, other, 1), {}, b"other")).status == 403

@@ -19,6 +19,7 @@ from tests.transfers.test_recalls import archive, stagings, until_released  # no
 
 LARGE = os.urandom(3000)
 TAPE = {"tape": TapeSpec(archive_delay=0, mount_delay=0.01)}
+ONE_READING = ["GET?", "PROPFIND", "DELETE"]  # The look is the deleting store's, and serves for 10 s.
 SYNCED = speaking("xrootd-synced") | {"kind": "xrootd"}
 
 
@@ -72,7 +73,9 @@ async def test_a_move_to_tape_reads_what_the_tape_has(start):
     await rig.fill("set", "A", 1)
     [good] = [path.read_bytes() for path in rig.files_at("A")]
     async with rig.running():
+        await rig.until_state(first := await rig.add_rule("set", "A"))
         await rig.add_rule("set", "T")
+        await rig.remove_rule(first)
         await rig.until("SELECT count(*) FROM replicas WHERE state = 'archiving'")
         rot(*rig.files_at("T"))
         await rig.until_true(lambda: not rig.files_at("A"))
@@ -104,7 +107,7 @@ async def test_a_store_that_sums_afresh_proves_a_large_witness_in_one_request(st
             await deleting
     else:
         await deleting
-        assert sent == ["GET?", "DELETE"]
+        assert sent == ONE_READING
     assert ("A" in rig.on_disk("f")) == rotten
 
 
@@ -166,7 +169,8 @@ async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_l
 async def test_the_movers_leave_those_slots_free(start, monkeypatch):
     rig, copy, flying, most = await start(), WebDav.copy, set(), []
     await rig.change("B", max_inbound=10)
-    await rig.fill("set", "A", 60)
+    for source in "AC":
+        await rig.fill(f"from-{source}", source, 30)
 
     async def counted(*arguments):
         flying.add(arguments[4])
@@ -177,7 +181,8 @@ async def test_the_movers_leave_those_slots_free(start, monkeypatch):
 
     monkeypatch.setattr(WebDav, "copy", counted)
     async with rig.running():
-        await rig.until_state(await rig.add_rule("set", "B"))
+        for rule in [await rig.add_rule(f"from-{source}", "B") for source in "AC"]:
+            await rig.until_state(rule)
     assert max(most) == 9
 
 
@@ -188,7 +193,7 @@ async def test_a_store_with_few_slots_has_its_witnesses_read_by_kestrel(start, m
     file = await (doubts := Doubts(rig)).leave_spare("f", "A", keep="B", data=LARGE)
     sent = noting(rig, monkeypatch)
     await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
-    assert sent == ["GET?", "DELETE"]
+    assert sent == ONE_READING
 
 
 async def test_checks_at_a_store_with_several_doors_share_their_looks(start, monkeypatch):

@@ -291,7 +291,9 @@ class WebDav:
         return self.session.signer().signed_url(at_server(store, server), operation, path, expires)
 
     async def server_for_upload(self, store: Store) -> str:
-        return await self._server_for_new_file(store) if is_redirector(store) else ""
+        if not is_redirector(store):
+            return ""
+        return await self._redirectors.server_at_once(store) or await self._server_for_new_file(store)
 
     async def place_for_upload(self, store: Store) -> Store:
         return at_server(store, await self.server_for_upload(store))

@@ -6,11 +6,13 @@ put a file, and copies go straight to the servers that it has lately named. Thos
 """
 
 import asyncio
+import math
 import random
 import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from kestrel.model.stores import Store, StoreKind
@@ -22,6 +24,7 @@ from kestrel.storage.webdav.session import Session, answer_of, no_answer, refusa
 CHOICE_LIFE = 60.0  # Seconds for which the redirector's choice of a server is used.
 SCOUT_EVERY = 1.0  # Seconds, while there are copies.
 MOST_SCOUTS = 16  # At once.
+AT_ONCE = 1.0  # Seconds.
 _NO_SERVER = b"No servers are available to write"
 _MOST_ROUNDS = 8  # Of asking who has a folder. A redirector has at most 64 servers.
 
@@ -41,6 +44,7 @@ class _Cluster:
     choices: list[tuple[float, str]] = field(default_factory=list)  # When, and the store's root at the server.
     scouts: set[asyncio.Task[StorageError | None]] = field(default_factory=set)
     scouted_at: float = 0.0
+    failed_at: float = -math.inf  # When a scout last found no server.
     full_at: dict[str, float] = field(default_factory=dict)  # When each root last refused a file for lack of room.
     inquiry: asyncio.Task[bool] | None = None  # Whether the redirector names no server for lack of room.
 
@@ -82,6 +86,21 @@ class Redirectors:
         if time.monotonic() - cluster.scouted_at >= SCOUT_EVERY:
             self._send_scout(store, cluster)
         return random.choice(cluster.roomy(roots) or roots)
+
+    async def server_at_once(self, store: Store) -> str | None:
+        """For a person who would else wait for a scout: one that has lately taken files, and has the marker.
+
+        The redirector is quick to name a server for a name that exists. None if scouts have lately been heard from.
+        """
+        cluster = self._clusters[store.url]
+        if cluster.roots() or time.monotonic() - cluster.failed_at < CHOICE_LIFE or not store.moving_servers:
+            return None
+        self._send_scout(store, cluster)
+        with suppress(StorageError, TimeoutError):
+            async with asyncio.timeout(AT_ONCE):
+                root = await self.find(store, store.marker or "")
+                return root if store.marker and root in cluster.roomy(list(store.moving_servers)) else None
+        return None
 
     async def servers_for_new_files(self, store: Store) -> set[str]:
         """The roots at those that some scouts find. There may be more."""
@@ -191,6 +210,7 @@ class Redirectors:
         try:
             root = await self._follow(store, "PUT", _new_name(), 403)
         except StorageError as error:
+            cluster.failed_at = time.monotonic()
             return error
         cluster.choices.append((time.monotonic(), root))
         return None
