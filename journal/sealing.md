@@ -43,7 +43,11 @@ nothing is lost but that wait. A timer that gathers checks was not built: it wou
 ## Calls for each file, at two real XRootD servers
 Counted from the servers' logs over 20 files, with the two requests of a pulling store. One run each.
 
-@TABLE@
+| | 0.3 |
+|---|---|
+| Copy | 5 |
+| Deletion, 10 kB | 3 |
+| Deletion, 4 MB | 7 |
 
 ## Other mismatches with the sources
 | Found | Done |

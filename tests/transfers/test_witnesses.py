@@ -8,6 +8,9 @@ import pytest
 
 from kestrel.daemons import reaper, verifier
 from kestrel.decisions import dooming
+from kestrel.decisions.scheduling.links import Links
+from kestrel.model.grid import Grid
+from kestrel.model.stores import Store
 from kestrel.model.tasks import Later
 from kestrel.standin.spec import TapeSpec
 from kestrel.storage.webdav.driver import WebDav
@@ -166,24 +169,10 @@ async def test_the_copies_that_read_replicas_keep_to_the_slots_that_the_movers_l
     assert 1 < max(most) <= 40 - rig.store("A").inbound_slots
 
 
-async def test_the_movers_leave_those_slots_free(start, monkeypatch):
-    rig, copy, flying, most = await start(), WebDav.copy, set(), []
-    await rig.change("B", max_inbound=10)
-    for source in "AC":
-        await rig.fill(f"from-{source}", source, 30)
-
-    async def counted(*arguments):
-        flying.add(arguments[4])
-        most.append(len(flying))
-        await asyncio.sleep(0.3)
-        await copy(*arguments)
-        flying.remove(arguments[4])
-
-    monkeypatch.setattr(WebDav, "copy", counted)
-    async with rig.running():
-        for rule in [await rig.add_rule(f"from-{source}", "B") for source in "AC"]:
-            await rig.until_state(rule)
-    assert max(most) == 9
+@pytest.mark.parametrize(("fields", "slots"), [({}, (36, 196)), ({"fresh_sums": True}, (40, 200))])
+def test_the_movers_leave_those_slots_free(fields, slots):
+    links = Links(Grid([Store(1, "A", "https://a/", max_inbound=40, **fields)]), ())
+    assert tuple(port.allowed for port in links.ports(1)) == slots
 
 
 async def test_a_store_with_few_slots_has_its_witnesses_read_by_kestrel(start, monkeypatch):
