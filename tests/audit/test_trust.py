@@ -112,7 +112,7 @@ async def test_a_witness_that_was_just_read_proves_itself_in_one_request(rig, do
 
     monkeypatch.setattr(session.http, "send", counted)
     await reaper.Reaper(rig.context).reap(doubts.task("reap", "A", file), file.id)
-    assert calls == ["GET", "PROPFIND", "DELETE"]  # The look is the deleting store's, and serves for 10 s.
+    assert calls == ["GET", "DELETE"]
 
 
 @pytest.mark.parametrize("data", [b"small", LARGE], ids=["small", "large"])

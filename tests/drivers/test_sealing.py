@@ -101,6 +101,8 @@ async def held_open(driver, site, path):
     ],
 )
 async def test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out(driver, site, name, problem):
+    if name in STORES:
+        site.plant(".kestrel-test/1000-0123456789abcdef", b"of a trial that was killed")
     found = await driver.abilities(site.store)
     assert problem in found.move_problem if problem else found.move_problem is None
     assert seal_of(replace(site.store, **found._asdict())) is (Seal.COPY if problem else Seal.MOVE)

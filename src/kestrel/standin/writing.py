@@ -44,17 +44,17 @@ class Write:
         with self._file:
             if self._finished:
                 return
-            self._follow_move()
             keep = self._disk.spec.dialect.leaves_partial
             if not keep and os.fstat(self._file.fileno()).st_nlink:  # Once deleted, the name may be another's.
                 with suppress(FileNotFoundError):
-                    os.unlink(self._disk.locate(self._path))
+                    os.unlink(self._place())
                     self._disk.release(self.size)
             self._disk.log.record(self._op, self._path, "partial" if keep else "failed", self.size, self.adler32)
 
-    def _follow_move(self) -> None:
-        if not self._disk.find(self._path) and os.fstat(self._file.fileno()).st_nlink:
-            self._path = self._disk.path_of(self._file.fileno())
+    def _place(self) -> str:
+        """Where its file is now, since a move may have taken it. The log has the name that was asked for."""
+        moved = not self._disk.find(self._path) and os.fstat(self._file.fileno()).st_nlink
+        return self._disk.locate(self._disk.path_of(self._file.fileno()) if moved else self._path)
 
     async def receive(self, next_chunk: Callable[[], Awaitable[bytes]], link: Link | Uplink) -> None:
         while chunk := await next_chunk():
@@ -71,10 +71,9 @@ class Write:
     async def finish(self) -> None:
         descriptor = self._file.fileno()
         status = os.fstat(descriptor)
-        self._follow_move()
         self._disk.log.record(self._op, self._path, "ok" if status.st_nlink else "failed", self.size, self.adler32)
         self._finished = True
-        await self._disk.durable(self._disk.locate(self._path), self._disk.spec.root)
+        await self._disk.durable(self._place(), self._disk.spec.root)
         # Only now, or a power loss could keep the checksum and drop the bytes.
         cache_adler32(descriptor, status.st_mtime_ns, self.size, self.adler32 if self._stale is None else self._stale)
         if self._disk.spec.dialect.sums_when_written:

@@ -27,6 +27,8 @@ HELD_BACK_FOR = 1.5  # Seconds, and ten times what a closed file takes. A check 
 _HALF = 3 << 20  # Bytes of the held write, at least. XRootD keeps 1 MiB in its buffer.
 _SHOWN_WITHIN = 3.0  # Seconds.
 _OPENS_FIRST = (5, 7, 3)  # Before this version, XRootD sums a file and only then waits for its writer.
+_LEFT_AFTER = 1800  # Seconds.
+_DATED = re.compile(r"(\d{1,12})-[0-9a-f]{16}")
 _VERSION = re.compile(r"XrootD/v?(\d+)\.(\d+)\.(\d+)", re.IGNORECASE)
 
 
@@ -62,10 +64,18 @@ class _Trial:
         except StorageError as error:
             return error
         finally:
-            for path in self._paths:
+            for path in (*self._paths, *await self._left_over()):
                 with suppress(StorageError):
                     await self._driver.delete(self._store, path, clock.seconds() + 600)
         return None
+
+    async def _left_over(self) -> list[str]:
+        """By trials that were killed. No audit looks into this folder."""
+        with suppress(StorageError):
+            names = (entry.name for entry in await self._driver.list_folder(self._store, FOLDER) or ())
+            dated = (found for name in names if (found := _DATED.fullmatch(name)))
+            return [f"{FOLDER}/{found[0]}" for found in dated if int(found[1]) < clock.seconds() - _LEFT_AFTER]
+        return []
 
     async def _try(self) -> None:
         first, data = await put_large_enough(self._driver, self._store, self._new_path)
@@ -157,5 +167,5 @@ class _Trial:
         return found
 
     def _new_path(self) -> str:
-        self._paths.append(f"{FOLDER}/{secrets.token_hex(8)}")
+        self._paths.append(f"{FOLDER}/{int(clock.seconds())}-{secrets.token_hex(8)}")
         return self._paths[-1]
