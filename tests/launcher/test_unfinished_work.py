@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 import pytest
 
@@ -102,7 +103,10 @@ class Unfinished:
 
 def restore(cluster, backup):
     cluster.cli("restore", backup, "--yes", "--trust-backup")
-    cluster.wait_until(lambda: cluster.cli("deletion", "resume", check=False).returncode == 0, 120, every=2)
+    deadline = time.monotonic() + 120
+    while (resumed := cluster.cli("deletion", "resume", check=False)).returncode:
+        assert time.monotonic() < deadline, resumed.stderr
+        time.sleep(2)
 
 
 @pytest.mark.timeout(600)
