@@ -186,7 +186,6 @@ async def _take_over(
 
     async def work(tx: Tx) -> list[str]:
         await feed.restart(tx, last_event)
-        await _move_stand_ins(tx, plan)
         # Failing the replaced catalogue's word, the backup's is the newest, if it is this cluster's.
         own = stated is None and await _password_among(tx, plan, directory)
         issuer = (stated or (tx.grid.settings if own else founding)).get(TOKEN_ISSUER.key) or plan.api_url
@@ -204,6 +203,7 @@ async def _take_over(
     with closing(Database(staged_url, "restore", size=1)) as database:
         await database.run(past.hand_on_clock)
     with closing(Database(staged_url, "restore", size=1)) as database:  # Its first write sets that clock going.
+        await database.run(partial(_move_stand_ins, plan=plan))  # Their kinds tell for how long deletion must pause.
         return await database.run(work, long=True)
 
 
