@@ -31,6 +31,9 @@ Each data server of a cluster is tried, since each has its own configuration. We
 ## Traps
 - With `ofs.persist`, a PUT that is refused because the file exists deletes that file. The HTTP client used to repeat any request whose idle connection
   broke, so a late first PUT could have deleted a listed file. A streamed PUT now takes a new connection and is never repeated.
+- **`ofs.persist` lost a listed file.** We had taken the line for harmless. XRootD syncs a file's entry into its log at the open, and never syncs its removal. After a simulated cut, 60 s after a copy and with the kernel's
+  write-back at 600 s, the bytes were whole on disk, and the restart deleted them: "Unpersisted". Without the line that file had survived. So the log belongs in memory, where a cut ends it; Kestrel deletes unfinished files anyway.
+  No trial can see where it is. On a disk the loss falls within the write-back time, which `settling` must cover in any case.
 - A hanging GET is told from a hung store by a PROPFIND, and then counts as busy. Such checks have slots of their own.
 - A site may give a true `cksum` under the name by which Kestrel's program shows itself. So that value is believed only if it equals the adler32, and otherwise asked for again.
 - A redirector takes 5 s over a new name. A process that has not heard from it lately takes a server that it names for the marker, if that has passed the trial.
@@ -43,11 +46,15 @@ nothing is lost but that wait. A timer that gathers checks was not built: it wou
 ## Calls for each file, at two real XRootD servers
 Counted from the servers' logs over 20 files, with the two requests of a pulling store. One run each.
 
-| | 0.3 |
-|---|---|
-| Copy | 5 |
-| Deletion, 10 kB | 3 |
-| Deletion, 4 MB | 7 |
+| | 0.3 | Now | Of which looks at the marker |
+|---|---|---|---|
+| Copy, 10 kB and 4 MB | 5, 5 | 4.5, 4.2 | 0.55, 0.25 |
+| Copy, 4 MB, with the checksum program | | 4.9 | 0.9 |
+| Deletion, 10 kB | 3 | 2.4 | 0.4 |
+| Deletion, 4 MB, by a scratch copy | 7 | 7.5 | 1.45 |
+| Deletion, 4 MB, with the checksum program | | 2.5 | 0.4 |
+
+The looks now include those that go by the clock and not by the file: pings of idle stores, and the deleting store's one in 10 s. Over 20 files they are most of the 0.4. Checks of scratch copies come one by one, and shared almost none.
 
 ## Other mismatches with the sources
 | Found | Done |

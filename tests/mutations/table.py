@@ -293,7 +293,7 @@ MUTATIONS = {
         "decisions/sparing.py",
         "witness.read_at == witness.verified_at",
         "False",
-        "transfers/test_witnesses.py::test_a_move_to_tape_reads_what_the_tape_has",
+        "transfers/test_witnesses.py::test_listing_a_tape_copy_is_no_reading_of_it",
     ),
     "fresh-sum-shown": Mutation(
         "verification/witnesses.py",
@@ -323,7 +323,7 @@ MUTATIONS = {
         "storage/webdav/abilities.py",
         "if passed:",
         "if False:",
-        "drivers/test_sealing.py::test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out",
+        "drivers/test_sealing.py::test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out[no-persist-ofs.persist]",
     ),
     # Listing an upload.
     "clients-path-rescued-in-place": Mutation(

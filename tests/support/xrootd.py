@@ -1,5 +1,6 @@
 """Real XRootD from conda-forge, over https with tokens."""
 
+import hashlib
 import os
 import shutil
 import ssl
@@ -29,7 +30,7 @@ oss.localroot {folder}/root
 all.adminpath /proc/self/cwd/run
 all.pidpath {folder}/run
 xrootd.chksum max 256 adler32
-ofs.persist auto hold 0
+ofs.persist auto hold 0 logdir {memory}
 http.exthandler xrdtpc libXrdHttpTPC.so
 xrd.tls {identity.cert_file} {identity.key_file}
 xrd.tlsca certfile {identity.ca_file}
@@ -68,15 +69,20 @@ def xrdcp(url):
     return subprocess.run([programs() / "xrdcp", "--silent", url, "-"], capture_output=True, timeout=120)
 
 
+def _in_memory(folder):
+    """For the server's list of open files, as docs/storage.md asks."""
+    return f"/dev/shm/kestrel-xrootd-{hashlib.sha256(bytes(folder)).hexdigest()[:16]}"
+
+
 def _configure(folder, port, url, issuer_url, identity, more="", *, persist=True, syncing=False):
     for made in ("root/data", "run"):
         (folder / made).mkdir(parents=True)
     (folder / "authdb").touch()
     (folder / "tokens.cfg").write_text(_TOKENS.format(url=url, port=port, issuer=issuer_url))
-    text = _SERVER.format(port=port, folder=folder, identity=identity) + more
+    text = _SERVER.format(port=port, folder=folder, identity=identity, memory=_in_memory(folder)) + more
     if syncing:
         program = shutil.copy(Path(__file__).parents[2] / "deploy/kestrel-checksum", folder)
-        text = text.replace("adler32", f"adler32 cksum {program} {folder}/root {folder}/run/.ofs/posc.log")
+        text = text.replace("adler32", f"adler32 cksum {program} {folder}/root {_in_memory(folder)}/.ofs/posc.log")
     (folder / "xrootd.cfg").write_text(text if persist else text.replace("ofs.persist", "#"))
     unprivileged.hand_over(folder)
 
@@ -99,6 +105,8 @@ def _running(program, folder, port=None):
     finally:
         process.kill()
         process.wait()
+        if program == "xrootd":
+            shutil.rmtree(_in_memory(folder), ignore_errors=True)
 
 
 @contextmanager

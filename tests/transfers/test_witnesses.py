@@ -6,7 +6,7 @@ from itertools import cycle
 
 import pytest
 
-from kestrel.daemons import reaper, verifier
+from kestrel.daemons import evaluator, mover, reaper, verifier
 from kestrel.decisions import dooming
 from kestrel.decisions.scheduling.links import Links
 from kestrel.model.grid import Grid
@@ -83,6 +83,19 @@ async def test_a_move_to_tape_reads_what_the_tape_has(start):
         rot(*rig.files_at("T"))
         await rig.until_true(lambda: not rig.files_at("A"))
         assert good in [path.read_bytes() for path in rig.files_at("T")]
+
+
+async def test_listing_a_tape_copy_is_no_reading_of_it(start):
+    rig = await start(T=TAPE)
+    async with rig.running(evaluator, mover, verifier):
+        rule, _ = await also_on_disk(rig)
+        await rig.remove_rule(rule)
+        await rig.until("SELECT count(*) FROM tasks WHERE job = 'reap' AND store = $1", rig.store("A").id)
+    task = Doubts(rig).task("reap", "A", file := await rig.file("set-0"))
+    just_listed = "UPDATE replicas SET read_at = catalogue_now(), verified_at = catalogue_now()"
+    await rig.db.run(lambda tx: tx.execute(just_listed))
+    with pytest.raises(Later, match="being recalled"):
+        await reaper.Reaper(rig.context).reap(task, file.id)
 
 
 async def test_a_full_cache_and_a_small_buffer_do_not_wait_for_each_other(start):

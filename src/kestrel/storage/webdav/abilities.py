@@ -118,7 +118,9 @@ class _Trial:
             await asyncio.wait([writing])
             error = writing.exception()
         if passed:
-            raise _Unsafe("It serves a file that is still being written. XRootD needs `ofs.persist auto hold 0`.")
+            raise _Unsafe(
+                "It serves a file that is still being written. For XRootD, see `ofs.persist` in docs/storage.md."
+            )
         if error and not node:
             raise error
         if error or not shown:
