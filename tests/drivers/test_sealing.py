@@ -92,7 +92,6 @@ async def held_open(driver, site, path):
     ("name", "problem"),
     [
         *((name, None) for name in ("plain", "tape", "xrootd", "synced", "dcache", "storm", "choosy")),
-        ("no-persist", "ofs.persist"),
         ("storm-tape", "MOVE with 400"),
         ("replacing", "replaces a file"),
         real("real", None),
@@ -108,6 +107,11 @@ async def test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out(driver
     assert seal_of(replace(site.store, **found._asdict())) is (Seal.COPY if problem else Seal.MOVE)
     assert found.syncs == ("synced" in name)
     assert not list(site.root.glob(".kestrel-test/*"))
+
+
+async def test_a_store_that_serves_an_open_file_may_not_move(driver, standins):
+    found = await driver.abilities(standins["no-persist"].store)
+    assert not found.moves_safely and "ofs.persist" in found.move_problem
 
 
 def test_no_store_moves_before_its_trial_and_eos_only_by_choice():

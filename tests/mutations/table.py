@@ -323,7 +323,7 @@ MUTATIONS = {
         "storage/webdav/abilities.py",
         "if passed:",
         "if False:",
-        "drivers/test_sealing.py::test_the_trial_allows_a_move_only_where_it_shuts_the_writer_out[no-persist-ofs.persist]",
+        "drivers/test_sealing.py::test_a_store_that_serves_an_open_file_may_not_move",
     ),
     # Listing an upload.
     "clients-path-rescued-in-place": Mutation(
