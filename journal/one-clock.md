@@ -53,3 +53,6 @@ The cost for each transaction was lost in that machine's noise (44 to 117 µs fo
 
 Those of the deleted corrections went. `catalogue/test_clock.py` has their cases for both directions. `faults/test_clock.py` keeps its scenarios and assertions, but waits for a gap
 to be recorded and has no expected failure. Tests that dated a dump back now date its arrival back too.
+
+Two scripts of earlier finds stopped only the expirer, and expected that time not to count towards an undo window. Any heartbeat now keeps the clock, and an undo needs no expirer.
+Copies of them that stop the whole cluster, with the same limits, exited 0.
