@@ -3,8 +3,11 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
+
+from msgspec import structs
 
 from kestrel.decisions.budget import Budget
 from kestrel.decisions.consequences import guards
@@ -21,6 +24,13 @@ class Holding(NamedTuple):
 
     stores: list[int]
     locked: bool  # It has a lock on the file elsewhere.
+
+
+@lru_cache(64)
+def _in_brief(locks: frozenset[Lock]) -> tuple[frozenset[Lock], frozenset[int]]:
+    """One lock for each store, and the accounts that pay. A popular dataset's files all have the same many."""
+    placed = [lock for lock in locks if lock.store > 0]
+    return frozenset({lock.store: lock for lock in placed}.values()), frozenset([lock.account for lock in placed])
 
 
 class Purse:
@@ -45,9 +55,8 @@ class Purse:
         known, own = self._holdings[account], [file for file in files if account in (file.owner, file.keeper)]
         for file in own:
             if file.id not in known:
-                stores = unlocked_for(file, account)
-                locked = bool(stores) and any(lock.account == account and lock.store > 0 for lock in file.locks)
-                known[file.id] = Holding(stores, locked)
+                samples, payers = _in_brief(file.locks)
+                known[file.id] = Holding(unlocked_for(structs.replace(file, locks=samples), account), account in payers)
         return [(file, holding) for file in own if (holding := known[file.id]).stores]
 
     def weigh(self, account: int, files: list[File]) -> None:
