@@ -72,6 +72,7 @@ class FormerLocks:
     def __init__(self, tx: Tx, ended: Sequence[asyncpg.Record], records: Mapping[int, Record]) -> None:
         self._tx, self._records = tx, records
         self._was: dict[int, UUID] = {id_: was for id_, was, _ in ended}
+        self._uuids = set(self._was.values())
         self._released: dict[int, Record] = defaultdict(dict)  # In this evaluation, and so not on record yet.
         self._had_come_back = {id_ for id_, _, back in ended if back}
 
@@ -103,7 +104,8 @@ class FormerLocks:
                 self._tx.defer(SQL.note, [(file.id, self._was[rule], stores, unmet)])
 
     def _lingering(self, file: File, rule: Rule) -> set[Lock]:
-        return {lock for lock in file.locks if self._was.get(lock.rule) == rule.uuid}
+        locks = file.locks if rule.uuid in self._uuids else ()
+        return {lock for lock in locks if self._was.get(lock.rule) == rule.uuid}
 
     def stores(self, file: File, rule: Rule) -> frozenset[int]:
         """Where a rule that has come back had the file."""
@@ -124,5 +126,5 @@ class FormerLocks:
 
     def to_regain(self, file: File, rule: Rule) -> frozenset[int]:
         """Its stores on record, until it has chosen all its stores for the file again."""
-        own = [lock.store for lock in file.locks if lock.rule == rule.id]
+        own = (lock.store for lock in file.locks if lock.rule == rule.id)
         return self.stores(file, rule) if rule.came_back and min(own, default=-1) < 0 else frozenset()
