@@ -11,6 +11,7 @@ MOST_PAIRS = 100_000  # Of a file and a rule, in one transaction: well under a s
 # Likewise. A rule takes one for all files that are alike, or one for each if it places each file alone.
 MOST_DECISIONS = 10_000
 PLAIN_DECISIONS = 5  # Of a file that counts as one.
+IN_A_CROWD = 4  # What each of more than that many counts as. They are made without a pause, which others must wait for.
 
 
 class Portion:
@@ -25,7 +26,7 @@ class Portion:
 
         The first in the bulk lane always does.
         """
-        shared = rules - by_file
+        shared, by_file = rules - by_file, by_file * (IN_A_CROWD if by_file > PLAIN_DECISIONS else 1)
         fitting = self._pairs // max(1, rules) if self._bulk or rules <= CROWDED else 0
         if by_file or shared > self._decisions:
             fitting = min(fitting, max(0, self._decisions - shared) // max(1, by_file))
