@@ -15,6 +15,7 @@ with its present status. The rest is as of its time, and [docs/](../docs/archite
 - [Pinging idle stores](idle-stores.md)
 - [Matching a thousand subscriptions](subscriptions.md)
 - [Subscriptions decide once](decide-once.md)
+- [No crowd of rules holds up the others](crowds-take-turns.md)
 - [Metadata as one indexed row for each key](metadata-index.md)
 - [Checking the catalogue in ranges](checking-in-ranges.md)
 - [Reads that let a daemon give work up](fencing-the-daemons.md)

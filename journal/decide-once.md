@@ -44,3 +44,7 @@ Collections made under 0.3 are left alone. A "delete after" that had already end
 
 The cost is that more orders on old data wait, visibly. No exact answer can exist: a subscription that said "one copy at A" and was changed to B leaves, once the history is trimmed,
 the same catalogue as one that always said B and was applied again.
+
+## Checked
+The seven scripts of earlier finds that involve subscriptions ran unchanged, and none showed its bug.
+The tests that expected a new filter to drop a match by metadata were replaced by ones that expect it to stand, and to be dropped by name, scope, type and owner.
